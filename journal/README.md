@@ -69,6 +69,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [How does a reader put the order back together quickly?](reading-the-log.md) | It fetches ranges from the brokers, which push the tail ahead of its order, and it leaves slow sources |
 | [How are hundreds of groups and filtered readers served?](filtered-reads.md) | Tags in the index and filters on the replicas, with subscriptions or relays where many clients want the same bytes |
 | [How do a group's members share keys and skip nothing?](groups.md) | By 256 slots with fenced commits, kept in a shard. Lag counts the group's own messages |
+| [How does a commit say which work is done?](receipts.md) | By a receipt that names the pass. A call that could mean two things is refused |
 
 ## Kafka's clients
 
@@ -114,14 +115,10 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [clients3-kafkajs-equal-sends-lost-at-restart](clients3-kafkajs-equal-sends-lost-at-restart.md) | An idempotent kafkajs lost an acknowledged record after a restart, if its records were equal |
 | [clients3-routing-no-longer-gives-partition](clients3-routing-no-longer-gives-partition.md) | A copy with a Kafka record's routing number can land in another partition |
 | [clients5-librdkafka-one-in-flight-reordered](clients5-librdkafka-one-in-flight-reordered.md) | librdkafka with `max.in.flight=1` gets a record stored after later ones when a listener pauses |
-| [close-still-commits-unhandled](close-still-commits-unhandled.md) | A listener's commit in `close()` can still pass messages that were not handled |
-| [core6-deleted-group-takes-its-old-fence](core6-deleted-group-takes-its-old-fence.md) | A deleted group takes a commit under its old fence, if that was 0 |
-| [finished-member-keeps-keys](finished-member-keeps-keys.md) | A member that has finished and stays open is given keys that nobody then reads |
 | [fix16-kafkajs-sendbatch-stored-twice-at-move](fix16-kafkajs-sendbatch-stored-twice-at-move.md) | An idempotent kafkajs stores a `sendBatch()` twice if its home changes while it connects |
 | [fix20-later-kafka-python-never-reaches-end](fix20-later-kafka-python-never-reaches-end.md) | kafka-python 2.0.6 with a client id of its own can stay short of a partition's latest offset |
 | [fix22-restore-on-new-host-revokes-voters-key](fix22-restore-on-new-host-revokes-voters-key.md) | A restore with one node on a new host revoked a key that another node had |
 | [fix27-trim-between-pieces-untold](fix27-trim-between-pieces-untold.md) | A trim just after an upgrade from 0.1 goes untold to consumers of many topics |
-| [fix9-commit-after-trim-seek-stores-nothing](fix9-commit-after-trim-seek-stores-nothing.md) | Just after the seek that follows a trim, a commit of earlier work succeeded and stored nothing |
 | [forgotten-leader-of-replaced-voters](forgotten-leader-of-replaced-voters.md) | After a rollback with clocks behind, nodes can look for a forgotten leader for good |
 | [interop-checks-fail-now-and-then](interop-checks-fail-now-and-then.md) | Two checks with other people's Kafka clients each failed once |
 | [kafkajs-stays-at-hung-home](kafkajs-stays-at-hung-home.md) | kafkajs stays at a home that hangs |
@@ -172,6 +169,10 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [badly-connected-witnesses-fell-healthy-nodes](badly-connected-witnesses-fell-healthy-nodes.md) | Two badly connected nodes had healthy ones declared dead, again and again |
 | [body-check-outside-the-budget](body-check-outside-the-budget.md) | Each lane's check of a compressed batch took up to 32 MiB outside the memory budget |
 | [clients-batch-default-timestamp](clients-batch-default-timestamp.md) | In a MessageBatch, the default timestamp was the one given to the first message |
+| [close-still-commits-unhandled](close-still-commits-unhandled.md) | A listener's commit in `close()` could still pass messages that were not handled |
+| [core6-deleted-group-takes-its-old-fence](core6-deleted-group-takes-its-old-fence.md) | A deleted group took a commit under its old fence, if that was 0 |
+| [finished-member-keeps-keys](finished-member-keeps-keys.md) | A member that has finished and stays open was given keys that nobody then read |
+| [fix9-commit-after-trim-seek-stores-nothing](fix9-commit-after-trim-seek-stores-nothing.md) | Just after the seek that follows a trim, a commit of earlier work succeeded and stored nothing |
 | [clients-close-commits-unhandled](clients-close-commits-unhandled.md) | With the manual's listener, an exception in the loop committed past messages that were never handled |
 | [clients-example-dead-after-outage](clients-example-dead-after-outage.md) | The dispatch example took no event after an outage of a minute |
 | [clients-java-delete-erases-live-kafka-group](clients-java-delete-erases-live-kafka-group.md) | `weft.groups().delete` erased the offsets of a Kafka group that had running members |

@@ -11,7 +11,7 @@ and a seek of any slot forgot the list.
 **Fix.** Both cases that were found are fixed. A seek no longer forgets the list, and the commit stores where each slot was before that poll (`Share.finishEarlierPolls`). The list splits itself for a parallel stream,
 and each part counts only once the work on its last message has returned. The manual's listener now commits only if the loop's work has ended, so it skips nothing however the list is used.
 
-**Open.** A listener that commits unconditionally, with work that fails after the list was copied. A sorted stream copies it, and so does `forEachOrdered` in a parallel one. No rule in the client can fix that. Take this loop in a `try` with resources:
+**Left open in 0.3.** A listener that commits unconditionally, with work that fails after the list was copied. A sorted stream copies it, and so does `forEachOrdered` in a parallel one. No rule in the client can fix that. Take this loop in a `try` with resources:
 
 ```java
 List<Message> rows = new ArrayList<>(reader.poll(timeout));
@@ -35,7 +35,7 @@ Allowing repeats does not help. These are the rules that need no look at the lis
 Only the last skips nothing, and it withdraws the promise. So the client keeps the first, with a net: where it has seen that the list was not gone through, it leaves that poll out. The net only ever stores less than was asked, so it causes no skip.
 
 **Test.** `PolledMessagesTest`, and in `ReadingManualTest`: `aServiceWhoseWorkFailsSkipsNothing` with a loop that seeks, `norDoesOneThatWorksInAParallelStream` and `theManualsListenerCommitsExactlyWhatWasSavedHoweverTheListIsUsed`.
-`norDoesOneWhoseStreamTakesAllMessagesBeforeItsWorkBegins` and `norDoesOneWhoseWorkFailsOnACopy` are expected to fail. The second makes the same calls as `aListenerThatFinishesCopiedWorkCommitsAllOfItInAClose`,
+`norDoesOneWhoseStreamTakesAllMessagesBeforeItsWorkBegins` and `norDoesOneWhoseWorkFailsOnACopy` were expected to fail. The second makes the same calls as `aListenerThatFinishesCopiedWorkCommitsAllOfItInAClose`,
 but for `isFinished()`, so they are the two runs above.
 
 **Cost.** A parallel stream that leaves parts of the list out, as `skip` can, has its last poll repeated after a close.
@@ -47,3 +47,6 @@ A stream of the client's own could see an exception that passes through `sorted(
 and neither sees `sorted().toList()` with a loop after it.
 
 `close()` could read its caller's bytecode, to see whether it is called from an exception handler. That was not built: it misses a `catch` inside the `try`, Kotlin's `use`, and any framework that closes the reader.
+
+**Fixed in 0.4.** The last row of the table, with a way out: a listener commits a [receipt](receipts.md), and `commit()` in `close()` is refused while anything is uncommitted. The net is gone.
+The tests are `ReadingManualTest.aServiceWhoseWorkFailsSkipsNothing`, with sorted and copied lists too, and `aCommitOfAllInACloseIsRefusedIfWorkMayHaveFailed`.

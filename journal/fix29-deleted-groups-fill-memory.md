@@ -8,6 +8,6 @@
 
 **Fix.** The attempt was undone. Groups with a higher fence keep theirs, as in release 0.2, and the README's limits say what that costs.
 
-**Test.** `OwnOffsetsTest.aJobThatUsesNoFenceLeavesNothingBehind`.
+**Test.** `MemorySharesTest.deletedGroupsLeaveNothingBehindAndStayFenced`.
 
-**Cost.** The bug that the attempt had fixed is open again.
+**Cost.** The bug that the attempt had fixed was open again, until [0.4 shared one fence in each bucket](receipts.md#deleted-groups).

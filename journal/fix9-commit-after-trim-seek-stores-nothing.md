@@ -24,13 +24,13 @@ Two cases remained in which a commit succeeded and counted for no slot at all. R
 
 **Cost.** An application that drops its work at a trim must not commit that work's positions. One that commits only chosen positions can get `FENCED` after its keys have come back, until a new message arrives or it calls `commit()`. It needs a new client.
 
-**Open.** A position that was given both before and after slots began again still counts as the first, [since the two cannot be told apart](leads-idle-position-commit-skips.md).
+**Left open in 0.3.** A position that was given both before and after slots began again still counts as the first, [since the two cannot be told apart](leads-idle-position-commit-skips.md).
 Its commit succeeds and stores nothing for the slots that were gained in between. Messages come again, and none is skipped.
 
 A later recorded history showed it on real processes. A member was handed position 28,103, gained 42 slots, met a trim, dropped its work and was handed 28,103 again.
 It committed 28,104, which was stored for its earlier slots alone. Seven of the gained slots then moved, and their next owner got messages below that position again.
 
-`ChosenCommitTest.aCommitOfAPositionThatWasGivenTwiceStoresTheKeysGainedBetweenOrFails` is expected to fail. It makes the same calls as `aLateCommitAfterTheSeekThatFollowsATrimDoesNotCountForKeysGainedSince`,
+`ChosenCommitTest.aCommitOfAPositionThatWasGivenTwiceStoresTheKeysGainedBetweenOrFails` was expected to fail. It makes the same calls as `aLateCommitAfterTheSeekThatFollowsATrimDoesNotCountForKeysGainedSince`,
 in which storing those slots would skip messages. So a commit that names only a position has three possible outcomes, and each breaks a promise.
 
 | Outcome | What it does |
@@ -44,3 +44,6 @@ The client takes the third, which alone can skip nothing. It fails only where no
 A last review tried [what settled rewinds](fix18-commit-after-rewind-fenced.md): store what the commit would have stored had it come at once. It does not carry over. There both passes had the same slots, so they agree.
 Here the first pass never had the gained slots, and no seek of the application's has passed their messages. That they were handed over is not enough, since their work may have only begun.
 The two tests differ in nothing that the client sees: not in a call, an argument or a time. Only a commit that names its pass, such as by a token that comes with the message, could tell them apart, and that would be a new interface.
+
+**Fixed in 0.4.** That interface is the [receipt](receipts.md). A bare position now takes the second outcome, and fails as `INVALID`.
+The test is `ChosenCommitTest.aPositionThatWasGivenTwiceIsRefusedAndItsReceiptStoresTheKeysGainedBetween`.

@@ -67,11 +67,15 @@ class Membership {
   void commit(History history, Reader reader) {
     try {
       history.event("commit");
-      reader.commit();
+      commitReturned(reader);
       history.event("committed");
     } catch (WeftException e) {
       history.error("commit", e);
     }
+  }
+
+  void commitReturned(Reader reader) {
+    reader.commit();
   }
 
   /** Returns true once the group has committed everything, or false to leave it for a while. */

@@ -2,6 +2,7 @@ import io.weft.client.GroupListener;
 import io.weft.client.Message;
 import io.weft.client.Reader;
 import io.weft.client.ReaderBuilder;
+import io.weft.client.Receipt;
 import io.weft.client.TrimmedException;
 import io.weft.client.WeftException;
 import java.util.ArrayDeque;
@@ -17,8 +18,8 @@ import java.util.Set;
 final class ChoosingMember extends Membership {
   private final Recorder recorder;
 
-  /** The positions of the messages in hand, in the order in which they were returned. */
-  private final Deque<Long> inHand = new ArrayDeque<>();
+  /** The receipts of the messages in hand, in the order in which they were returned. */
+  private final Deque<Receipt> inHand = new ArrayDeque<>();
 
   ChoosingMember(Recorder recorder, Random random) {
     super(recorder, random);
@@ -66,7 +67,7 @@ final class ChoosingMember extends Membership {
       throw e;
     }
     history.event("slots", messages.stream().map(Message::slot).distinct().toArray());
-    messages.forEach(message -> inHand.add(message.position()));
+    messages.forEach(message -> inHand.add(message.receipt()));
     return messages;
   }
 
@@ -80,13 +81,13 @@ final class ChoosingMember extends Membership {
     if (count == 0) {
       return;
     }
-    long last = 0;
+    Receipt last = null;
     for (int i = 0; i < count; i++) {
       last = inHand.remove();
     }
     try {
       history.event("commit", inHand.size());
-      reader.commit(last + 1);
+      reader.commit(last);
     } catch (WeftException e) {
       history.error("commit", e);
     }
@@ -95,5 +96,10 @@ final class ChoosingMember extends Membership {
   private void commitAll(History history, Reader reader) {
     inHand.clear();
     super.commit(history, reader);
+  }
+
+  @Override
+  void commitReturned(Reader reader) {
+    reader.commit(reader.receipt());
   }
 }

@@ -2,6 +2,7 @@ package io.weft.client;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.client.read.Chunk;
+import io.weft.client.read.Share;
 import io.weft.protocol.batch.BatchReader;
 import io.weft.protocol.batch.Body;
 import io.weft.protocol.batch.Compression;
@@ -20,6 +21,7 @@ final class Cursor implements MessageView {
     private final BatchReader batch = new BatchReader();
     private final BufferView keyView = new BufferView();
     private final BufferView valueView = new BufferView();
+    private final Share share;
     private @Nullable Chunk chunk;
     private @Nullable Body body;
     private Filter filter = Filter.ALL;
@@ -35,6 +37,10 @@ final class Cursor implements MessageView {
     /** Keeps the compiler from dropping the reads ahead. */
     @SuppressWarnings("UnusedVariable")
     private int sink;
+
+    Cursor(Share share) {
+        this.share = share;
+    }
 
     /** Chunks may hold messages that a reader does not want. */
     void use(Filter wanted) {
@@ -163,6 +169,11 @@ final class Cursor implements MessageView {
     }
 
     @Override
+    public Receipt receipt() {
+        return new Receipt(share.pass(), position + 1);
+    }
+
+    @Override
     public Message toMessage() {
         return new Message(
                 position,
@@ -173,7 +184,8 @@ final class Cursor implements MessageView {
                 timestamp(),
                 publisher(),
                 routing(),
-                partition());
+                partition(),
+                receipt());
     }
 
     private Body body() {

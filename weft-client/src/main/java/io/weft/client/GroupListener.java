@@ -16,7 +16,7 @@ public interface GroupListener {
     /**
      * These slots pass to another member once this returns, or after the session timeout. So finish the work on them here,
      * and commit. A commit that is asked for here takes effect first, even if it is not waited for. A close after an
-     * exception calls this too, so do not commit if the work has failed.
+     * exception calls this too, so commit the {@link Receipt} of the last work that ended.
      */
     default void onRevoked(Reader reader, Set<Integer> slots) {}
 

@@ -169,7 +169,8 @@ public final class Groups {
      * Stores offsets under names of the caller's choice, all or none, for a program that divides the work itself. They
      * are apart from the positions of the group's readers. A negative offset removes its name.
      *
-     * @param fence a commit fails as {@code FENCED} if an earlier one had a higher fence
+     * @param fence a commit fails as {@code FENCED} if an earlier one had a higher fence. One that creates the group also does
+     *     unless its fence is above those of all deleted groups of its bucket, so begin with {@link #fence}
      */
     public void commitOffsets(String group, long fence, Map<String, GroupInfo.Offset> offsets) {
         weft.await(commitOffsetsAsync(group, fence, offsets));
@@ -186,7 +187,14 @@ public final class Groups {
         return turns.take(checkName(group), () -> change(revision -> new CommitOffsets(group, fence, named, revision)));
     }
 
-    /** A fence that {@link #commitOffsets} accepts and no earlier commit has passed, also if there is no such group. */
+    /**
+     * A fence that {@link #commitOffsets} accepts and no earlier commit has passed, also if there is no such group. Add one to replace
+     * the process that commits now.
+     */
+    public long fence(String group) {
+        return weft.await(fenceAsync(group));
+    }
+
     public CompletableFuture<Long> fenceAsync(String group) {
         return ask(new ReadFence(checkName(group))).thenApply(GroupMessages.Fence::fence);
     }

@@ -41,7 +41,10 @@ public final class Log {
     }
 
     public CompletableFuture<Bounds> boundsAsync() {
-        return ask(new AskBounds()).thenApply(bounds -> new Bounds(bounds.start(), bounds.end()));
+        return ask(new AskBounds()).thenApply(bounds -> {
+            weft.lastEnd.accumulateAndGet(bounds.end(), Math::max);
+            return new Bounds(bounds.start(), bounds.end());
+        });
     }
 
     /** The first kept position that was ordered at or after a time, by the cluster's clock, or else the end. */

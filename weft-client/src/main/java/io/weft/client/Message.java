@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param publisher the identity of its publisher
  * @param routing the number that decides its group slot: the hash of its key, unless its publisher gave another
  * @param partition the Kafka partition that its publisher gave, or {@link Publisher#BY_ROUTING}
+ * @param receipt commits this message and all that its reader returned before it. It does not count for {@link #equals}
  */
 public record Message(
         long position,
@@ -25,7 +26,22 @@ public record Message(
         long timestamp,
         long publisher,
         int routing,
-        int partition) {
+        int partition,
+        Receipt receipt) {
+    /** One that no reader has returned, so that none takes its receipt. */
+    public Message(
+            long position,
+            String topic,
+            byte @Nullable [] key,
+            byte @Nullable [] value,
+            List<Header> headers,
+            long timestamp,
+            long publisher,
+            int routing,
+            int partition) {
+        this(position, topic, key, value, headers, timestamp, publisher, routing, partition, Receipt.NONE);
+    }
+
     /** One whose routing number decides its partition. */
     public Message(
             long position,
@@ -38,6 +54,7 @@ public record Message(
             int routing) {
         this(position, topic, key, value, headers, timestamp, publisher, routing, Publisher.BY_ROUTING);
     }
+
     /** The slot, from 0 to 255, of the messages with this key that were given no routing number of their own. */
     public static int slotOf(byte[] key) {
         return Slots.ofRouting(Routing.ofKey(key));

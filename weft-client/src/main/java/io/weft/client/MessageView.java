@@ -47,6 +47,9 @@ public interface MessageView {
         return Slots.ofRouting(routing());
     }
 
+    /** It stays valid. */
+    Receipt receipt();
+
     /** A copy that stays valid. */
     Message toMessage();
 }

@@ -1,10 +1,10 @@
 package io.weft.client;
 
-import io.weft.client.context.Call;
 import io.weft.client.read.Ending;
 import io.weft.client.read.Floors;
 import io.weft.client.read.Inbox;
 import io.weft.client.read.Membership;
+import io.weft.client.read.Pass;
 import io.weft.client.read.ReadLoop;
 import io.weft.client.read.ReadOptions;
 import io.weft.client.read.Share;
@@ -12,14 +12,11 @@ import io.weft.client.read.Subscription;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages.Assignment;
-import io.weft.protocol.group.GroupMessages.Progress;
 import io.weft.protocol.net.Principal;
-import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -47,10 +44,11 @@ public final class Reader implements AutoCloseable {
     private final long until;
     private volatile Runnable onNews = () -> {};
     private final Inbox inbox = new Inbox(() -> onNews.run());
-    private final Cursor cursor = new Cursor();
+    private final Cursor cursor;
     private final Share share;
     private final Floors floors;
     private final Delivery delivery;
+    private final @Nullable Commits commits;
     private final Announcer announcer;
     private final @Nullable Membership membership;
     private @Nullable Subscription subscription;
@@ -64,8 +62,11 @@ public final class Reader implements AutoCloseable {
     /** Where the log began, if the last poll threw because the next position had been deleted. */
     private long keptPosition = NOWHERE;
 
-    /** What the last poll returned, if that was a list with messages. */
-    private @Nullable PolledMessages inHand;
+    /** The pass whose end the group has been told of. */
+    private Pass finishedPass = Pass.NONE;
+
+    /** Whether {@link #position} has been called since the last poll. */
+    private boolean watched;
 
     private boolean polled;
     private boolean polling;
@@ -79,9 +80,11 @@ public final class Reader implements AutoCloseable {
         this.options = options;
         this.until = until;
         this.share = new Share(options.slots());
+        this.cursor = new Cursor(share);
         this.delivery = new Delivery(inbox, cursor, share, floors, kept -> keptPosition = kept);
         this.announcer = new Announcer(this, listener);
         this.membership = options.group().isEmpty() ? null : new Membership(home, options, inbox, until);
+        this.commits = membership == null ? null : new Commits(share, cursor, home, membership, () -> soughtPosition);
     }
 
     static CompletableFuture<Reader> open(
@@ -108,6 +111,9 @@ public final class Reader implements AutoCloseable {
      * Returns the next messages, a few MiB at most, and waits up to the timeout if there are none yet. If it throws, the
      * next poll begins with the same message.
      *
+     * <p>If you have asked for {@link #position} since the last poll, it also returns when that gets to the end which {@link
+     * Log#bounds} last gave this client. So a loop that catches up does not wait if the last messages are not for this reader.
+     *
      * @throws TrimmedException if a message that it has yet to return has been deleted
      * @throws UnreadableException if the next message was published damaged
      * @throws WeftException if it lacks a right, or was sent past the end of the log
@@ -122,29 +128,23 @@ public final class Reader implements AutoCloseable {
 
     /** Polls for copies. They count as handed to the application only once all have been made. */
     List<Message> copy(Duration timeout, int maxMessages, Function<MessageView, Message> copier) {
-        PolledMessages messages = new PolledMessages();
-        Predicate<MessageView> gather = view -> {
-            messages.gather(copier.apply(view));
-            return messages.heapBytes() < Delivery.POLL_BYTES;
-        };
+        Copies copies = new Copies();
+        List<Message> messages = copies.messages;
         try {
-            read(timeout, maxMessages, gather);
+            read(timeout, maxMessages, view -> copies.add(copier.apply(view)));
         } catch (UnreadableException e) {
             if (messages.isEmpty()) {
                 throw e;
             }
         } catch (RuntimeException | Error e) {
             if (!messages.isEmpty()) {
+                long first = messages.get(0).position();
                 messages.clear();
-                subscribe(messages.firstPosition(), false);
+                subscribe(first, false);
             }
             throw e;
         }
-        if (!messages.isEmpty()) {
-            share.hand(messages.firstPosition());
-            share.hand(messages.get(messages.size() - 1).position());
-            inHand = messages;
-        }
+        messages.forEach(message -> share.hand(message.slot(), message.position()));
         return messages;
     }
 
@@ -158,7 +158,7 @@ public final class Reader implements AutoCloseable {
 
     public int poll(Duration timeout, int maxMessages, Consumer<MessageView> handler) {
         return read(timeout, maxMessages, view -> {
-            share.hand(view.position());
+            share.hand(view.slot(), view.position());
             handler.accept(view);
             return true;
         });
@@ -177,8 +177,8 @@ public final class Reader implements AutoCloseable {
         long startNs = home.loop().nowNs();
         polling = true;
         polled = true;
-        inHand = null;
-        share.onPoll();
+        long goal = watched && weft.lastEnd.get() > cursor.position() ? weft.lastEnd.get() : Long.MAX_VALUE;
+        watched = false;
         keptPosition = NOWHERE;
         toldPosition = NOWHERE;
         try {
@@ -192,7 +192,7 @@ public final class Reader implements AutoCloseable {
                 boolean held = membership != null && !membership.hasLease();
                 boolean waits = held || floors.isAwaited();
                 int count = waits ? 0 : delivery.deliver(maxMessages, taker);
-                if (count > 0 || isAtEnd()) {
+                if (noteEnd() || count > 0 || cursor.position() >= goal) {
                     return count;
                 }
                 checkEnding();
@@ -210,8 +210,14 @@ public final class Reader implements AutoCloseable {
     /** Every wanted message below this position has been returned. It also moves over messages that are not wanted. */
     public long position() {
         share.tell(cursor.position());
+        watched = !polling;
         toldPosition = polled && !polling ? cursor.position() : NOWHERE;
         return cursor.position();
+    }
+
+    /** The receipt for all that has been returned so far. After a poll, that is the poll's receipt. */
+    public Receipt receipt() {
+        return new Receipt(share.pass(), cursor.position());
     }
 
     /**
@@ -222,7 +228,7 @@ public final class Reader implements AutoCloseable {
         if (cursor.position() == until) {
             share.tell(until);
         }
-        return isAtEnd();
+        return noteEnd();
     }
 
     /** False for a standby, and for a member that has no keys for the moment. It changes only during a poll. */
@@ -272,11 +278,11 @@ public final class Reader implements AutoCloseable {
     }
 
     /**
-     * Stores, for the group, that every message returned so far has been dealt with. From the listener in a {@link
-     * #close}, that leaves out the last poll's list, if a loop over it was left early or none has begun.
+     * Stores, for the group, that every message returned so far has been dealt with.
      *
      * @throws WeftException as {@code FENCED} if the group has given some of those messages to another member, or as
-     *     {@code UNREACHABLE} or {@code UNAVAILABLE} if it is not known whether they were stored. It can go on polling
+     *     {@code UNREACHABLE} or {@code UNAVAILABLE} if it is not known whether they were stored. It can go on polling. From the
+     *     listener in a {@link #close}, it fails as {@code INVALID} if any message is uncommitted: commit a receipt there
      */
     public void commit() {
         weft.await(commitAsync());
@@ -284,11 +290,22 @@ public final class Reader implements AutoCloseable {
 
     /** Commits take effect in the order in which they were asked for. */
     public CompletableFuture<Void> commitAsync() {
-        checkInGroup();
-        boolean unfinished = closing && inHand != null && !inHand.isGoneThrough();
-        List<Progress> progress =
-                unfinished ? share.finishEarlierPolls(cursor.position()) : share.finishAll(cursor.position());
-        return progress.isEmpty() ? CompletableFuture.completedFuture(null) : store(progress);
+        return commits().all(closing);
+    }
+
+    /**
+     * Stores that all that was returned up to a receipt has been dealt with. That counts for those of its slots that the reader has
+     * held ever since, and not sought back. Receipts may come in any order, and no key's position moves back.
+     *
+     * @throws IllegalArgumentException if another reader gave it
+     * @throws WeftException as {@link #commit()} does, and as {@code FENCED} if it counts for none of its slots
+     */
+    public void commit(Receipt receipt) {
+        weft.await(commitAsync(receipt));
+    }
+
+    public CompletableFuture<Void> commitAsync(Receipt receipt) {
+        return commits().upTo(receipt);
     }
 
     /**
@@ -299,23 +316,15 @@ public final class Reader implements AutoCloseable {
      *
      * @throws IllegalArgumentException if the reader has not got that far, or not since a seek back
      * @throws WeftException as {@link #commit()} does, and as {@code FENCED} if none of the keys that it had then is left,
-     *     or all have begun again
+     *     or all have begun again. It fails as {@code INVALID} if the position may be from before or after keys were gained.
+     *     {@link #commit(Receipt)} never has that doubt
      */
     public void commit(long position) {
         weft.await(commitAsync(position));
     }
 
     public CompletableFuture<Void> commitAsync(long position) {
-        checkInGroup();
-        boolean inHandler = polling && !announcer.isCalling();
-        List<Progress> progress = share.finishUpTo(checkPosition(position), cursor.position(), inHandler);
-        return progress.isEmpty()
-                ? CompletableFuture.failedFuture(new WeftException(
-                        Failure.Code.FENCED,
-                        "the keys that this reader had at position " + position
-                                + " have gone to another member, or have begun again, so nothing was stored:"
-                                + " drop the work from then, and call commit() once the rest is done"))
-                : store(progress);
+        return commits().upTo(checkPosition(position), announcer.isCalling());
     }
 
     /** Makes the poll that is waiting, or else the next one that would wait, return. Any thread may call it. */
@@ -378,14 +387,15 @@ public final class Reader implements AutoCloseable {
         }
     }
 
-    private CompletableFuture<Void> store(List<Progress> progress) {
-        Call<Done> commit = Objects.requireNonNull(membership)
-                .commit(Objects.requireNonNull(share.assignment()), progress, cursor.position() <= soughtPosition);
-        return Weft.start(home.loop(), commit).thenAccept(done -> {});
-    }
-
-    private boolean isAtEnd() {
-        return cursor.position() >= until && !share.awaitsSlotsBelow(until, inbox.peekAssignment());
+    /** Returns whether it is at its end. The group hears of each change, so that it gives keys to members that still poll. */
+    private boolean noteEnd() {
+        boolean atEnd = cursor.position() >= until && !share.awaitsSlotsBelow(until, inbox.peekAssignment());
+        Pass finished = atEnd ? share.pass() : Pass.NONE;
+        if (membership != null && finished != finishedPass && !closed) {
+            finishedPass = finished;
+            membership.setFinished(atEnd ? share.assignment() : null);
+        }
+        return atEnd;
     }
 
     private void adoptAssignment() {
@@ -394,7 +404,6 @@ public final class Reader implements AutoCloseable {
             return;
         }
         Slots lost = share.lostBy(next);
-        share.abandon(lost);
         announcer.lose(lost);
         share.disown(lost);
         announcer.revoke(share.revokedBy(next));
@@ -452,11 +461,12 @@ public final class Reader implements AutoCloseable {
         return leftNs < 0 ? options.stallTimeoutNs() : leftNs;
     }
 
-    private void checkInGroup() {
+    private Commits commits() {
         checkOpen();
-        if (membership == null) {
+        if (commits == null) {
             throw new IllegalStateException("only a reader in a group can commit: open it with group(name)");
         }
+        return commits;
     }
 
     private static long checkPosition(long position) {

@@ -24,6 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
 
 /**
@@ -39,6 +40,9 @@ import java.util.function.ToLongFunction;
  */
 public final class Weft implements AutoCloseable {
     private static final long REQUEST_TIMEOUT_NS = 10_000_000_000L;
+
+    /** The highest end of the log that {@link Log#bounds} has given. */
+    final AtomicLong lastEnd = new AtomicLong();
 
     private final Turns groupTurns = new Turns();
     private final Turns adminTurns = new Turns();

@@ -110,7 +110,7 @@ public final class Node {
             Broker.start(host, agent, pusher);
         }
         if (roles.contains(Role.SEQUENCER)) {
-            Sequencer.start(host, agent, epochs, new Coordinator(), root);
+            Sequencer.start(host, agent, epochs, groups(), root);
             Indexers.start(host, agent, epochs);
         }
         Broker.addFrontRoutes(front);
@@ -218,7 +218,11 @@ public final class Node {
         root.add(new InheritedTotals(root.state(), table));
         root.add(new CommitCounts(root.state()));
         root.add(new Trims(root.state(), catalog, index, lags, table::trimCommand));
-        root.add(new Recovery(host, agent, root, catalog, checkpoints, log, index, new Coordinator()));
+        root.add(new Recovery(host, agent, root, catalog, checkpoints, log, index, groups()));
         BackupSource.addTo(root, catalog);
+    }
+
+    private Coordinator groups() {
+        return new Coordinator(() -> agent.format() >= 4);
     }
 }

@@ -94,7 +94,7 @@ public final class Dispatch implements AutoCloseable {
                 throw new IllegalStateException("this replica has been closed");
             }
             try {
-                for (Message message : reader.poll(Duration.ofMillis(10))) {
+                for (Message message : reader.poll(Duration.ofSeconds(1))) {
                     byte[] id = message.value();
                     if (id != null) {
                         board.apply(message.topic(), new String(id, UTF_8));

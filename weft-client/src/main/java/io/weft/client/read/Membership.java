@@ -6,6 +6,7 @@ import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages.Assignment;
 import io.weft.protocol.group.GroupMessages.CommitSlots;
 import io.weft.protocol.group.GroupMessages.DescribeGroup;
+import io.weft.protocol.group.GroupMessages.FinishMember;
 import io.weft.protocol.group.GroupMessages.GroupState;
 import io.weft.protocol.group.GroupMessages.JoinAt;
 import io.weft.protocol.group.GroupMessages.JoinGroup;
@@ -68,6 +69,14 @@ public final class Membership {
     private volatile long readScope = Principal.UNKNOWN_SCOPE;
     private boolean describing;
     private volatile boolean groupHasFinished;
+
+    /** The assignment whose slots the application has read to its end, if it has. */
+    private @Nullable Assignment finished;
+
+    /** What the group has on record of that, or null if that is not known. */
+    private @Nullable Long reportedFinish = FinishMember.READING;
+
+    private boolean reporting;
 
     /** A commit replaces what an earlier one stores, and fares as that would, if both agree in all of this. */
     private record Subject(long member, long generation, Slots slots, boolean check) {}
@@ -139,6 +148,14 @@ public final class Membership {
         return (onDone, onFailure) -> steps.add(null, release, onDone, onFailure);
     }
 
+    /** Has the group told that the application has read an assignment's slots to its end, or with null that it reads on. */
+    public void setFinished(@Nullable Assignment under) {
+        loop.execute(() -> {
+            finished = under;
+            reportFinish();
+        });
+    }
+
     public Call<Done> leave() {
         Steps.Action leave = (leftNs, onDone, onFailure) ->
                 home.client().ask(new LeaveGroup(options.group(), member), LEAVE_TIMEOUT_NS, onDone, onFailure);
@@ -150,6 +167,34 @@ public final class Membership {
             }
             steps.add(null, leave, onDone, onFailure);
         };
+    }
+
+    /** A report that fails, as all do until an upgrade has ended, is made again after the next heartbeat. */
+    private void reportFinish() {
+        long sender = member;
+        long generation =
+                finished != null && finished.member() == sender ? finished.generation() : FinishMember.READING;
+        if (reporting || leaving || latest == null || Objects.equals(reportedFinish, generation)) {
+            return;
+        }
+        reporting = true;
+        reportedFinish = null;
+        Steps.Action report = (leftNs, onDone, onFailure) -> home.client()
+                .ask(
+                        new FinishMember(options.group(), sender, ++sequence, generation),
+                        beatTimeoutNs(),
+                        onDone,
+                        onFailure);
+        Consumer<Done> onReported = done -> {
+            reporting = false;
+            reportedFinish = sender == member ? generation : FinishMember.READING;
+            reportFinish();
+        };
+        steps.add(null, report, onReported, failure -> reporting = false);
+    }
+
+    private long beatTimeoutNs() {
+        return Math.max(timeoutNs, LEAST_BEAT_TIMEOUT_NS);
     }
 
     private Steps.Action ifInLog(List<Progress> progress, Steps.Action store) {
@@ -218,7 +263,7 @@ public final class Membership {
                 beat();
             }
         };
-        home.client().ask(keep, Math.max(timeoutNs, LEAST_BEAT_TIMEOUT_NS), onNews, this::onTrouble);
+        home.client().ask(keep, beatTimeoutNs(), onNews, this::onTrouble);
     }
 
     private void hear(long sentNs, News news) {
@@ -240,6 +285,7 @@ public final class Membership {
         if (until != Long.MAX_VALUE && latest != null && latest.slots().isEmpty() && !describing && !groupHasFinished) {
             askIfGroupHasFinished();
         }
+        reportFinish();
         beatLater();
     }
 
@@ -264,6 +310,7 @@ public final class Membership {
         if (failure.code() == Failure.Code.FENCED && lost != null) {
             latest = null;
             member = newIdentity();
+            reportedFinish = FinishMember.READING;
             inbox.assign(new Assignment(member, 0, Slots.NONE, Slots.NONE, lost.positions(), lost.since()));
         } else if (!failure.isPassing()) {
             inbox.failForGood(new Ending.Failed(failure));

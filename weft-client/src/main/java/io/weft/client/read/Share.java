@@ -4,6 +4,9 @@ import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages.Assignment;
 import io.weft.protocol.group.GroupMessages.Progress;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -13,28 +16,21 @@ import org.jspecify.annotations.Nullable;
  * It belongs to the application's thread.
  *
  * <p>It keeps true that no commit passes a message that the application has not said it has dealt with, except by a seek.
- * Where a commit can mean two things, it stores the lesser.
+ * A commit that can mean two things stores neither.
  */
 public final class Share {
     private final long[] floors = new long[Slots.COUNT];
     /** Below these, the application has said that all is dealt with, or the slot was another's. */
     private final long[] done = new long[Slots.COUNT];
-    /** Where the group stands by this reader's last commit, or stood when the slot came. A seek leaves it alone. */
-    private final long[] committed = new long[Slots.COUNT];
+    /** The end of each slot's last message that the application was handed. */
+    private final long[] handed = new long[Slots.COUNT];
     /** For each slot, the pass since which it has been held without a break. */
     private final long[] heldSince = new long[Slots.COUNT];
     /** The same, and not been sought. */
     private final long[] readSince = new long[Slots.COUNT];
 
-    /** The floors when the last poll handed over its first message. A later seek raises them past that poll. */
-    private final long[] floorsBeforePoll = new long[Slots.COUNT];
-
     private final Passes passes = new Passes();
-    /** The position of that message, or negative if the last poll had none. */
-    private long firstOfPoll = -1;
-
-    private long passOfPoll;
-    private long lastHanded = -1;
+    private Pass pass = new Pass(this, 0, Slots.NONE, floors);
     private Slots slots;
     private Slots lost = Slots.NONE;
     private @Nullable Assignment assignment;
@@ -56,25 +52,20 @@ public final class Share {
         return position >= floors[Slots.ofRouting(routing)];
     }
 
-    public void onPoll() {
-        firstOfPoll = -1;
+    public Pass pass() {
+        return pass;
     }
 
-    /** The application has been handed the message at this position, and those before it. */
-    public void hand(long position) {
-        if (firstOfPoll < 0 && assignment != null) {
-            firstOfPoll = position;
-            passOfPoll = passes.current().number;
-            System.arraycopy(floors, 0, floorsBeforePoll, 0, Slots.COUNT);
-        }
-        lastHanded = position;
-        passes.current().hand(position + 1);
+    /** The application has been handed the message at this position. */
+    public void hand(int slot, long position) {
+        handed[slot] = position + 1;
+        passes.hand(position);
     }
 
     /** The application has learnt that reading has got to this position, and so may commit it at any later time. */
     public void tell(long position) {
         if (assignment != null && !slots.isEmpty()) {
-            passes.current().tell(position);
+            passes.tell(position);
         }
     }
 
@@ -82,7 +73,7 @@ public final class Share {
     public void seek(Slots moved, long position, long reached) {
         slots.stream().forEach(slot -> floors[slot] = Math.max(floors[slot], reached));
         moved.stream().forEach(slot -> begin(slot, position));
-        passes.begin(reached, slots, floors, lowest());
+        beginPass(reached);
         if (moved.equals(slots)) {
             passes.onAllSought();
         }
@@ -97,14 +88,14 @@ public final class Share {
             done[slot] = Math.max(done[slot], position);
             floors[slot] = done[slot];
         });
-        passes.begin(reached, slots, floors, lowest());
+        beginPass(reached);
     }
 
     /** Has the slots that are ahead of where reading has got to go back there, or to what has been dealt with. */
     public void repeatUncommitted(long reached) {
         if (slots.stream().anyMatch(slot -> floors[slot] > Math.max(done[slot], reached))) {
             slots.stream().forEach(slot -> floors[slot] = Math.max(done[slot], reached));
-            passes.begin(reached, slots, floors, lowest());
+            beginPass(reached);
         }
     }
 
@@ -132,11 +123,6 @@ public final class Share {
                                 || (latest.slots().has(slot) && !hasOwnedAllAlong(slot, latest)));
     }
 
-    /** The application may drop its work on these slots, so what it commits of that later says nothing of them. */
-    public void abandon(Slots gone) {
-        passes.abandon(gone);
-    }
-
     /** Leaves slots out of commits until the next assignment is adopted, so that those are not fenced for them. */
     public void disown(Slots gone) {
         lost = gone;
@@ -150,15 +136,13 @@ public final class Share {
         Slots kept = Slots.where(slot -> next.slots().has(slot) && hasOwnedAllAlong(slot, next));
         boolean changed = slots.isEmpty() || !kept.equals(slots) || !kept.equals(next.slots());
         if (changed) {
-            abandon(slots.without(kept));
             kept.stream().forEach(slot -> floors[slot] = Math.max(floors[slot], position));
             Slots.ALL.without(kept).stream().forEach(slot -> {
-                committed[slot] = next.positions()[slot];
-                heldSince[slot] = passes.current().number + 1;
-                begin(slot, committed[slot]);
+                heldSince[slot] = pass.number() + 1;
+                begin(slot, next.positions()[slot]);
             });
             slots = next.slots();
-            passes.begin(position, slots, floors, lowest());
+            beginPass(position);
         }
         lost = Slots.NONE;
         assignment = next;
@@ -178,48 +162,59 @@ public final class Share {
         return floors().max().orElseThrow();
     }
 
-    /** What to commit when all that has been returned, which is all below a position, has been dealt with. */
-    public List<Progress> finishAll(long position) {
-        passes.finishUpTo(passes.current(), position);
-        slots.stream().forEach(slot -> done[slot] = Math.max(done[slot], Math.max(floors[slot], position)));
-        return commit(slots.without(lost));
-    }
-
-    /** The same without the last poll's messages, except for those that have been committed or that a seek has passed. */
-    public List<Progress> finishEarlierPolls(long position) {
-        if (firstOfPoll < 0) {
-            return finishAll(position);
-        }
-        slots.stream()
-                .filter(slot -> readSince[slot] <= passOfPoll)
-                .forEach(slot -> done[slot] = Math.max(done[slot], Math.max(floorsBeforePoll[slot], firstOfPoll)));
-        return commit(slots.without(lost));
+    /** Whether it has handed over messages below a position that the application has not said it has dealt with. */
+    public boolean hasUnfinished(long position) {
+        return slots.stream().anyMatch(slot -> done[slot] < Math.min(handed[slot], Math.max(floors[slot], position)));
     }
 
     /**
-     * What to commit when all that was returned before a position was passed has been dealt with. It is empty if each slot
-     * that it had then has gone, or has begun again and not got that far. So it is if slots were lost with that work
-     * in hand and the position counts for none, unless a refusal would take the application out of a handler, or out of
-     * a loop over later messages.
+     * What to commit when all that was handed over before a pass got to a position has been dealt with. That counts for the slots
+     * which have been held ever since, and not sought back.
      */
-    public List<Progress> finishUpTo(long position, long reached, boolean inHandler) {
-        Slots held = slots.without(lost);
-        Pass pass = passes.find(position, reached);
-        if (pass == null) {
-            return commit(held);
+    public List<Progress> finish(Pass of, long position) {
+        if (!of.isOf(this)) {
+            throw new IllegalArgumentException(
+                    "this reader did not give that receipt: commit it with the one that did");
         }
-        passes.finishUpTo(pass, position);
-        Slots meant = Slots.where(slot ->
-                held.has(slot) && (readSince[slot] <= pass.number || (pass.had(slot) && hasReached(slot, position))));
-        // Whichever pass the position is from, committing it then would have stored it for the slots held all along.
-        // For a slot that has been away, it must hold from where the group stands now.
-        meant.stream()
-                .filter(slot ->
-                        heldSince[slot] <= pass.number || pass.covers(slot, Math.max(done[slot], committed[slot])))
-                .forEach(slot -> done[slot] = Math.max(done[slot], position));
-        boolean counted = meant.stream().anyMatch(slot -> done[slot] >= position);
-        boolean refused = !counted && meant.stream().anyMatch(pass::abandoned) && !inHandler && position > lastHanded;
-        return refused ? List.of() : commit(meant);
+        passes.finishUpTo(of.number(), position);
+        Slots meant = heldSince(of.number(), slot -> position <= done[slot]);
+        return commit(meant, slot -> readSince[slot] <= of.number() ? Math.max(of.floor(slot), position) : position);
+    }
+
+    /**
+     * The same for a position whose pass is not named. A slot that was sought back counts once reading has got that far again. The
+     * result is absent if it matters which pass is meant, and that cannot be told.
+     *
+     * @param mayHaveDropped whether the application has just been told to drop work
+     */
+    public Optional<List<Progress>> finishUpTo(long position, long reached, boolean mayHaveDropped) {
+        Passes.Range from = passes.find(position, reached);
+        if (from == null) {
+            return Optional.of(commit(slots.without(lost), slot -> done[slot]));
+        }
+        passes.finishUpTo(from.first(), position);
+        Slots least = heldSince(from.first(), slot -> hasReached(slot, position));
+        Slots most = heldSince(from.last(), slot -> hasReached(slot, position));
+        if (most.without(least).stream().anyMatch(slot -> done[slot] < position)) {
+            return Optional.empty();
+        }
+        if (from.first() == pass.number() && !mayHaveDropped) {
+            passes.settle(position);
+        }
+        return Optional.of(commit(most, slot -> position));
+    }
+
+    /** The slots that it has had since a pass. Those that were sought since must pass a test. */
+    private Slots heldSince(long number, IntPredicate ifSought) {
+        return Slots.where(slot -> slots.has(slot)
+                && !lost.has(slot)
+                && heldSince[slot] <= number
+                && (readSince[slot] <= number || ifSought.test(slot)));
+    }
+
+    private void beginPass(long reached) {
+        pass = new Pass(this, pass.number() + 1, slots, floors);
+        passes.begin(reached, pass.number(), lowest());
     }
 
     private boolean hasReached(int slot, long position) {
@@ -239,15 +234,16 @@ public final class Share {
     private void begin(int slot, long position) {
         floors[slot] = position;
         done[slot] = position;
-        readSince[slot] = passes.current().number + 1;
+        handed[slot] = 0;
+        readSince[slot] = pass.number() + 1;
     }
 
     private LongStream floors() {
         return (slots.isEmpty() ? Slots.ALL : slots).stream().mapToLong(slot -> floors[slot]);
     }
 
-    private List<Progress> commit(Slots of) {
-        of.stream().forEach(slot -> committed[slot] = done[slot]);
+    private List<Progress> commit(Slots of, IntToLongFunction upTo) {
+        of.stream().forEach(slot -> done[slot] = Math.max(done[slot], upTo.applyAsLong(slot)));
         return of.stream()
                 .mapToLong(slot -> done[slot])
                 .distinct()

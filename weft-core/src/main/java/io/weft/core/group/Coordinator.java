@@ -16,6 +16,7 @@ import io.weft.protocol.group.GroupMessages.CommitSlots;
 import io.weft.protocol.group.GroupMessages.DeleteGroup;
 import io.weft.protocol.group.GroupMessages.DescribeGroup;
 import io.weft.protocol.group.GroupMessages.Fence;
+import io.weft.protocol.group.GroupMessages.FinishMember;
 import io.weft.protocol.group.GroupMessages.GroupNames;
 import io.weft.protocol.group.GroupMessages.GroupRequest;
 import io.weft.protocol.group.GroupMessages.GroupState;
@@ -29,6 +30,7 @@ import io.weft.protocol.group.GroupMessages.Offset;
 import io.weft.protocol.group.GroupMessages.ReadFence;
 import io.weft.protocol.group.GroupMessages.ReleaseSlots;
 import io.weft.protocol.group.GroupMessages.ResetGroup;
+import io.weft.protocol.group.GroupMessages.ShareFences;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.wire.Added;
@@ -39,6 +41,7 @@ import io.weft.protocol.wire.Tag;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,8 +64,12 @@ public final class Coordinator implements Tenant<GroupTable> {
     /** A list of groups ends with the bucket that takes its names past this. */
     private static final int LIST_CHARS = 128 << 10;
 
-    /** Once a bucket keeps this many deleted groups' fences, Kafka's groups share that of the forgotten ones. */
-    private static final int OWN_FENCES = 8;
+    private final BooleanSupplier upgraded;
+
+    /** {@code upgraded} tells any thread whether the cluster has format 4. */
+    public Coordinator(BooleanSupplier upgraded) {
+        this.upgraded = upgraded;
+    }
 
     /**
      * Asks one shard for the groups in its buckets, or in the first of those. Unless {@code commitsTo} is 0, it names only those
@@ -133,9 +140,10 @@ public final class Coordinator implements Tenant<GroupTable> {
             return commit(bucket, limited.commit());
         });
         route(routes, lane, ReleaseSlots.class, Coordinator::release);
+        route(routes, lane, FinishMember.class, Coordinator::finish);
         route(routes, lane, LeaveGroup.class, Coordinator::leave);
         route(routes, lane, ResetGroup.class, Coordinator::reset);
-        route(routes, lane, DeleteGroup.class, this::delete);
+        route(routes, lane, DeleteGroup.class, Coordinator::delete);
         route(routes, lane, CommitOffsets.class, Coordinator::commitOffsets);
         route(routes, lane, DescribeGroup.class, Coordinator::describe);
         route(routes, lane, DescribeReading.class, (bucket, describe) -> {
@@ -156,7 +164,7 @@ public final class Coordinator implements Tenant<GroupTable> {
                 ListBuckets.class, (ListBuckets request, Reply<GroupNames> reply) -> list(lane, request, reply));
     }
 
-    private static <R, Q extends GroupRequest<R>> void route(
+    private <R, Q extends GroupRequest<R>> void route(
             Routes routes, Lane<GroupTable> lane, Class<Q> type, BiFunction<Owned<GroupTable>, Q, R> handler) {
         routes.onRequest(type, (Q request, Reply<R> reply) -> {
             Owned<GroupTable> bucket = lane.bucket(Buckets.ofName(request.group()));
@@ -167,6 +175,7 @@ public final class Coordinator implements Tenant<GroupTable> {
                 refuseForNow(lane, reply);
                 return;
             }
+            shareFences(bucket, request);
             try {
                 R answer = handler.apply(bucket, request);
                 if (answer instanceof News news && news.assignment() == null) {
@@ -178,6 +187,14 @@ public final class Coordinator implements Tenant<GroupTable> {
                 bucket.refuse(reply, refusal.failure());
             }
         });
+    }
+
+    /** A bucket that has never had a deletion needs no record. */
+    private void shareFences(Owned<GroupTable> bucket, GroupRequest<?> request) {
+        DeletedFences deleted = bucket.state().deleted();
+        if (!deleted.isShared() && (request instanceof DeleteGroup || deleted.size() > 0) && upgraded.getAsBoolean()) {
+            record(bucket, new ShareFences());
+        }
     }
 
     /** Null if the join may be a late copy. */
@@ -257,6 +274,13 @@ public final class Coordinator implements Tenant<GroupTable> {
         return DONE;
     }
 
+    private static Done finish(Owned<GroupTable> bucket, FinishMember finish) {
+        if (finish.sequence() > heardFrom(bucket, finish.group(), finish.member()).sequence) {
+            record(bucket, finish);
+        }
+        return DONE;
+    }
+
     private static Done leave(Owned<GroupTable> bucket, LeaveGroup leave) {
         Group group = bucket.state().get(leave.group());
         if (group != null && group.member(leave.member()) != null) {
@@ -272,20 +296,14 @@ public final class Coordinator implements Tenant<GroupTable> {
         return recordIf(existingOrNew(bucket, reset.group()).changedAt() <= reset.revision(), bucket, reset);
     }
 
-    private Attempt delete(Owned<GroupTable> bucket, DeleteGroup delete) {
+    private static Attempt delete(Owned<GroupTable> bucket, DeleteGroup delete) {
         checkIdle(bucket, delete.group());
         Group group = bucket.state().get(delete.group());
         if (group == null) {
             return recordIf(true, bucket, GroupTable.DELETE_NONE);
         }
         KafkaUse.checkHasNoConsumers(delete.group(), group);
-        // Kafka's tools make and delete groups without end, and a fence for each would fill the bucket.
-        CommitOffsets forget = new CommitOffsets(
-                delete.group(), group.fence(), List.of(new Offset(GroupMessages.FORGET, 0, "")), delete.revision());
-        boolean forgets = group.has(KafkaGroups.IDLE)
-                && bucket.state().deletedGroups() >= OWN_FENCES
-                && bucket.state().mayShareFence(forget, group);
-        return recordIf(group.changedAt() <= delete.revision(), bucket, forgets ? forget : delete);
+        return recordIf(group.changedAt() <= delete.revision(), bucket, delete);
     }
 
     private static Attempt commitOffsets(Owned<GroupTable> bucket, CommitOffsets commit) {
@@ -299,7 +317,9 @@ public final class Coordinator implements Tenant<GroupTable> {
         if (commit.fence() < group.fence() || noFenceLeft || staleListener) {
             throw new Refusal(
                     Failure.Code.FENCED,
-                    "group " + commit.group() + " has a later fence, or was deleted under this one");
+                    "group " + commit.group()
+                            + " has a later fence, or it or a group of its bucket was deleted under this one:"
+                            + " a program that is not stale takes its fence from Groups.fence()");
         }
         KafkaUse.checkMayCommit(commit, group);
         if (GroupMessages.isReserved(commit.group())
@@ -317,7 +337,9 @@ public final class Coordinator implements Tenant<GroupTable> {
             checkQuota(bucket, commit.group(), false, List.of(), commit.offsets());
         }
         boolean current = bucket.state().raisesFence(commit) || group.changedAt(commit.offsets()) <= commit.revision();
-        if (current && GroupTable.asksToForget(commit, group) && !bucket.state().mayShareFence(commit, group)) {
+        if (current
+                && GroupTable.asksToForget(commit, group)
+                && !bucket.state().deleted().mayShare(commit.fence())) {
             // It ends all the same, and keeps its fence to itself.
             record(bucket, new CommitOffsets(commit.group(), commit.fence(), List.of(), commit.revision()));
             return recordIf(true, bucket, new DeleteGroup(commit.group(), commit.revision()));
@@ -371,9 +393,9 @@ public final class Coordinator implements Tenant<GroupTable> {
         bucket.record(record);
     }
 
-    private static Group.Member heardFrom(Owned<GroupTable> bucket, String name, long id) {
+    private static Member heardFrom(Owned<GroupTable> bucket, String name, long id) {
         Group group = bucket.state().get(name);
-        Group.Member member = group == null ? null : group.member(id);
+        Member member = group == null ? null : group.member(id);
         if (member == null) {
             throw new Refusal(
                     Failure.Code.FENCED,

@@ -7,6 +7,7 @@ import io.weft.protocol.group.GroupMessages;
 import io.weft.protocol.group.GroupMessages.Assignment;
 import io.weft.protocol.group.GroupMessages.CommitOffsets;
 import io.weft.protocol.group.GroupMessages.CommitSlots;
+import io.weft.protocol.group.GroupMessages.FinishMember;
 import io.weft.protocol.group.GroupMessages.GroupState;
 import io.weft.protocol.group.GroupMessages.JoinGroup;
 import io.weft.protocol.group.GroupMessages.Offset;
@@ -327,6 +328,13 @@ final class Group {
         revoked(release.member()).stream().filter(release.slots()::has).forEach(this::handOver);
     }
 
+    void finish(FinishMember finish) {
+        Member member = Objects.requireNonNull(members.get(finish.member()));
+        member.sequence = finish.sequence();
+        member.finishedIn = finish.generation();
+        rebalance();
+    }
+
     void reset(long position) {
         Arrays.fill(positions, position);
         resetAt = changedAt;
@@ -387,8 +395,7 @@ final class Group {
     private void rebalance() {
         generation++;
         reshape(Group::whole);
-        long[] ids = ids();
-        Balancer.balance(targets, shared || ids.length == 0 ? ids : new long[] {ids[0]});
+        Balancer.retarget(targets, members(), shared, this::hasRead);
         for (int slot = 0; slot < Slots.COUNT; slot++) {
             if (!members.containsKey(owners[slot])) {
                 handOver(slot);
@@ -397,6 +404,11 @@ final class Group {
         if (members.isEmpty()) {
             reshape(Group::packed);
         }
+    }
+
+    /** Whether a finished member has read a slot to its end. */
+    private boolean hasRead(Member member, int slot) {
+        return owners[slot] == member.id && since[slot] <= member.finishedIn;
     }
 
     private void reshape(UnaryOperator<long[]> shape) {
@@ -454,20 +466,6 @@ final class Group {
         return offset == null || offset.offset() < 0
                 ? 0
                 : 24 + ByteBufUtil.utf8Bytes(offset.name()) + ByteBufUtil.utf8Bytes(offset.note());
-    }
-
-    /** A member. Its two counts of ticks are soft state, so a new owner of the shard gives it its whole time again. */
-    static final class Member {
-        final long id;
-        final int timeoutMs;
-        long sequence;
-        int silentTicks;
-        int holdingTicks;
-
-        Member(long id, int timeoutMs) {
-            this.id = id;
-            this.timeoutMs = timeoutMs;
-        }
     }
 
     /** A group in a checkpoint. From version 2 on, its tables may be packed. */

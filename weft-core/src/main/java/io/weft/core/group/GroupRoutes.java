@@ -12,6 +12,7 @@ import io.weft.protocol.group.GroupMessages.CommitOffsets;
 import io.weft.protocol.group.GroupMessages.CommitSlots;
 import io.weft.protocol.group.GroupMessages.DeleteGroup;
 import io.weft.protocol.group.GroupMessages.DescribeGroup;
+import io.weft.protocol.group.GroupMessages.FinishMember;
 import io.weft.protocol.group.GroupMessages.GroupNames;
 import io.weft.protocol.group.GroupMessages.GroupRequest;
 import io.weft.protocol.group.GroupMessages.GroupState;
@@ -63,6 +64,7 @@ public final class GroupRoutes {
         front.onRequest(KeepMember.class, routes::keep);
         front.onRequest(CommitSlots.class, routes::commit);
         routes.forward(ReleaseSlots.class);
+        routes.forward(FinishMember.class);
         routes.forward(LeaveGroup.class);
         routes.forward(ResetGroup.class);
         routes.forward(DeleteGroup.class);
@@ -137,6 +139,8 @@ public final class GroupRoutes {
             reply.fail(
                     Failure.Code.DENIED,
                     "group " + group + " is Weft's own: use a name that does not start with __weft_");
+        } else if (!cluster.view().hasFormat(request.release())) {
+            reply.fail(Request.TOO_NEW);
         } else {
             router(cluster).askAboutName(Buckets.ofName(group), request, onReply, reply::fail);
         }

@@ -11,11 +11,14 @@ import io.weft.protocol.group.GroupMessages.Change;
 import io.weft.protocol.group.GroupMessages.CommitOffsets;
 import io.weft.protocol.group.GroupMessages.CommitSlots;
 import io.weft.protocol.group.GroupMessages.DeleteGroup;
+import io.weft.protocol.group.GroupMessages.FinishMember;
 import io.weft.protocol.group.GroupMessages.JoinGroup;
 import io.weft.protocol.group.GroupMessages.LeaveGroup;
 import io.weft.protocol.group.GroupMessages.ReleaseSlots;
 import io.weft.protocol.group.GroupMessages.ResetGroup;
+import io.weft.protocol.group.GroupMessages.ShareFences;
 import io.weft.protocol.wire.MalformedException;
+import io.weft.protocol.wire.Sized;
 import io.weft.protocol.wire.Wire;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
@@ -37,6 +40,9 @@ public final class GroupTable implements Tenant.State<GroupTable> {
     /** Of a checkpoint whose groups may have packed tables. */
     private static final int PACKED_VERSION = 2;
 
+    /** Of a checkpoint that ends with {@link Extras}. Only the records of format 4 lead to one. */
+    private static final int EXTRAS_VERSION = 3;
+
     /** What a name in one of the maps takes on the heap, besides its characters. */
     private static final int ENTRY_BYTES = 96;
 
@@ -46,23 +52,14 @@ public final class GroupTable implements Tenant.State<GroupTable> {
     /** A member hears that slots are revoked only at its next heartbeat, and has its whole timeout from then. */
     private static final int NOTICE_TICKS = 3;
 
-    /** No group has this name. All forgotten groups keep one fence under it. */
-    private static final String FORGOTTEN = "";
-
     /** Deletes nothing, since no group has this name. Like any deletion, it stops earlier requests from creating a group. */
     static final DeleteGroup DELETE_NONE = new DeleteGroup("\0", 0);
-
-    /** That is 4,096 terms of Kafka's coordinators, and a thousandth of the fences that can be shared. */
-    private static final long MAX_FENCE_LEAP = 1L << 52;
 
     private static final int LEAVE_MARKS = 64;
 
     private final SortedMap<String, Group> groups = new TreeMap<>();
-    /** The lowest fence that each deleted group accepts. These count towards the bucket's quota, and are never dropped. */
-    private final SortedMap<String, Long> deleted = new TreeMap<>();
-
+    private final DeletedFences deleted = new DeletedFences();
     private final SortedMap<String, Group> withMembers = new TreeMap<>();
-    private int deletedBytes;
     private int groupsMemoryBytes;
     /** Counts the changes to all of these groups. */
     private long revision;
@@ -78,6 +75,9 @@ public final class GroupTable implements Tenant.State<GroupTable> {
     /** A deleted group in a checkpoint. */
     record Deleted(String name, long fence) {}
 
+    @Sized
+    record Extras(boolean sharesFences, List<FinishMember> finished) {}
+
     static byte[] encode(Change change) {
         ByteBuf out = Unpooled.buffer().writeByte(VERSION);
         Wire.write(out, Change.class, change);
@@ -85,7 +85,9 @@ public final class GroupTable implements Tenant.State<GroupTable> {
     }
 
     static Change decode(byte[] record) {
-        return Wire.read(checkVersion(Unpooled.wrappedBuffer(record), VERSION), Change.class);
+        ByteBuf in = Unpooled.wrappedBuffer(record);
+        readVersion(in, VERSION);
+        return Wire.read(in, Change.class);
     }
 
     @Nullable
@@ -99,12 +101,12 @@ public final class GroupTable implements Tenant.State<GroupTable> {
 
     long fence(String name) {
         Group group = groups.get(name);
-        return group == null ? deleted.getOrDefault(name, 0L) : group.fence();
+        return group == null ? deleted.ofNew(name) : group.fence();
     }
 
-    /** A fence that the group accepts, and that no forgotten group of its name has gone beyond. */
+    /** A fence that the group accepts, and that no deleted group of its name has gone beyond. */
     long freeFence(String name) {
-        return Math.max(fence(name), fence(FORGOTTEN));
+        return Math.max(fence(name), deleted.ofBucket());
     }
 
     /** Whether a commit takes an existing group to a fence that its name has never had. No copy of it can then have been stored. */
@@ -113,11 +115,11 @@ public final class GroupTable implements Tenant.State<GroupTable> {
         return group != null
                 && commit.mayTakeEffect()
                 && commit.fence() > group.fence()
-                && (commit.fence() >= fence(FORGOTTEN) || GroupMessages.isReserved(commit.group()));
+                && (commit.fence() >= deleted.ofBucket() || GroupMessages.isReserved(commit.group()));
     }
 
-    int deletedGroups() {
-        return deleted.size();
+    DeletedFences deleted() {
+        return deleted;
     }
 
     long revision() {
@@ -140,12 +142,12 @@ public final class GroupTable implements Tenant.State<GroupTable> {
     }
 
     int bytes() {
-        return deletedBytes + groups.values().stream().mapToInt(Group::bytes).sum();
+        return deleted.bytes() + groups.values().stream().mapToInt(Group::bytes).sum();
     }
 
     @Override
     public int memoryBytes() {
-        return groupsMemoryBytes + ENTRY_BYTES * deleted.size() + deletedBytes;
+        return groupsMemoryBytes + ENTRY_BYTES * deleted.size() + deleted.bytes();
     }
 
     static int memoryBytes(String name, @Nullable Group group) {
@@ -155,6 +157,10 @@ public final class GroupTable implements Tenant.State<GroupTable> {
     @Override
     public void apply(byte[] record) {
         Change change = decode(record);
+        if (change instanceof ShareFences) {
+            deleted.share();
+            return;
+        }
         groupsMemoryBytes -= memoryBytes(change.group(), groups.get(change.group()));
         make(change);
         count(change.group());
@@ -178,13 +184,15 @@ public final class GroupTable implements Tenant.State<GroupTable> {
         } else if (change instanceof CommitOffsets commit && forgets(commit, group)) {
             groups.remove(change.group());
             deletedAt = revision;
-            keep(new Deleted(FORGOTTEN, Math.max(fence(FORGOTTEN), commit.fence() + 1)));
+            deleted.raise(commit.fence() + 1);
         } else if (change instanceof CommitOffsets commit) {
             group.commit(commit);
         } else if (change instanceof JoinGroup join) {
             group.join(join);
         } else if (change instanceof ReleaseSlots release) {
             group.release(release);
+        } else if (change instanceof FinishMember finish) {
+            group.finish(finish);
         } else if (change instanceof LeaveGroup leave) {
             group.leave(leave.member());
             leftAt = leftAt == null ? new long[LEAVE_MARKS] : leftAt;
@@ -194,8 +202,8 @@ public final class GroupTable implements Tenant.State<GroupTable> {
         } else if (change instanceof DeleteGroup) {
             groups.remove(change.group());
             deletedAt = revision;
-            if (group.fence() > 0) {
-                keep(new Deleted(change.group(), Math.min(group.fence(), Long.MAX_VALUE - 1) + 1));
+            if (!change.equals(DELETE_NONE)) {
+                deleted.onDeleted(change.group(), group.fence());
             }
         }
     }
@@ -228,23 +236,42 @@ public final class GroupTable implements Tenant.State<GroupTable> {
 
     @Override
     public void save(ByteBuf out) {
-        out.writeByte(PACKED_VERSION).writeLong(revision).writeLong(deletedAt).writeInt(groups.size());
+        List<FinishMember> finished = new ArrayList<>();
+        withMembers.forEach((name, group) -> group.members().stream()
+                .filter(Member::isFinished)
+                .forEach(
+                        member -> finished.add(new FinishMember(name, member.id, member.sequence, member.finishedIn))));
+        boolean hasExtras = deleted.isShared() || !finished.isEmpty();
+        out.writeByte(hasExtras ? EXTRAS_VERSION : PACKED_VERSION);
+        out.writeLong(revision).writeLong(deletedAt).writeInt(groups.size());
         groups.forEach((name, group) -> Wire.write(out, Group.Saved.class, group.save(name)));
-        out.writeInt(deleted.size());
-        deleted.forEach((name, fence) -> Wire.write(out, Deleted.class, new Deleted(name, fence)));
+        deleted.save(out);
+        if (hasExtras) {
+            Wire.write(out, Extras.class, new Extras(deleted.isShared(), finished));
+        }
     }
 
     @Override
     public void load(ByteBuf in) {
-        revision = checkVersion(in, PACKED_VERSION).readLong();
+        int version = readVersion(in, EXTRAS_VERSION);
+        revision = in.readLong();
         deletedAt = in.readLong();
         for (int left = in.readInt(); left > 0; left--) {
             Group.Saved saved = Wire.read(in, Group.Saved.class);
             groups.put(saved.name(), new Group(saved));
             count(saved.name());
         }
-        for (int left = in.readInt(); left > 0; left--) {
-            keep(Wire.read(in, Deleted.class));
+        deleted.load(in);
+        if (version == EXTRAS_VERSION) {
+            Extras extras = Wire.read(in, Extras.class);
+            deleted.setShared(extras.sharesFences());
+            for (FinishMember finish : extras.finished()) {
+                Member member = existingOrNew(finish.group()).member(finish.member());
+                if (member == null) {
+                    throw new MalformedException("a finished member is not in its group");
+                }
+                member.finishedIn = finish.generation();
+            }
         }
     }
 
@@ -254,7 +281,7 @@ public final class GroupTable implements Tenant.State<GroupTable> {
         List<Change> due = new ArrayList<>();
         withMembers.forEach((name, group) -> {
             boolean settled = group.isSettled();
-            for (Group.Member member : group.members()) {
+            for (Member member : group.members()) {
                 Slots revoked = settled ? Slots.NONE : group.revoked(member.id);
                 member.holdingTicks = revoked.isEmpty() ? 0 : member.holdingTicks + 1;
                 if (++member.silentTicks > member.timeoutMs / TICK_MS) {
@@ -267,14 +294,8 @@ public final class GroupTable implements Tenant.State<GroupTable> {
         due.forEach(change -> bucket.record(encode(change)));
     }
 
-    /** A fence near the top would leave none for the bucket's other groups. */
     private static boolean forgets(CommitOffsets commit, Group group) {
-        return asksToForget(commit, group) && commit.fence() < Long.MAX_VALUE / 2;
-    }
-
-    /** Whether a group can be forgotten without using up much of the fences that the bucket's later groups need. */
-    boolean mayShareFence(CommitOffsets commit, Group group) {
-        return forgets(commit, group) && commit.fence() - fence(FORGOTTEN) <= MAX_FENCE_LEAP;
+        return asksToForget(commit, group) && commit.fence() < DeletedFences.MAX_SHARED;
     }
 
     static boolean asksToForget(CommitOffsets commit, Group group) {
@@ -284,22 +305,14 @@ public final class GroupTable implements Tenant.State<GroupTable> {
     }
 
     private Group create(String name) {
-        Long fence = deleted.remove(name);
-        deletedBytes -= fence == null ? 0 : deletedBytes(name);
-        return new Group(fence == null ? 0 : fence, deletedAt);
+        Group group = new Group(deleted.ofNew(name), deletedAt);
+        deleted.remove(name);
+        return group;
     }
 
-    private void keep(Deleted group) {
-        deletedBytes += deleted.put(group.name, group.fence) == null ? deletedBytes(group.name) : 0;
-    }
-
-    private static int deletedBytes(String name) {
-        return Integer.BYTES + ByteBufUtil.utf8Bytes(name) + Long.BYTES;
-    }
-
-    private static ByteBuf checkVersion(ByteBuf in, int newest) {
+    private static int readVersion(ByteBuf in, int newest) {
         int version = in.readByte();
         MalformedException.require(version >= 1 && version <= newest, "unknown version of a group's state");
-        return in;
+        return version;
     }
 }

@@ -6,7 +6,9 @@ import io.weft.protocol.feed.Slots;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class BalancerTest {
@@ -23,7 +25,7 @@ class BalancerTest {
             }
             long[] before = slots.clone();
 
-            Balancer.balance(slots, members.stream().mapToLong(id -> id).toArray());
+            Balancer.balance(slots, members.stream().mapToLong(id -> id).toArray(), Set.of());
 
             for (int slot = 0; slot < slots.length; slot++) {
                 assertThat(slots[slot] == before[slot] || (join ? slots : before)[slot] == changed)
@@ -36,5 +38,17 @@ class BalancerTest {
             }
             assertThat(Arrays.stream(slots).allMatch(members::contains)).isEqualTo(!members.isEmpty());
         }
+    }
+
+    @Test
+    void aFinishedMemberGainsNoSlotAndGivesUpThoseBeyondItsShare() {
+        long[] slots = new long[Slots.COUNT];
+        Balancer.balance(slots, new long[] {1, 2}, Set.of());
+
+        Balancer.balance(slots, new long[] {1, 2, 3, 4}, Set.of(1L));
+        assertThat(LongStream.of(slots).filter(owner -> owner == 1)).hasSize(64);
+
+        Balancer.balance(slots, new long[] {1, 4}, Set.of(1L));
+        assertThat(LongStream.of(slots).filter(owner -> owner == 4)).hasSize(192);
     }
 }

@@ -6,6 +6,7 @@ import io.weft.protocol.net.Principal;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Guarded;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Sized;
 import io.weft.protocol.wire.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +20,8 @@ public final class GroupMessages {
     public static final long NO_POSITION = -1;
 
     /**
-     * Committing an offset of this name ends a group that has only named offsets, under the commit's fence. Unlike a
-     * deletion this leaves nothing behind, so a later commit under any fence creates the group again.
+     * Committing an offset of this name deletes a group that has only named offsets. Unlike {@link DeleteGroup}, that is done
+     * under the commit's fence.
      */
     public static final String FORGET = "__weft_forget";
 
@@ -156,6 +157,33 @@ public final class GroupMessages {
     public record ReleaseSlots(String group, long member, long sequence, Slots slots)
             implements GroupRequest<Done>, Change {}
 
+    /**
+     * Says whether a member has got to the position at which it stops. Slots that must move then go to the others.
+     *
+     * @param generation that of the assignment whose slots it has read to the end, or {@link #READING}
+     */
+    @Sized
+    @Tag(0x4F1D92B7)
+    public record FinishMember(String group, long member, long sequence, long generation)
+            implements GroupRequest<Done>, Change {
+        public static final long READING = 0;
+
+        @Override
+        public int release() {
+            return 4;
+        }
+    }
+
+    /** From here on, the deleted groups of a bucket have one fence between them. Only shards make this change. */
+    @Sized
+    @Tag(0x2C86E5A3)
+    public record ShareFences() implements Change {
+        @Override
+        public String group() {
+            return "";
+        }
+    }
+
     @Tag(0x73B62E28)
     public record LeaveGroup(String group, long member) implements GroupRequest<Done>, Change {}
 
@@ -171,7 +199,7 @@ public final class GroupMessages {
         }
     }
 
-    /** Forgets a group that has no members, but raises its fence by one, if it has one. It counts also if there is no such group. */
+    /** Forgets a group that has no members, and raises its bucket's fence above the group's. It counts also if there is no such group. */
     @Tag(0x1F38FB74)
     public record DeleteGroup(String group, long revision) implements GroupRequest<Attempt>, Change, Guarded {}
 
@@ -179,7 +207,7 @@ public final class GroupMessages {
      * Stores offsets under names of the sender's choice, for a coordinator outside Weft, and creates the group if need
      * be. A negative offset removes its name.
      *
-     * @param fence refused as fenced if it is below that of an earlier commit
+     * @param fence refused as fenced if it is below that of an earlier commit, or for a new group below its bucket's
      * @param revision any but {@code NO_REVISION} will do if the fence of an existing group rises to one that no group of its
      *     name has had, which only one copy can make it do
      */

@@ -26,6 +26,7 @@ import io.weft.protocol.group.GroupMessages;
 import io.weft.protocol.group.GroupMessages.CommitOffsets;
 import io.weft.protocol.group.GroupMessages.CommitSlots;
 import io.weft.protocol.group.GroupMessages.DeleteGroup;
+import io.weft.protocol.group.GroupMessages.FinishMember;
 import io.weft.protocol.group.GroupMessages.JoinAt;
 import io.weft.protocol.group.GroupMessages.JoinGroup;
 import io.weft.protocol.group.GroupMessages.LeaveGroup;
@@ -184,6 +185,16 @@ class LateCopiesTest {
                         LateCopiesTest::shareAndLeave,
                         o -> o.member(terms -> terms)),
                 new Case(
+                        "a member's finish, then its leave and another member",
+                        List.of(FinishMember.class),
+                        o -> {
+                            Reader member = o.member(terms -> terms.fromEnd().untilEnd());
+                            assertThat(member.isFinished()).isTrue();
+                            o.run(1);
+                            o.await(member.closeAsync());
+                        },
+                        o -> o.member(terms -> terms)),
+                new Case(
                         "two resets",
                         List.of(ResetGroup.class),
                         o -> o.await(o.groups.resetAsync(GROUP, 90)),
@@ -207,12 +218,12 @@ class LateCopiesTest {
                         o -> commit(o, 5, "orders", 1),
                         o -> commit(o, 5, GroupMessages.FORGET, 0)),
                 new Case(
-                        "a commit to a group that is forgotten, and begun again under a lower fence",
+                        "a commit to a group that is forgotten, and begun again",
                         List.of(CommitOffsets.class),
                         o -> commit(o, 5, "orders", 1),
                         o -> {
                             commit(o, 5, GroupMessages.FORGET, 0);
-                            commit(o, 1, "orders", 2);
+                            commit(o, 6, "orders", 2);
                         }));
     }
 

@@ -3,7 +3,6 @@ package io.weft.testing.process;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.weft.cli.local.Layout;
 import io.weft.cli.local.LocalCluster;
@@ -12,7 +11,9 @@ import io.weft.client.Message;
 import io.weft.client.Publisher;
 import io.weft.client.Reader;
 import io.weft.client.ReaderBuilder;
+import io.weft.client.Receipt;
 import io.weft.client.Weft;
+import io.weft.client.WeftException;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -21,7 +22,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -33,8 +34,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The loops of docs/reading.md, with their blocking calls, on a real node. Each test has a topic and a group of its own. */
 @Timeout(180)
@@ -52,13 +51,6 @@ class ReadingManualTest {
             reader.commit();
         }
     };
-
-    private static final Turn IN_PARALLEL =
-            (reader, charge) -> reader.poll(SECOND).parallelStream().forEach(message -> {
-                synchronized (charge) {
-                    charge.accept(message);
-                }
-            });
 
     private static LocalCluster cluster;
     private static Weft weft;
@@ -81,7 +73,7 @@ class ReadingManualTest {
         cluster.close();
     }
 
-    static Stream<Named<Turn>> loops() {
+    static Stream<Named<Turn>> committingLoops() {
         return Stream.of(
                 Named.of("each-poll", (reader, charge) -> {
                     for (Message message : reader.poll(SECOND)) {
@@ -101,6 +93,30 @@ class ReadingManualTest {
                             charge.accept(view.toMessage());
                             reader.commitAsync(view.position() + 1);
                         })),
+                Named.of("each-receipt", (reader, charge) -> {
+                    for (Message message : reader.poll(SECOND)) {
+                        charge.accept(message);
+                        reader.commitAsync(message.receipt());
+                    }
+                }));
+    }
+
+    /** These leave the commit to their listener. */
+    static Stream<Named<Turn>> otherLoops() {
+        return Stream.of(
+                Named.of(
+                        "parallel",
+                        (reader, charge) -> reader.poll(SECOND).parallelStream().forEach(message -> {
+                            synchronized (charge) {
+                                charge.accept(message);
+                            }
+                        })),
+                Named.of(
+                        "sorted",
+                        (reader, charge) -> reader.poll(SECOND).stream()
+                                .sorted(Comparator.comparingLong(Message::position))
+                                .forEach(charge)),
+                Named.of("copy", (reader, charge) -> new ArrayList<>(reader.poll(SECOND)).forEach(charge)),
                 Named.of(
                         "listener-only", (reader, charge) -> reader.poll(SECOND).forEach(charge)),
                 Named.of(
@@ -119,7 +135,7 @@ class ReadingManualTest {
     }
 
     @ParameterizedTest
-    @MethodSource("loops")
+    @MethodSource("committingLoops")
     void aServiceThatStopsInGoodOrderLeavesNothingForTheNext(Turn turn) {
         String name = newName();
         List<Long> published = publish(name);
@@ -132,7 +148,7 @@ class ReadingManualTest {
     }
 
     @ParameterizedTest
-    @MethodSource("loops")
+    @MethodSource({"committingLoops", "otherLoops"})
     void aServiceWhoseWorkFailsSkipsNothing(Turn turn) {
         for (int failing : new int[] {0, 10, MESSAGES - 1}) {
             String name = newName();
@@ -146,73 +162,55 @@ class ReadingManualTest {
                         charged.add(message.position());
                     }))
                     .isInstanceOf(ArithmeticException.class);
-            serve(name, turn, message -> charged.add(message.position()));
+            serveWithReceipts(name, turn, message -> charged.add(message.position()));
 
             assertThat(charged).containsAll(published);
         }
     }
 
-    @Test
-    void norDoesOneThatWorksInAParallelStream() {
-        aServiceWhoseWorkFailsSkipsNothing(IN_PARALLEL);
-    }
-
-    @Test
-    void whichLeavesNothingForTheNextIfItStopsInGoodOrder() {
+    @ParameterizedTest
+    @MethodSource("otherLoops")
+    void aCommitOfAllInACloseIsRefusedIfWorkMayHaveFailed(Turn turn) {
         String name = newName();
-        List<Long> published = publish(name);
-        List<Long> charged = new ArrayList<>();
+        publish(name);
 
-        serve(name, IN_PARALLEL, message -> charged.add(message.position()));
-        serve(name, IN_PARALLEL, message -> charged.add(message.position()));
+        assertThatThrownBy(() -> serve(name, turn, message -> {}))
+                .isInstanceOf(WeftException.class)
+                .hasMessageContaining("commit(receipt)");
 
-        assertThat(charged).containsExactlyInAnyOrderElementsOf(published);
+        assertThat(weft.groups().describe(name).members()).isEmpty();
+        assertThat(weft.groups().describe(name).position()).hasValue(0);
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void theManualsListenerCommitsExactlyWhatWasSavedHoweverTheListIsUsed(boolean fails) {
+    @MethodSource("otherLoops")
+    void theManualsListenerCommitsExactlyWhatWasSavedHoweverTheListIsUsed(Turn turn) {
         String name = newName();
         List<Long> published = publish(name);
         List<Long> saved = new ArrayList<>();
 
-        Throwable thrown = catchThrowable(() -> serveLists(name, messages -> {
-            List<Long> rows = messages.stream().map(Message::position).sorted().toList();
-            if (fails && !rows.isEmpty()) {
-                throw new ArithmeticException();
+        assertThatThrownBy(() -> serveWithReceipts(name, turn, message -> {
+                    throw new ArithmeticException();
+                }))
+                .isInstanceOf(ArithmeticException.class);
+        serveWithReceipts(name, turn, message -> saved.add(message.position()));
+        serveWithReceipts(name, turn, message -> saved.add(message.position()));
+
+        assertThat(saved).containsExactlyInAnyOrderElementsOf(published);
+    }
+
+    /** A poll that slept for its timeout would outlast the test. */
+    @Test
+    void catchingUpDoesNotWaitIfTheLastMessagesAreOfOtherTopics() {
+        try (Reader reader = weft.reader().topics(newName()).fromEnd().open()) {
+            publish(newName());
+            long end = weft.log().bounds().end();
+
+            while (reader.position() < end) {
+                assertThat(reader.poll(Duration.ofHours(1))).isEmpty();
+                assertThat(Thread.currentThread().isInterrupted()).isFalse();
             }
-            saved.addAll(rows);
-        }));
-        serveLists(name, messages -> messages.forEach(message -> saved.add(message.position())));
-
-        assertThat(thrown != null).isEqualTo(fails);
-        assertThat(saved).isEqualTo(published);
-    }
-
-    @Test
-    @ExpectedToFail("close-still-commits-unhandled")
-    void norDoesOneWhoseStreamTakesAllMessagesBeforeItsWorkBegins() {
-        aServiceWhoseWorkFailsSkipsNothing((reader, charge) -> reader.poll(SECOND).stream()
-                .sorted(Comparator.comparingLong(Message::position))
-                .forEach(charge));
-    }
-
-    @Test
-    @ExpectedToFail("close-still-commits-unhandled")
-    void norDoesOneWhoseWorkFailsOnACopy() {
-        aServiceWhoseWorkFailsSkipsNothing((reader, charge) -> new ArrayList<>(reader.poll(SECOND)).forEach(charge));
-    }
-
-    @Test
-    void aListenerThatFinishesCopiedWorkCommitsAllOfItInAClose() {
-        String name = newName();
-        List<Long> published = publish(name);
-        List<Message> queued = new ArrayList<>();
-
-        serve(name, (reader, charge) -> queued.addAll(reader.poll(SECOND)), message -> {});
-        serve(name, (reader, charge) -> queued.addAll(reader.poll(SECOND)), message -> {});
-
-        assertThat(queued).map(Message::position).isEqualTo(published);
+        }
     }
 
     @Test
@@ -253,22 +251,19 @@ class ReadingManualTest {
         }
     }
 
-    private static void serveLists(String name, Consumer<List<Message>> save) {
-        AtomicBoolean working = new AtomicBoolean();
+    private static void serveWithReceipts(String name, Turn turn, Consumer<Message> charge) {
+        AtomicReference<Receipt> saved = new AtomicReference<>();
         GroupListener listener = new GroupListener() {
             @Override
             public void onRevoked(Reader reader, Set<Integer> slots) {
-                if (!working.get()) {
-                    reader.commit();
-                }
+                reader.commit(saved.get());
             }
         };
         try (Reader reader = member(name).listener(listener).untilEnd().open()) {
+            saved.set(reader.receipt());
             while (!reader.isFinished()) {
-                List<Message> messages = reader.poll(SECOND);
-                working.set(true);
-                save.accept(messages);
-                working.set(false);
+                turn.run(reader, charge);
+                saved.set(reader.receipt());
             }
         }
     }

@@ -7,6 +7,7 @@ import io.weft.client.GroupListener;
 import io.weft.client.Message;
 import io.weft.client.Publisher;
 import io.weft.client.Reader;
+import io.weft.client.Receipt;
 import io.weft.client.TrimmedException;
 import io.weft.client.WeftException;
 import io.weft.protocol.wire.Failure;
@@ -18,9 +19,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** What a chosen position stands for after keys have moved or the reader has sought, and what the advised seeks move. */
+/** What a receipt or a chosen position stands for after keys have moved or the reader has sought, and what the advised seeks move. */
 class ChosenCommitTest extends InOneGroup {
     private App laggard;
 
@@ -40,10 +40,12 @@ class ChosenCommitTest extends InOneGroup {
         scene.run(1_000);
         assertThat(idle.messages).isEmpty();
         long noted = idle.reader.position();
+        Receipt receipt = idle.reader.receipt();
         scene.cluster.await(lagging.close());
         scene.runUntil("it has the backlog", () -> idle.messages.size() == scene.end() - quick.messages.size());
 
-        scene.cluster.await(idle.reader.commitAsync(noted));
+        scene.cluster.await(idle.reader.commitAsync(noted).exceptionally(inDoubt -> null));
+        scene.cluster.await(idle.reader.commitAsync(receipt));
 
         assertThat(leftAfter(idle)).isEqualTo(idle.positions()).isNotEmpty();
     }
@@ -52,7 +54,7 @@ class ChosenCommitTest extends InOneGroup {
     void aLateCommitAfterTheSeekThatFollowsATrimDoesNotCountForKeysGainedSince() {
         App worker = besideALaggard();
         List<Long> own = worker.positions();
-        long late = own.get(own.size() - 1) + 1;
+        Receipt late = lastReceipt(worker);
         scene.cluster.await(scene.cluster.client("admin").admin().trim(10));
         scene.run(1_000);
         scene.cluster.await(laggard.close());
@@ -68,10 +70,9 @@ class ChosenCommitTest extends InOneGroup {
         assertThat(leftAfter(worker)).isEqualTo(others);
     }
 
-    /** It makes the same calls as the member above, but has dropped its work at the trim and done all that came since. */
+    /** It gives the same position as the member above, but has dropped its work at the trim and done all that came since. */
     @Test
-    @ExpectedToFail("fix9-commit-after-trim-seek-stores-nothing")
-    void aCommitOfAPositionThatWasGivenTwiceStoresTheKeysGainedBetweenOrFails() {
+    void aPositionThatWasGivenTwiceIsRefusedAndItsReceiptStoresTheKeysGainedBetween() {
         App worker = besideALaggard();
         List<Long> own = worker.positions();
         long twice = own.get(own.size() - 1) + 1;
@@ -82,9 +83,12 @@ class ChosenCommitTest extends InOneGroup {
 
         worker.reader.seek(((TrimmedException) worker.failure).start());
         scene.run(1_000);
-        boolean succeeded = scene.cluster.await(worker.reader.commitAsync(twice).handle((done, e) -> e == null));
+        assertInDoubt(worker.reader.commitAsync(twice));
+        Message again = worker.messages.get(worker.positions().lastIndexOf(twice - 1));
+        scene.cluster.await(worker.reader.commitAsync(again.receipt()));
 
-        assertThat(leftAfter(worker)).noneMatch(position -> succeeded && position < twice);
+        assertThat(leftAfter(worker))
+                .containsExactlyElementsOf(scene.log.tailMap(twice).keySet());
     }
 
     @Test
@@ -114,6 +118,7 @@ class ChosenCommitTest extends InOneGroup {
                 .filter(message -> kept.contains(message.slot()))
                 .map(Message::position)
                 .toList();
+        Receipt late = lastReceipt(worker);
         scene.cluster.await(scene.cluster.client("admin").admin().trim(10));
         scene.run(1_000);
         scene.cluster.await(visitor.close());
@@ -122,7 +127,7 @@ class ChosenCommitTest extends InOneGroup {
 
         worker.reader.seek(((TrimmedException) worker.failure).start());
         scene.run(1_000);
-        scene.cluster.await(worker.reader.commitAsync(own.get(own.size() - 1) + 1));
+        scene.cluster.await(worker.reader.commitAsync(late));
 
         assertThat(leftAfter(worker)).doesNotContainAnyElementsOf(own).isNotEmpty();
     }
@@ -172,37 +177,75 @@ class ChosenCommitTest extends InOneGroup {
         assertFenced(worker.reader.commitAsync(200));
     }
 
-    @Test
-    void andOnceItHasBeenHandedThatPositionAgainUntilItCommitsAll() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100})
+    void onceItHasBeenHandedThatPositionAgainOnlyTheNewReceiptCounts(int later) {
         App worker = handedAllAgainAfterALoss();
+        int count = scene.log.size();
+        int position = count - later;
 
-        assertFenced(worker.reader.commitAsync(scene.end()));
+        assertInDoubt(worker.reader.commitAsync(position));
+        assertFenced(worker.reader.commitAsync(worker.messages.get(position - 1).receipt()));
 
-        scene.cluster.await(worker.reader.commitAsync());
-        assertThat(leftAfter(worker)).isEmpty();
+        scene.cluster.await(worker.reader.commitAsync(
+                worker.messages.get(count + position - 1).receipt()));
+        assertThat(leftAfter(worker))
+                .containsExactlyElementsOf(scene.log.tailMap((long) position).keySet());
     }
 
-    /** A loop that was thrown out of its list would pass the rest with a later commit. */
     @Test
-    void butNotWhileLaterMessagesAreInHand() {
-        App worker = handedAllAgainAfterALoss();
-
-        scene.cluster.await(worker.reader.commitAsync(200));
-
-        assertThat(leftAfter(worker)).containsExactlyElementsOf(scene.log.keySet());
-    }
-
-    /** It would get the same message for good. */
-    @Test
-    void norInAHandler() {
+    void alsoInAHandler() {
         App worker = handedAllAgainAfterALoss().polling(false);
         worker.reader.seek(0);
         scene.run(500);
         List<CompletableFuture<Void>> commits = new ArrayList<>();
 
-        worker.reader.poll(Duration.ZERO, 1, view -> commits.add(worker.reader.commitAsync(view.position() + 1)));
+        worker.reader.poll(Duration.ZERO, 1, view -> commits.add(worker.reader.commitAsync(view.receipt())));
 
         scene.cluster.await(commits.get(0));
+        assertThat(leftAfter(worker)).first().isEqualTo(1L);
+    }
+
+    @Test
+    void aLoopThatCommitsEachPositionGoesOnWhenTheMessageOfAFencedCommitComesAgain() {
+        Publisher publisher =
+                scene.cluster.await(scene.cluster.client("one").publisher().openAsync());
+        scene.cluster.await(publisher.publish("t", new byte[1], new byte[1]));
+        App worker = member("worker");
+        scene.runUntil("it has it", () -> worker.messages.size() == 1);
+        worker.polling(false).machine.pause();
+        scene.run(3_000);
+        worker.machine.resume();
+        assertThatThrownBy(() -> scene.cluster.await(worker.reader.commitAsync(1)))
+                .hasMessageContaining("dropped");
+        worker.polling(true);
+        scene.runUntil("it has it again", () -> worker.messages.size() == 2);
+
+        scene.cluster.await(worker.reader.commitAsync(1));
+
+        assertThat(leftAfter(worker)).isEmpty();
+    }
+
+    @Test
+    void aReceiptFromBeforeARewindDoesNotEndTheReplay() {
+        scene.publish(300);
+        App app = member("app");
+        scene.awaitEnd(app);
+        Receipt before = app.reader.receipt();
+        app.reader.seek(0);
+        scene.awaitEnd(app);
+
+        assertFenced(app.reader.commitAsync(before));
+
+        assertThat(leftAfter(app)).containsExactlyElementsOf(scene.log.keySet());
+    }
+
+    @Test
+    void anotherReadersReceiptIsRefused() {
+        App worker = besideALaggard();
+
+        assertThatThrownBy(() -> worker.reader.commitAsync(lastReceipt(laggard)))
+                .isInstanceOf(IllegalArgumentException.class);
     }
 
     @ParameterizedTest
@@ -262,7 +305,7 @@ class ChosenCommitTest extends InOneGroup {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aLateCommitAfterARewindDoesNotCountForKeysGainedSince(boolean bySlots) {
+    void aLateCommitAfterARewindIsRefusedIfKeysWereGainedSince(boolean bySlots) {
         App worker = besideALaggard();
         List<Long> own = worker.positions();
         scene.cluster.await(laggard.close());
@@ -274,12 +317,10 @@ class ChosenCommitTest extends InOneGroup {
             worker.reader.seek(0);
         }
         scene.runUntil("it has everything again", () -> worker.messages.size() == 2 * scene.end());
-        scene.cluster.await(worker.reader.commitAsync(own.get(own.size() - 1) + 1));
 
-        assertThat(leftAfter(worker))
-                .isEqualTo(scene.log.keySet().stream()
-                        .filter(position -> !own.contains(position))
-                        .toList());
+        assertInDoubt(worker.reader.commitAsync(own.get(own.size() - 1) + 1));
+
+        assertThat(leftAfter(worker)).containsExactlyElementsOf(scene.log.keySet());
     }
 
     @Test
@@ -324,7 +365,7 @@ class ChosenCommitTest extends InOneGroup {
         scene.publish(300);
         App worker = member("worker");
         scene.awaitEnd(worker);
-        worker.polling(false);
+        Receipt late = worker.polling(false).reader.receipt();
         App other = member("other");
         scene.runUntil("the slots are taken", () -> other.reader.isActive());
         Set<Integer> lost = other.reader.slots();
@@ -332,7 +373,7 @@ class ChosenCommitTest extends InOneGroup {
         worker.polling(true);
         scene.run(1_000);
 
-        scene.cluster.await(worker.reader.commitAsync(scene.end()));
+        scene.cluster.await(worker.reader.commitAsync(late));
 
         assertThat(leftAfter(worker))
                 .isEqualTo(scene.log.keySet().stream()
@@ -430,12 +471,25 @@ class ChosenCommitTest extends InOneGroup {
         return worker;
     }
 
+    private static Receipt lastReceipt(App app) {
+        return app.messages.get(app.messages.size() - 1).receipt();
+    }
+
     private static void assertFenced(CompletableFuture<Void> commit) {
+        assertRefused(commit, Failure.Code.FENCED);
+    }
+
+    private static void assertInDoubt(CompletableFuture<Void> commit) {
+        assertRefused(commit, Failure.Code.INVALID);
+    }
+
+    private static void assertRefused(CompletableFuture<Void> commit, Failure.Code code) {
         assertThat(commit)
                 .failsWithin(Duration.ZERO)
                 .withThrowableThat()
                 .havingCause()
+                .withMessageContaining("receipt")
                 .isInstanceOfSatisfying(
-                        WeftException.class, e -> assertThat(e.code()).isEqualTo(Failure.Code.FENCED));
+                        WeftException.class, e -> assertThat(e.code()).isEqualTo(code));
     }
 }

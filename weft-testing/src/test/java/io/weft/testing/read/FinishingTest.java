@@ -14,7 +14,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Members of a key-sharing group that stop at an end, as the workers of a batch job do. */
 class FinishingTest {
@@ -91,7 +90,6 @@ class FinishingTest {
     }
 
     @Test
-    @ExpectedToFail("finished-member-keeps-keys")
     void aRerunGetsAKilledMembersKeysThoughAFinishedOneStaysOpen() {
         App done = besideAKilledMember();
 
@@ -99,7 +97,40 @@ class FinishingTest {
     }
 
     @Test
-    void asItDoesIfThatOneHasClosed() {
+    void alsoIfTheyHadGoneToThatOneMeanwhileAndAllNodesHaveRestarted() {
+        App done = besideAKilledMember();
+        scene.run(10_000);
+        scene.cluster.ids().forEach(id -> scene.cluster.machine(id).kill());
+        scene.cluster.ids().forEach(scene.cluster::start);
+        scene.cluster.awaitHealthy();
+
+        assertRerunReadsTheRest(done);
+    }
+
+    @Test
+    void aFinishedMemberThatSeeksBackGetsKeysAgain() {
+        start(1);
+        App again = worker("again").polling(true);
+        App leaves = worker("leaves").polling(true);
+        scene.app("endless", builder -> builder.group("g").sharedByKey());
+        scene.run(2_000);
+        assertThat(again.reader.isFinished()).isTrue();
+        scene.cluster.await(leaves.close());
+        scene.run(1_000);
+        assertThat(again.reader.slots()).hasSizeLessThan(128);
+
+        again.polling(false).reader.seek(0);
+        assertThat(again.reader.isFinished()).isFalse();
+        scene.run(1_000);
+
+        assertThat(scene.cluster
+                        .await(scene.cluster.client("admin").groups().describeAsync("g"))
+                        .members())
+                .allMatch(member -> member.slots() == 128);
+    }
+
+    @Test
+    void aRerunGetsThemIfTheFinishedOneHasClosed() {
         App done = besideAKilledMember();
         scene.cluster.await(done.close());
 

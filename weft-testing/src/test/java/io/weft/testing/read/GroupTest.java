@@ -304,7 +304,9 @@ class GroupTest {
 
         assertThat(scene.cluster.await(groups.fenceAsync("k"))).isEqualTo(9);
         assertThat(scene.cluster.await(groups.listAsync())).containsExactly("readers");
-        scene.cluster.await(groups.commitOffsetsAsync("k", 0, Map.of()));
+        assertThat(refusal(scene, groups.commitOffsetsAsync("k", 8, Map.of())).code())
+                .isEqualTo(Failure.Code.FENCED);
+        scene.cluster.await(groups.commitOffsetsAsync("k", 9, Map.of()));
     }
 
     @Test

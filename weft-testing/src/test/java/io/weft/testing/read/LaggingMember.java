@@ -3,6 +3,7 @@ package io.weft.testing.read;
 import io.weft.client.GroupListener;
 import io.weft.client.Message;
 import io.weft.client.Reader;
+import io.weft.client.Receipt;
 import io.weft.client.TrimmedException;
 import java.io.IOException;
 import java.time.Duration;
@@ -13,7 +14,7 @@ import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 
 /**
- * A member whose work runs behind its polls, and that does at random all that the manual allows. It commits positions in
+ * A member whose work runs behind its polls, and that does at random all that the manual allows. It commits positions or receipts in
  * the order in which it got them, and only once all that it was handed before them is finished or dropped.
  */
 final class LaggingMember implements GroupListener {
@@ -25,7 +26,8 @@ final class LaggingMember implements GroupListener {
     private final ArrayDeque<Task> tasks = new ArrayDeque<>();
     private final int tasksForEachStep;
     private final int percentCommitted;
-    private long lastCommitted = -1;
+    private final boolean byReceipt;
+    private Task lastCommitted;
     private int idleSteps;
     private int stuckSteps;
     private boolean running = true;
@@ -35,8 +37,10 @@ final class LaggingMember implements GroupListener {
     private static final class Task {
         Message message;
         final long position;
+        final Receipt receipt;
 
-        Task(Message message, long position) {
+        Task(Message message, long position, Receipt receipt) {
+            this.receipt = receipt;
             this.message = message;
             this.position = position;
         }
@@ -50,10 +54,12 @@ final class LaggingMember implements GroupListener {
             Scene scene,
             String name,
             boolean shared,
+            boolean byReceipt,
             SplittableRandom random,
             Set<Long> finished,
             BiConsumer<Set<Integer>, Long> onSeek) {
         this.scene = scene;
+        this.byReceipt = byReceipt;
         this.random = random;
         this.finished = finished;
         this.onSeek = onSeek;
@@ -81,7 +87,7 @@ final class LaggingMember implements GroupListener {
             rewound = true;
             if (random.nextBoolean()) {
                 tasks.clear();
-                lastCommitted = -1;
+                lastCommitted = null;
             }
         }
     }
@@ -126,7 +132,7 @@ final class LaggingMember implements GroupListener {
         for (int i = 0; i < tasksForEachStep && stuckSteps <= 0 && !tasks.isEmpty(); i++) {
             work(tasks.remove());
         }
-        if (lastCommitted >= 0 && random.nextInt(30) == 0) {
+        if (lastCommitted != null && random.nextInt(30) == 0) {
             commit(lastCommitted);
         }
         scene.cluster.world().after(Duration.ofMillis(10), this::step);
@@ -154,15 +160,15 @@ final class LaggingMember implements GroupListener {
             }
         }
         if (reader.isActive() && random.nextInt(20) == 0) {
-            tasks.add(new Task(null, reader.position()));
+            tasks.add(new Task(null, reader.position(), reader.receipt()));
         }
     }
 
     private void take(Message message) {
-        if (random.nextInt(10) == 0) {
-            tasks.add(new Task(null, message.position()));
+        if (!byReceipt && random.nextInt(10) == 0) {
+            tasks.add(new Task(null, message.position(), null));
         }
-        tasks.add(new Task(message, message.position() + 1));
+        tasks.add(new Task(message, message.position() + 1, message.receipt()));
     }
 
     private void seekSometimes() {
@@ -185,14 +191,18 @@ final class LaggingMember implements GroupListener {
             finished.add(task.message.position());
         }
         if (random.nextInt(100) < percentCommitted) {
-            lastCommitted = task.position;
-            commit(task.position);
+            lastCommitted = task;
+            commit(task);
         }
     }
 
-    private void commit(long position) {
+    private void commit(Task task) {
+        if (byReceipt) {
+            app.reader.commitAsync(task.receipt);
+            return;
+        }
         try {
-            app.reader.commitAsync(position);
+            app.reader.commitAsync(task.position);
         } catch (IllegalArgumentException notReachedAgain) {
             if (!rewound) {
                 throw notReachedAgain;
@@ -203,7 +213,7 @@ final class LaggingMember implements GroupListener {
     private void commitAll(Reader reader) {
         tasks.stream().filter(task -> task.message != null).forEach(task -> finished.add(task.message.position()));
         tasks.clear();
-        lastCommitted = -1;
+        lastCommitted = null;
         reader.commitAsync();
     }
 

@@ -38,13 +38,19 @@ class MemberModelTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void noCommitPassesUnfinishedWork(long seed) {
-        driveLaggingMembers(seed, false);
+        driveLaggingMembers(seed, false, false);
     }
 
     @ParameterizedTest
     @MethodSource("seeds")
     void norIfMembersSeekBackToTheGroupsCommit(long seed) {
-        driveLaggingMembers(seed, true);
+        driveLaggingMembers(seed, true, false);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void norIfTheyCommitReceipts(long seed) {
+        driveLaggingMembers(seed, seed % 2 == 0, true);
     }
 
     /** A sink gathers a batch while others join and it seeks back, fails to save it, reads it again and commits. */
@@ -80,7 +86,7 @@ class MemberModelTest {
         }
     }
 
-    private void driveLaggingMembers(long seed, boolean rewinding) {
+    private void driveLaggingMembers(long seed, boolean rewinding, boolean byReceipt) {
         start(seed);
         new GroupProbe(scene.cluster, "g", this::check);
         List<LaggingMember> members = new ArrayList<>();
@@ -89,7 +95,7 @@ class MemberModelTest {
             switch (action) {
                 case 0, 1 ->
                     members.add(new LaggingMember(
-                            scene, "member-" + step, seed % 4 != 0, random.split(), finished, this::excuse));
+                            scene, "member-" + step, seed % 4 != 0, byReceipt, random.split(), finished, this::excuse));
                 case 2, 3 -> members.remove(random.nextInt(members.size())).close();
                 case 4 -> kill(members.remove(random.nextInt(members.size())));
                 case 5 -> cutOff(members.get(random.nextInt(members.size())).app.machine);
@@ -122,7 +128,7 @@ class MemberModelTest {
         List<OrderlyMember> members = new ArrayList<>();
         for (int step = 0; step < 40; step++) {
             if (members.size() < 2 || (members.size() < 5 && random.nextBoolean())) {
-                OrderlyMember.Style style = OrderlyMember.Style.values()[random.nextInt(5)];
+                OrderlyMember.Style style = OrderlyMember.Style.values()[random.nextInt(6)];
                 int longestMs = random.nextBoolean() ? 20 : 900;
                 members.add(new OrderlyMember(scene, "m-" + step, style, () -> 1 + random.nextInt(longestMs), seen));
                 all.add(members.get(members.size() - 1));

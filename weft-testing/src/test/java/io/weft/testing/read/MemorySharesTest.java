@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.client.GroupInfo;
 import io.weft.client.Groups;
-import io.weft.client.KafkaGroups;
 import io.weft.client.Publisher;
 import io.weft.client.PublisherBuilder;
 import io.weft.client.Weft;
@@ -84,10 +83,10 @@ class MemorySharesTest {
     }
 
     @Test
-    void deletedKafkaGroupsLeaveNothingBehindAndStayFenced() {
+    void deletedGroupsLeaveNothingBehindAndStayFenced() {
         cluster.start();
         Groups groups = cluster.client("listener").groups();
-        Map<String, GroupInfo.Offset> write = Map.of(KafkaGroups.IDLE, new GroupInfo.Offset(0, ""));
+        Map<String, GroupInfo.Offset> write = Map.of("part", new GroupInfo.Offset(0, ""));
         List<String> names = IntStream.iterate(0, i -> i + 1)
                 .mapToObj(i -> "g" + i)
                 .filter(name -> Buckets.ofName(name) == 0)

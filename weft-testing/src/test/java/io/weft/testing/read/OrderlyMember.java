@@ -17,6 +17,7 @@ final class OrderlyMember implements GroupListener {
         EACH_MESSAGE,
         LAST_OF_EACH_POLL,
         IN_THE_HANDLER,
+        EACH_RECEIPT,
         WHEN_REVOKED
     }
 
@@ -56,7 +57,7 @@ final class OrderlyMember implements GroupListener {
     @Override
     public void onRevoked(Reader revoked, Set<Integer> slots) {
         if (style == Style.WHEN_REVOKED) {
-            commits.add(revoked.commitAsync());
+            commits.add(closing ? revoked.commitAsync(revoked.receipt()) : revoked.commitAsync());
         }
     }
 
@@ -86,6 +87,8 @@ final class OrderlyMember implements GroupListener {
             boolean last = message.equals(messages.get(messages.size() - 1));
             if (style == Style.EACH_MESSAGE || (style == Style.LAST_OF_EACH_POLL && last)) {
                 commits.add(reader.commitAsync(message.position() + 1));
+            } else if (style == Style.EACH_RECEIPT) {
+                commits.add(reader.commitAsync(message.receipt()));
             }
         }
         if (style == Style.EACH_POLL) {

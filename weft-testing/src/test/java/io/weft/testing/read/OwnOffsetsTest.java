@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.client.GroupInfo.Offset;
 import io.weft.client.Groups;
+import io.weft.protocol.front.Buckets;
 import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.formats.StoredKafkaCluster;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The named offsets of a program that divides the work itself. */
 class OwnOffsetsTest {
@@ -20,7 +24,7 @@ class OwnOffsetsTest {
     private final Groups groups = cluster.client("program").groups();
 
     @ParameterizedTest
-    @ValueSource(longs = {1, Long.MAX_VALUE})
+    @ValueSource(longs = {0, 1, Long.MAX_VALUE})
     void aDeletedGroupRefusesItsLastFence(long fence) {
         cluster.await(groups.commitOffsetsAsync("job", fence, OFFSETS));
         cluster.await(groups.deleteAsync("job"));
@@ -31,18 +35,43 @@ class OwnOffsetsTest {
     }
 
     @Test
-    @ExpectedToFail("core6-deleted-group-takes-its-old-fence")
-    void alsoIfThatIsZero() {
+    void alsoAfterReadersHaveTakenItsNameAndAllNodesHaveRestarted() {
         aDeletedGroupRefusesItsLastFence(0);
+        cluster.world().run(Duration.ofSeconds(10));
+        cluster.ids().forEach(id -> cluster.machine(id).kill());
+        cluster.ids().forEach(cluster::start);
+        cluster.awaitHealthy();
+
+        cluster.await(groups.resetAsync("job", 0));
+
+        assertThatThrownBy(() -> cluster.await(groups.commitOffsetsAsync("job", 0, OFFSETS)))
+                .hasMessageContaining("later fence");
     }
 
-    /** A fence is kept for good, so jobs that use none would in the end leave no room for any group. */
     @Test
-    void aJobThatUsesNoFenceLeavesNothingBehind() {
-        cluster.await(groups.commitOffsetsAsync("job", 0, OFFSETS));
-        cluster.await(groups.deleteAsync("job"));
+    void aBucketsFenceIsSharedOnlyOnceTheUpgradeHasEnded() throws IOException {
+        SimCluster mixed = new StoredKafkaCluster().load();
+        mixed.machine(3).speakRelease(3);
+        mixed.ids().forEach(mixed::start);
+        mixed.awaitHealthy();
+        Groups old = mixed.client("program").groups();
+        String neighbour = IntStream.iterate(0, i -> i + 1)
+                .mapToObj(i -> "g" + i)
+                .filter(name -> Buckets.ofName(name) == Buckets.ofName("job"))
+                .findFirst()
+                .orElseThrow();
+        mixed.await(old.commitOffsetsAsync("job", 7, OFFSETS));
+        mixed.await(old.deleteAsync("job"));
+        assertThat(mixed.await(old.fenceAsync(neighbour))).isZero();
 
-        assertThat(cluster.await(groups.fenceAsync("job"))).isZero();
+        mixed.machine(3).kill();
+        mixed.machine(3).speakRelease(4);
+        mixed.start(3);
+        mixed.world().run(Duration.ofSeconds(10));
+
+        assertThat(mixed.await(old.fenceAsync(neighbour))).isEqualTo(8);
+        assertThatThrownBy(() -> mixed.await(old.commitOffsetsAsync("job", 7, OFFSETS)))
+                .hasMessageContaining("deleted under this one");
     }
 
     @Test

@@ -9,6 +9,7 @@ import io.weft.client.GroupListener;
 import io.weft.client.Message;
 import io.weft.client.Reader;
 import io.weft.client.ReaderBuilder;
+import io.weft.client.Receipt;
 import io.weft.client.WeftException;
 import io.weft.protocol.wire.Failure;
 import java.time.Duration;
@@ -43,7 +44,7 @@ class RebalanceTest {
     }
 
     @Test
-    void aPositionFromBeforeKeysWereGainedDoesNotCountForThem() {
+    void aReceiptFromBeforeKeysWereGainedDoesNotCountForThem() {
         start(2, 0);
         App idle = member("idle", builder -> builder);
         App worker = member("worker", builder -> builder);
@@ -54,20 +55,19 @@ class RebalanceTest {
         scene.cluster.await(idle.close());
         scene.runUntil("it has everything", () -> worker.messages.size() == scene.end());
 
-        scene.cluster.await(worker.reader.commitAsync(200));
-        scene.cluster.await(worker.reader.commitAsync(200));
+        Receipt early = worker.messages.get(60).receipt();
+        Receipt late = worker.messages.get(250).receipt();
+        assertThat(early.slots()).isEqualTo(own);
+        scene.cluster.await(worker.reader.commitAsync(early));
+        scene.cluster.await(worker.reader.commitAsync(early));
         assertThat(describe().position()).hasValue(0);
-        scene.cluster.await(worker.reader.commitAsync(50));
+        scene.cluster.await(worker.reader.commitAsync(late));
+        scene.cluster.await(worker.reader.commitAsync(early));
 
         scene.cluster.await(worker.close());
         App next = member("next", builder -> builder);
         scene.awaitEnd(next);
-        assertThat(next.positions())
-                .isEqualTo(worker.messages.stream()
-                        .filter(message -> message.position() >= (own.contains(message.slot()) ? 200 : 50))
-                        .map(Message::position)
-                        .sorted()
-                        .toList());
+        assertThat(next.positions()).isEqualTo(worker.positions().subList(251, scene.log.size()));
     }
 
     @Test
@@ -262,7 +262,7 @@ class RebalanceTest {
             assertThat(held).containsAll(slots);
             events.add(how + slots.size());
             held.removeAll(slots);
-            commits.add(reader.commitAsync());
+            commits.add(reader.commitAsync(reader.receipt()));
         }
     }
 }

@@ -1,0 +1,69 @@
+package io.weft.client;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.weft.client.context.Call;
+import io.weft.client.read.Membership;
+import io.weft.client.read.ReadLoop;
+import io.weft.client.read.Share;
+import io.weft.protocol.group.GroupMessages.Progress;
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Failure;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+
+/**
+ * Turns each of a member's ways to commit into the positions to store, or into the reason why it cannot be exact.
+ *
+ * @param sought where the last seek went, which may be past the end of the log
+ */
+record Commits(Share share, Cursor cursor, ReadLoop home, Membership membership, LongSupplier sought) {
+    CompletableFuture<Void> all(boolean closing) {
+        if (closing && share.hasUnfinished(cursor.position())) {
+            return refuse(
+                    Failure.Code.INVALID,
+                    "nothing was stored, since close() also follows an exception, so the work on the uncommitted messages may"
+                            + " have failed: call commit(receipt), with the receipt of the last work that ended");
+        }
+        List<Progress> progress = share.finish(share.pass(), cursor.position());
+        return progress.isEmpty() ? completedFuture(null) : store(progress);
+    }
+
+    CompletableFuture<Void> upTo(Receipt receipt) {
+        List<Progress> progress = share.finish(receipt.pass(), receipt.position());
+        return receipt.pass().slots().isEmpty() ? completedFuture(null) : storeOrFence(progress, receipt.position());
+    }
+
+    CompletableFuture<Void> upTo(long position, boolean inListener) {
+        return share.finishUpTo(position, cursor.position(), inListener)
+                .map(progress -> storeOrFence(progress, position))
+                .orElseGet(() -> refuse(
+                        Failure.Code.INVALID,
+                        "nothing was stored, since this reader was at position " + position
+                                + " both before and after it"
+                                + " gained keys: call commit(message.receipt()), which says which time is meant"));
+    }
+
+    private CompletableFuture<Void> storeOrFence(List<Progress> progress, long position) {
+        return progress.isEmpty()
+                ? refuse(
+                        Failure.Code.FENCED,
+                        "the keys that this reader had at position " + position
+                                + " have gone to another member, or have begun again, so nothing was stored:"
+                                + " drop the work from then, and commit the receipt of later work")
+                : store(progress);
+    }
+
+    private CompletableFuture<Void> store(List<Progress> progress) {
+        Call<Done> commit = membership.commit(
+                Objects.requireNonNull(share.assignment()), progress, cursor.position() <= sought.getAsLong());
+        return Weft.start(home.loop(), commit).thenAccept(done -> {});
+    }
+
+    private static CompletableFuture<Void> refuse(Failure.Code code, String why) {
+        return failedFuture(new WeftException(code, why));
+    }
+}
