@@ -41,6 +41,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [How are copies tracked, checked and repaired?](catalog-and-repair.md) | The root's catalog orders repairs and deletions, and a scrub reads the disk past the cache |
 | [How fast may repair, the scrub and replays go?](background-work.md) | As fast as they can without delaying appends and commits, under one budget |
 | [What must still work on a full disk?](full-disks.md) | Voting, starting, reading and trimming, in space that a node owns beforehand |
+| [How does a trim know whom it hurts?](one-trim.md) | The indexers store their counts at its position first, and the root notes those of the commits that it passes |
 
 ## Publishing
 
@@ -118,12 +119,10 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [fix16-kafkajs-sendbatch-stored-twice-at-move](fix16-kafkajs-sendbatch-stored-twice-at-move.md) | An idempotent kafkajs stores a `sendBatch()` twice if its home changes while it connects |
 | [fix20-later-kafka-python-never-reaches-end](fix20-later-kafka-python-never-reaches-end.md) | kafka-python 2.0.6 with a client id of its own can stay short of a partition's latest offset |
 | [fix22-restore-on-new-host-revokes-voters-key](fix22-restore-on-new-host-revokes-voters-key.md) | A restore with one node on a new host revoked a key that another node had |
-| [fix27-trim-between-pieces-untold](fix27-trim-between-pieces-untold.md) | A trim just after an upgrade from 0.1 goes untold to consumers of many topics |
 | [forgotten-leader-of-replaced-voters](forgotten-leader-of-replaced-voters.md) | After a rollback with clocks behind, nodes can look for a forgotten leader for good |
 | [interop-checks-fail-now-and-then](interop-checks-fail-now-and-then.md) | Two checks with other people's Kafka clients each failed once |
 | [kafkajs-stays-at-hung-home](kafkajs-stays-at-hung-home.md) | kafkajs stays at a home that hangs |
 | [kleads-held-request-lands-after-later-record](kleads-held-request-lands-after-later-record.md) | Without idempotence, a request that the network held landed after a later record |
-| [kleads-trimmed-before-kafka-skips-untold](kleads-trimmed-before-kafka-skips-untold.md) | Records that were trimmed before Kafka's clients used their topic are passed untold |
 | [ops5-old-log-name-goes-back-to-zero](ops5-old-log-name-goes-back-to-zero.md) | After going back to an old log, a name can fall to 0 though none of its messages was trimmed |
 | [review-kafkajs-third-try-stored-twice](review-kafkajs-third-try-stored-twice.md) | An idempotent kafkajs stored a send twice if it had not heard that a retry was refused |
 | [rollback-of-last-second-unseen](rollback-of-last-second-unseen.md) | A rollback of the voters by less than a second is not found |
@@ -262,6 +261,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [fix22-dropped-role-lowers-retention-for-good](fix22-dropped-role-lowers-retention-for-good.md) | A dropped role lowered retention, and deleted the log |
 | [fix22-old-image-lowers-retention-after-upgrade](fix22-old-image-lowers-retention-after-upgrade.md) | Nodes from an old image lowered retention after an upgrade |
 | [fix25-listed-node-keeps-unreachable-leader](fix25-listed-node-keeps-unreachable-leader.md) | A leader without new connections kept the lead while another node was listed as slow |
+| [fix27-trim-between-pieces-untold](fix27-trim-between-pieces-untold.md) | A trim just after an upgrade from 0.1 goes untold to consumers of many topics |
 | [fix29-deleted-groups-fill-memory](fix29-deleted-groups-fill-memory.md) | Deleted groups that had used no fence filled the sequencers' memory |
 | [fix29-refused-restore-marks-folder](fix29-refused-restore-marks-folder.md) | A restore that was refused for its id marked the folder, so its advice failed |
 | [fix6-one-thin-broker-holds-publisher](fix6-one-thin-broker-holds-publisher.md) | A thin link to one broker held a publisher for 15 s, and two lost its messages |
@@ -298,6 +298,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [kleads-lowered-expiry-ends-idle-publisher](kleads-lowered-expiry-ends-idle-publisher.md) | Lowering publisher.expiry ended an idle publisher as "unknown" |
 | [kleads-lowered-retention-skips-untold](kleads-lowered-retention-skips-untold.md) | Lowering retention.time made Kafka consumers pass trimmed records untold |
 | [kleads-raised-expiry-drops-offsets-early](kleads-raised-expiry-drops-offsets-early.md) | After `kafka.group.expiry` was raised, an idle group lost its offsets early |
+| [kleads-trimmed-before-kafka-skips-untold](kleads-trimmed-before-kafka-skips-untold.md) | Records that were trimmed before Kafka's clients used their topic are passed untold |
 | [kleads-wide-group-cannot-commit](kleads-wide-group-cannot-commit.md) | A Kafka consumer of 9,000 partitions could not commit |
 | [lag-leaves-out-topic-without-partitions](lag-leaves-out-topic-without-partitions.md) | A Kafka group's lag leaves out a topic that has no number of partitions |
 | [large-cluster-does-not-form](large-cluster-does-not-form.md) | Connections between nodes had no bound, and clusters of 725 and 890 nodes did not form |

@@ -101,7 +101,10 @@ public final class Metrics {
             constant(registry, "weft.group.members", tags, group.members());
             Optional.ofNullable(consumption.lag(group)).ifPresent(lag -> {
                 constant(registry, "weft.group.lag", tags, lag.messages());
-                constant(registry, "weft.group.lost", tags, lag.lost());
+                // A bound from positions alone, as during an upgrade, would raise alerts for groups that lost nothing.
+                if (lag.exact() || lag.lostIsExact()) {
+                    constant(registry, "weft.group.lost", tags, lag.lost());
+                }
             });
         }
         consumption.totals().topics().forEach((topic, total) -> {

@@ -12,6 +12,7 @@ import io.weft.client.Lag;
 import io.weft.client.Message;
 import io.weft.client.Publisher;
 import io.weft.client.Reader;
+import io.weft.client.TrimmedException;
 import io.weft.client.Weft;
 import io.weft.core.host.Disk;
 import io.weft.core.replica.SegmentFiles;
@@ -189,6 +190,22 @@ class HiddenFromUsersTest {
                         guest.reader().group("guest").topics("salaries").openAsync()))
                 .hasMessageContaining("salaries");
         assertThat(cluster.await(admin.groups().listAsync())).doesNotContain("guest");
+    }
+
+    @Test
+    void aReaderIsToldOfTrimsOnlyInTopicsThatItMayRead() {
+        cluster.await(admin.admin().trim(MESSAGES));
+        Weft guest = as("guest", new Limited("public", "guest"));
+        Weft payroll = as("payroll", new Limited("salaries", "payroll"));
+
+        assertThat(cluster.await(guest.reader().from(0).openAsync()).position()).isEqualTo(MESSAGES);
+        assertThatThrownBy(() -> cluster.await(payroll.reader().from(0).openAsync()))
+                .hasCauseInstanceOf(TrimmedException.class);
+        for (String topic : List.of("salaries", "unused")) {
+            assertThatThrownBy(() ->
+                            cluster.await(guest.reader().topics(topic).from(0).openAsync()))
+                    .hasCauseInstanceOf(TrimmedException.class);
+        }
     }
 
     private Map<String, Lag> lagSeenBy(Weft weft) {

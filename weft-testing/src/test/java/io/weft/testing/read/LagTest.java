@@ -11,6 +11,7 @@ import io.weft.client.TrimmedException;
 import io.weft.client.Weft;
 import io.weft.protocol.batch.Routing;
 import io.weft.protocol.feed.Slots;
+import io.weft.protocol.topic.TopicChange;
 import io.weft.testing.sim.SimMachine;
 import java.util.List;
 import java.util.Map;
@@ -117,6 +118,24 @@ class LagTest {
 
         scene.cluster.await(weft.groups().resetAsync("g", scene.end()));
         assertLag(0, 0);
+    }
+
+    @Test
+    void whatATopicsFloorsHideIsLostToo() {
+        scene.cluster.await(weft.admin().topics().create("orders", 2, Map.of()));
+        scene.cluster.await(scene.app("reader", reader -> reader.group("g").topics("orders"))
+                .close());
+        Publisher publisher = scene.cluster.await(weft.publisher().openAsync());
+        IntStream.range(0, 100).forEach(i -> publisher.publish("orders", i % 2, 0, null, List.of(), null));
+        scene.cluster.await(publisher.flushAsync());
+        scene.cluster.await(weft.groups().resetAsync("g", 10));
+
+        raiseFloors(20, new long[0]);
+        assertLag(80, 10);
+        raiseFloors(20, new long[] {0, 60});
+        assertLag(60, 30);
+        scene.cluster.await(weft.admin().trim(40));
+        assertLag(50, 40);
     }
 
     @Test
@@ -240,6 +259,13 @@ class LagTest {
     private App member(String name) {
         return scene.app(name, reader -> reader.group("g").sharedByKey().topics(TOPICS))
                 .committing();
+    }
+
+    private void raiseFloors(long floor, long[] floors) {
+        assertThat(scene.cluster.await(weft.admin()
+                        .topics()
+                        .change(List.of(new TopicChange.RaiseFloors("orders", 0, floor, floors)), false)))
+                .isEmpty();
     }
 
     private void assertLag(long kept, long lost) {
