@@ -10,7 +10,6 @@ import io.weft.core.legacy.TallyMessages.TrimIfKnown;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.Requests;
 import io.weft.core.root.RootState;
-import io.weft.core.view.RetentionLag;
 import io.weft.core.view.ViewChange;
 import io.weft.protocol.admin.AdminMessages.Trim;
 import io.weft.protocol.admin.AdminMessages.Trimmed;
