@@ -30,6 +30,13 @@ groups:
         annotations:
           summary: "{{ $value }} segments have fewer than f+1 copies. Add a broker, or raise repair.rate."
 
+      - alert: WeftTopicIndexBehind
+        expr: max by (job) (weft_cluster_late_indexers) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The topic index is behind the log, so lag, trims and Kafka's offsets wait. See weft status.
+
       - alert: WeftDiskFilling
         expr: weft_disk_free_bytes / weft_disk_size_bytes < 0.1
         for: 5m

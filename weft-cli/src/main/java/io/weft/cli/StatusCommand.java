@@ -142,6 +142,10 @@ final class StatusCommand implements Callable<Integer> {
                     "Log from %d to %d (%,d messages). Segments short of copies: %d%n",
                     report.start(), report.end(), report.end() - report.start(), report.underReplicatedSegments());
         }
+        if (!report.lateIndexers().isEmpty()) {
+            System.out.println("THE TOPIC INDEX IS BEHIND on nodes " + report.lateIndexers()
+                    + ", so lag, trims and Kafka's offsets wait. After an upgrade or a recovery it catches up by itself");
+        }
         if (behind) {
             System.out.println(
                     "RETENTION IS BEHIND: a trim waits for the topic index. Start any nodes that are down, or see `weft admin trim --force`");

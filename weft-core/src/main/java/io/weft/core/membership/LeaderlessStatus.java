@@ -87,7 +87,8 @@ final class LeaderlessStatus {
                 StatusViews.shards(view),
                 view.shards().size(),
                 -1,
-                List.copyOf(absent));
+                List.copyOf(absent),
+                List.of());
     }
 
     private static Status.Node withUp(Status.Node node, boolean up) {

@@ -98,6 +98,11 @@ public interface RootPart {
         return 0;
     }
 
+    /** On the leader, for the status: the nodes whose indexers are behind the log. */
+    default List<Integer> lateIndexers() {
+        return List.of();
+    }
+
     /** Says why this part lets no message be ordered, for the status, or is empty. */
     default String waitingFor() {
         return "";

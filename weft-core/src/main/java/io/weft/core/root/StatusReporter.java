@@ -109,7 +109,8 @@ final class StatusReporter {
                 machine.parts().stream()
                         .mapToLong(RootPart::underReplicatedSegments)
                         .sum(),
-                absentVoters(view));
+                absentVoters(view),
+                machine.parts().stream().flatMap(part -> part.lateIndexers().stream()).toList());
     }
 
     /** Those that store nothing, and those that are no members, as a first voter that has never joined. */

@@ -42,11 +42,8 @@ final class IndexerWatch {
     }
 
     /** One late answer may come from a failover, so it takes two. */
-    String behind() {
-        return failedChecks < 2
-                ? ""
-                : "the topic index on nodes " + late
-                        + " is behind the log, so Kafka's offsets, lag and trims wait for it";
+    List<Integer> late() {
+        return failedChecks < 2 ? List.of() : late;
     }
 
     private void onTick() {

@@ -107,9 +107,9 @@ public final class TopicIndex implements RootPart {
         countAgain(lostCounts ? plan.skippingTo(start) : plan, firstUnsure);
     }
 
-    /** Says which indexers are behind, or is empty. Only the leader knows. */
-    public String behind() {
-        return watch == null ? "" : watch.behind();
+    @Override
+    public List<Integer> lateIndexers() {
+        return watch == null ? List.of() : watch.late();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.weft.protocol.front;
 
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
 import java.util.List;
@@ -16,6 +17,7 @@ public record Status() implements Request<Status.Report> {
      * @param waitingFor what the cluster waits for, if it is not ready
      * @param wantedShards differs from the number of shards while the cluster reshards
      * @param absentVoters those that are down or still catching up. Stop no voter until there are none
+     * @param lateIndexers the nodes whose part of the topic index has been behind the log for seconds
      */
     public record Report(
             String clusterId,
@@ -30,7 +32,8 @@ public record Status() implements Request<Status.Report> {
             List<Shard> shards,
             int wantedShards,
             long underReplicatedSegments,
-            List<Integer> absentVoters) {
+            List<Integer> absentVoters,
+            @Added List<Integer> lateIndexers) {
         /**
          * Without a leader, releases before 0.3 say that no voter is absent and no segment is short of copies. This takes that back.
          * They may know no voter, so then the node that answered stands for them.
@@ -66,7 +69,8 @@ public record Status() implements Request<Status.Report> {
                     shards,
                     wantedShards,
                     shortOfCopies,
-                    absent);
+                    absent,
+                    lateIndexers);
         }
     }
 

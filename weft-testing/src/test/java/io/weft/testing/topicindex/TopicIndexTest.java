@@ -11,6 +11,7 @@ import io.weft.client.TopicAdmin;
 import io.weft.client.Weft;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.memory.MemoryUse;
+import io.weft.protocol.net.Service;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topic.TopicChange;
 import io.weft.protocol.topicindex.AskIndexers;
@@ -21,6 +22,7 @@ import io.weft.testing.cluster.IndexCheck;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.formats.StoredKafkaCluster;
 import io.weft.testing.sim.SimMachine;
+import io.weft.testing.sim.SimNetwork.Verdict;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,7 +80,9 @@ class TopicIndexTest {
         }
 
         assertThat(check.finish()).isGreaterThan(400);
-        assertThat(cluster.metric("weft.indexer.stored.bytes")).isPositive();
+        Answer last = check.ask(MixedLoad.topic(5), Lookup.start(WHOLE_TOPIC));
+        assertThat(last.start()).isPositive();
+        assertThat(last.countedFrom()).as("no trim has lost a count").isZero();
     }
 
     @Test
@@ -144,6 +148,45 @@ class TopicIndexTest {
         cluster.await(cluster.client("admin").admin().trim(check.position() / 2));
 
         assertThat(check.finish()).isGreaterThan(400);
+    }
+
+    @Test
+    void samplesGoWithTheLogAndAQuietTopicKeepsItsCounts() {
+        cluster.set("retention.time", "2s").set("segment.bytes", "16KiB").start();
+        IndexCheck check = new IndexCheck(cluster);
+        new MixedLoad(cluster, 20).publish(300);
+        Place quiet = check.ask("topic-7", Lookup.end(0)).places().get(0);
+        MixedLoad load = new MixedLoad(cluster, 1);
+        load.publish(3000);
+        double files = cluster.metric("weft.store.segments");
+        load.publish(9000);
+        assertThat(cluster.metric("weft.store.segments")).isLessThan(1.2 * files);
+        cluster.machines().forEach(SimMachine::cutPower);
+        cluster.ids().forEach(cluster::start);
+        cluster.awaitHealthy();
+
+        Place start = check.ask("topic-7", Lookup.start(0)).places().get(0);
+        assertThat(start.messages()).isPositive().isEqualTo(quiet.messages()).isEqualTo(start.offset());
+        assertThat(start.lastEnd()).isEqualTo(quiet.lastEnd());
+        assertThat(check.finish()).isGreaterThan(400);
+    }
+
+    @Test
+    void aStuckIndexerHoldsUpNoPublisherAndShowsInTheStatus() {
+        IndexCheck check = new IndexCheck(cluster.start()).stop();
+        MixedLoad load = new MixedLoad(cluster, 3);
+        boolean[] stuck = {true};
+        cluster.world()
+                .network()
+                .intercept(frame -> stuck[0] && frame.service() == Service.FETCH ? Verdict.DROP : Verdict.DELIVER);
+        load.publish(200);
+
+        Status.Report status = cluster.awaitStatus("it shows", report -> !report.lateIndexers().isEmpty());
+        assertThat(status.ready()).isTrue();
+        assertThat(status.lateIndexers()).containsExactly(status.shards().get(0).node());
+        stuck[0] = false;
+        cluster.awaitStatus("it has caught up", report -> report.lateIndexers().isEmpty());
+        assertThat(check.ask("topic-0", Lookup.end(0)).through()).isEqualTo(status.end());
     }
 
     @Test
