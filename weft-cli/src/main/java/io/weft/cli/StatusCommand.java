@@ -143,8 +143,9 @@ final class StatusCommand implements Callable<Integer> {
                     report.start(), report.end(), report.end() - report.start(), report.underReplicatedSegments());
         }
         if (!report.lateIndexers().isEmpty()) {
-            System.out.println("THE TOPIC INDEX IS BEHIND on nodes " + report.lateIndexers()
-                    + ", so lag, trims and Kafka's offsets wait. After an upgrade or a recovery it catches up by itself");
+            System.out.println(
+                    "THE TOPIC INDEX IS BEHIND on nodes " + report.lateIndexers()
+                            + ", so lag, trims and Kafka's offsets wait. After an upgrade or a recovery it catches up by itself");
         }
         if (behind) {
             System.out.println(

@@ -33,6 +33,8 @@ final class Trimmer {
     /** Each trim costs every indexer a write, so retention begins no more than one in this long. */
     private static final long PERIOD_NS = 10 * TICK_NS;
 
+    private static final long SAMPLE_PATIENCE_NS = 4 * PERIOD_NS;
+
     /** Less than an admin's client waits. Groups that take longer to be looked at get bounds for their losses. */
     private static final long ADMIN_PATIENCE_NS = 200 * TICK_NS;
 
@@ -55,6 +57,10 @@ final class Trimmer {
     private @Nullable AtomicBoolean surveying;
 
     private long begunNs;
+
+    /** When it last chose a target, or found nothing due. */
+    private long caughtUpNs;
+
     private boolean waiting;
 
     Trimmer(Leadership leadership, Trims trims) {
@@ -63,6 +69,7 @@ final class Trimmer {
         this.root = trims.root;
         this.retention = trims.catalog.retention();
         this.begunNs = leadership.loop().nowNs() - PERIOD_NS;
+        this.caughtUpNs = begunNs;
         this.loggedNs = leadership.loop().nowNs() - LOG_PERIOD_NS;
     }
 
@@ -99,10 +106,21 @@ final class Trimmer {
             if (due > start) {
                 // An earlier leader's target comes first, or frequent elections would keep the log from being trimmed.
                 long wanted = trims.index.wantedTrimPoint();
-                target = wanted > start && wanted <= due ? wanted : retention.reach(due);
+                target = wanted > start && wanted <= due ? wanted : choose(retention.reach(due), isRequested);
+            } else {
+                caughtUpNs = begunNs;
+            }
+            if (target > 0) {
+                caughtUpNs = begunNs;
                 pursue(PATIENCE_NS);
             }
         }
+    }
+
+    /** Any position but a sample's makes indexers read old digests from the disks. A busy log soon has one due, so retention waits for it. */
+    private long choose(long due, boolean isRequested) {
+        long sampled = isRequested ? due : trims.index.sampledAtOrBelow(due);
+        return sampled > root.view().start() ? sampled : begunNs - caughtUpNs > SAMPLE_PATIENCE_NS ? due : 0;
     }
 
     private void pursue(long patienceNs) {

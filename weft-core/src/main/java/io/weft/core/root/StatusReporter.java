@@ -110,7 +110,9 @@ final class StatusReporter {
                         .mapToLong(RootPart::underReplicatedSegments)
                         .sum(),
                 absentVoters(view),
-                machine.parts().stream().flatMap(part -> part.lateIndexers().stream()).toList());
+                machine.parts().stream()
+                        .flatMap(part -> part.lateIndexers().stream())
+                        .toList());
     }
 
     /** Those that store nothing, and those that are no members, as a first voter that has never joined. */

@@ -42,9 +42,9 @@ final class IndexMessages {
     @Sized
     record Stored(int bucket, Link link) {}
 
-    /** These buckets are counted up to a position. Those that have changed have new samples. */
+    /** These buckets are counted up to a position. Those that have changed have new samples. {@code stride} is the {@link SampleGrid}'s. */
     @Tag(0x6F02C4B8)
-    record RecordSamples(long generation, long position, long[] buckets, List<Stored> samples)
+    record RecordSamples(long generation, long position, long stride, long[] buckets, List<Stored> samples)
             implements Request<Done>, Upgrade.Format4 {}
 
     /** These buckets are ready for a trim. Those with no sample here keep the one that they have at {@code start}. */

@@ -42,17 +42,12 @@ final class Indexer {
 
     private static final Logger LOG = LoggerFactory.getLogger(Indexer.class);
 
-    /** Between samples, unless memory or a trim asks for them. */
-    private static final int LEAST_SAMPLE_TICKS = 2;
-
-    private static final int BYTES_A_POSITION = 2;
-
     private final Cluster cluster;
     private final Loop loop;
     private final IndexerState state;
     private final RootSync root;
     private final Runnable onVoid;
-    private final long sampleMessages;
+    private final SampleGrid grid;
     private final long mostDeltaBytes;
     private final DigestFeeds feeds;
     private final Samples samples;
@@ -71,14 +66,12 @@ final class Indexer {
 
     private @Nullable Delta ended;
     private Runnable onProgress = () -> {};
-    private long lastRoundBytes;
     private long preparedTrim = -1;
 
     /** Versions of the table of topics: the one by which the tail counts, and the last whose deletions have been looked into. */
     private long countedVersion;
 
     private long checkedVersion = -1;
-    private int ticksSinceRound;
     private boolean storing;
     private boolean stopped;
 
@@ -96,7 +89,6 @@ final class Indexer {
         this.state = state;
         this.root = root;
         this.onVoid = onVoid;
-        this.sampleMessages = host.settings().get(Indexers.SAMPLE_MESSAGES);
         this.mostDeltaBytes = memoryBytes / 2;
         this.feeds = new DigestFeeds(epochs, loop, state::listedTopics);
         this.samples = new Samples(loop, new Fetcher(loop, epochs.locator(loop)).forRepair(), memoryBytes / 4);
@@ -106,9 +98,10 @@ final class Indexer {
         long from = state.counted().min().orElseThrow();
         this.firstAnswered = state.counted().max().orElseThrow();
         this.countedVersion = state.topicsVersion();
+        this.grid = new SampleGrid(host.settings().get(Indexers.SAMPLE_MESSAGES), from, loop.nowNs());
         this.tail = new Tail(state, from, this::revive);
         this.lookups = new Lookups(state, samples, replays, tail, memoryBytes / 8);
-        this.feed = feeds.open(from, state.owned()::get, tail::needsRows, this::pull);
+        this.feed = feeds.open(from, state.owned()::get, this::needsRows, this::pull);
     }
 
     /** The task runs whenever {@link #position} may have risen. */
@@ -147,7 +140,6 @@ final class Indexer {
     }
 
     void onTick() {
-        ticksSinceRound++;
         unrevived.forEach(this::askToRevive);
         checkDeletions();
         pull();
@@ -171,10 +163,11 @@ final class Indexer {
                 root.refresh();
                 break;
             } else if (next.isBatch()) {
-                tail.count(next);
+                count(next);
             }
             feed.advance();
         }
+        sampleIfDue(feed.position());
         counted.increment(tail.takeMessages());
         if (feed.isTrimmed()) {
             onVoid.run();
@@ -182,6 +175,34 @@ final class Indexer {
         }
         onProgress.run();
         store();
+    }
+
+    private boolean needsRows(Digest batch) {
+        return tail.needsRows(batch, grid.dueAt(batch.endPosition() - 1));
+    }
+
+    private void count(Digest batch) {
+        long due = ended == null ? grid.dueAt(batch.endPosition() - 1) : -1;
+        if (due > batch.position()) {
+            tail.count(batch, due);
+        }
+        sampleIfDue(batch.endPosition() - 1);
+        tail.count(batch, batch.endPosition());
+        grid.pass(batch.endPosition() - 1);
+    }
+
+    /** While a delta is being stored, the grid's positions go by. */
+    private void sampleIfDue(long position) {
+        long due = grid.dueAt(position);
+        if (ended == null && due >= 0) {
+            cut(due);
+            grid.onTaken(loop.nowNs());
+        }
+    }
+
+    private void cut(long position) {
+        ended = tail.cut(position);
+        grid.pass(position);
     }
 
     /** Does one thing at a time: stores the delta that has ended, or ends one, or prepares a trim. */
@@ -193,15 +214,14 @@ final class Indexer {
         long position = feed.position();
         boolean trimWaits = plan.trimPoint() > state.start() && plan.trimNumber() != preparedTrim;
         boolean lacksSamples = trimWaits && plan.trimPoint() > tail.delta().from();
-        if (ended == null && (isRoundDue(position) || (lacksSamples && position >= plan.trimPoint()))) {
-            ended = tail.cut(position);
-            ticksSinceRound = 0;
-            loop.execute(this::pull);
+        boolean isFull = deltaBytes() > mostDeltaBytes / 4 * 3;
+        if (ended == null && (isFull || (lacksSamples && position >= plan.trimPoint()))) {
+            cut(position);
         }
         if (ended != null && !(trimWaits && plan.trimPoint() <= ended.from())) {
             long bytesBefore = sampler.writtenBytes();
-            await(sampler.store(ended), () -> {
-                lastRoundBytes = sampler.writtenBytes() - bytesBefore;
+            await(sampler.store(ended, grid.stride()), () -> {
+                grid.onStored(sampler.writtenBytes() - bytesBefore);
                 ended = null;
             });
         } else if (lacksSamples) {
@@ -209,14 +229,6 @@ final class Indexer {
         } else if (trimWaits) {
             await(sampler.prepareTrim(plan), () -> preparedTrim = plan.trimNumber());
         }
-    }
-
-    /** Large samples are taken less often, so that they come to a few bytes for each position. */
-    private boolean isRoundDue(long position) {
-        return deltaBytes() > mostDeltaBytes / 4 * 3
-                || (ticksSinceRound > LEAST_SAMPLE_TICKS
-                        && position - tail.delta().from()
-                                >= Math.max(sampleMessages, lastRoundBytes / BYTES_A_POSITION));
     }
 
     private long deltaBytes() {

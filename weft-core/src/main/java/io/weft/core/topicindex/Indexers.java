@@ -41,7 +41,8 @@ public final class Indexers {
             16_384,
             1,
             1 << 30,
-            "The fewest positions between two stored samples of the topic index. More saves disk, and slows seeks and takeovers");
+            "The fewest positions between two stored samples of the topic index, rounded down to a power of two."
+                    + " More saves disk, and slows seeks and takeovers");
 
     public static final List<Setting<?>> SETTINGS = List.of(SAMPLE_MESSAGES);
 

@@ -6,6 +6,7 @@ import io.weft.core.index.Digest;
 import io.weft.core.index.DigestFeed;
 import io.weft.core.index.DigestFeeds;
 import io.weft.protocol.batch.Topics;
+import io.weft.protocol.index.DigestHeader;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
 import io.weft.protocol.topic.Topic;
@@ -20,7 +21,9 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.PriorityQueue;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -189,6 +192,31 @@ final class Replays {
             }
         }
 
+        /** Whether a batch's header says all that this needs of it. */
+        boolean takesWhole(Digest batch) {
+            return watchers.isEmpty() && batch.header().slot() >= 0 && partitionOf(batch) >= 0;
+        }
+
+        /** No job begins or ends inside the batch. */
+        void seeWhole(Digest batch) {
+            long position = batch.position();
+            DigestHeader header = batch.header();
+            if (position >= first.from && !reach(position)) {
+                counts.add(
+                        partitionOf(batch),
+                        header.slot(),
+                        position,
+                        batch.messages(),
+                        header.bodyBytes(),
+                        header.latestMs(),
+                        first.numbering.baseAt(position));
+            }
+        }
+
+        private int partitionOf(Digest batch) {
+            return batch.header().partition(first.topic.partitionsAt(batch.position()));
+        }
+
         private void tell(int partition, long position, int bytes, long timestampMs) {
             List<Watcher> told = watchers.get(partition);
             if (told != null) {
@@ -200,6 +228,10 @@ final class Replays {
     private final class Pass {
         private final List<Job> jobs;
         private final Long2ObjectMap<List<Cursor>> cursors = new Long2ObjectLinkedOpenHashMap<>();
+
+        /** Where jobs begin and end. */
+        private final NavigableSet<Long> bounds = new TreeSet<>();
+
         private final DigestFeed feed;
         private final Loop.Timer watch;
         private long watchedPosition;
@@ -211,9 +243,11 @@ final class Replays {
             for (Job job : jobs) {
                 buckets.set(Topics.bucket(job.topic.id()));
                 cursorFor(job).add(job);
+                bounds.add(job.from);
+                bounds.add(job.to);
             }
             this.watchedPosition = jobs.get(0).from;
-            this.feed = feeds.open(watchedPosition, buckets::get, this::isWanted, this::pull);
+            this.feed = feeds.open(watchedPosition, buckets::get, this::needsRows, this::pull);
             this.watch = loop.every(Indexer.PATIENCE_NS, () -> {
                 if (feed.position() == watchedPosition) {
                     end(UNREADABLE);
@@ -239,8 +273,19 @@ final class Replays {
         }
 
         private boolean isWanted(Digest batch) {
-            return !batch.header().hasOneTopic()
-                    || cursors.containsKey(batch.header().topic());
+            return batch.position() < bounds.last()
+                    && (!batch.header().hasOneTopic()
+                            || cursors.containsKey(batch.header().topic()));
+        }
+
+        /** Old rows are small reads all over the disks, so it takes only those that it must. */
+        private boolean needsRows(Digest batch) {
+            return isWanted(batch)
+                    && (!batch.header().hasOneTopic()
+                            || !bounds.subSet(batch.position(), false, batch.endPosition(), false)
+                                    .isEmpty()
+                            || !cursors.get(batch.header().topic()).stream()
+                                    .allMatch(cursor -> cursor.takesWhole(batch)));
         }
 
         private void pull() {
@@ -249,7 +294,7 @@ final class Replays {
             }
             for (Digest digest = feed.peek(); digest != null; digest = feed.peek()) {
                 if (digest.isBatch() && isWanted(digest)) {
-                    digest.forEach(this::see);
+                    see(digest);
                     replayed.increment(digest.messages());
                 }
                 feed.advance();
@@ -259,6 +304,14 @@ final class Replays {
             cursors.values().removeIf(List::isEmpty);
             if (cursors.isEmpty() || feed.isTrimmed()) {
                 end(TRIMMED);
+            }
+        }
+
+        private void see(Digest batch) {
+            if (needsRows(batch)) {
+                batch.forEach(this::see);
+            } else {
+                cursors.get(batch.header().topic()).forEach(cursor -> cursor.seeWhole(batch));
             }
         }
 

@@ -77,11 +77,12 @@ final class Sampler {
     }
 
     /** Takes each bucket out of the delta in the moment in which its new sample counts. After a failure, call it again. */
-    CompletableFuture<?> store(Delta delta) {
+    CompletableFuture<?> store(Delta delta, long stride) {
         Predicate<Bucket> changes = bucket -> !delta.topicsOf(bucket.number()).isEmpty();
         return countSlots(delta)
                 .thenCompose(counted -> inSteps(changes, bucket -> next(bucket, delta), (buckets, stored) -> {
-                    RecordSamples command = new RecordSamples(state.plan().generation(), delta.to(), buckets, stored);
+                    RecordSamples command =
+                            new RecordSamples(state.plan().generation(), delta.to(), stride, buckets, stored);
                     return commit(command, stored).thenRun(() -> {
                         state.onRecorded(command);
                         stored.forEach(each -> delta.remove(each.bucket()));

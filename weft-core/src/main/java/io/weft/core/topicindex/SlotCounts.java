@@ -5,10 +5,11 @@ import io.netty.buffer.Unpooled;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.index.Varints;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One topic's messages and the end of the last one, for each slot. Thousands of topics may have all 256 slots in use, so this is no
- * table. It is a list of additions, about three bytes each, which is summed up to one for each slot when it has grown.
+ * One topic's messages and the end of the last one, for each slot. Thousands of topics may have all 256 slots in use, so this is
+ * a list of additions, about three bytes each. Only a long list makes way for a table. What is stored has one addition for each slot.
  *
  * <p>An addition is the slot (1), then a signed varint of twice its end less the previous addition's, plus one if a varint with
  * its messages follows. Otherwise it has one.
@@ -16,30 +17,35 @@ import java.util.List;
 final class SlotCounts {
     private static final int MOST_ADDITION_BYTES = 21;
 
-    /** Summing up would gain too little below this. */
-    private static final int LEAST_SUMMED_BYTES = 8 * Slots.COUNT;
+    private static final int TABLE_BYTES = 2 * Slots.COUNT * Long.BYTES;
 
     private final ByteBuf additions = Unpooled.buffer(0);
-    private int summedBytes;
     private long previousEnd;
+    private int memoryBytes;
+
+    /** Messages and end, for each slot. */
+    private long @Nullable [] table;
 
     private interface Visitor {
         void onAddition(int slot, long messages, long lastEnd);
     }
 
     int memoryBytes() {
-        return additions.capacity();
+        return memoryBytes;
     }
 
     void add(int slot, long messages, long lastEnd) {
-        if (additions.writableBytes() < MOST_ADDITION_BYTES) {
-            makeRoom();
+        if (table == null && memoryBytes >= TABLE_BYTES / 2) {
+            table = tableOf(List.of(this));
+            additions.clear().capacity(0);
+            memoryBytes = TABLE_BYTES;
         }
-        Varints.writeSigned(additions.writeByte(slot), lastEnd - previousEnd << 1 | (messages == 1 ? 0 : 1));
-        if (messages != 1) {
-            Varints.write(additions, messages);
+        if (table == null) {
+            append(slot, messages, lastEnd);
+        } else {
+            table[2 * slot] += messages;
+            table[2 * slot + 1] = lastEnd;
         }
-        previousEnd = lastEnd;
     }
 
     Count of(Slots chosen) {
@@ -53,25 +59,17 @@ final class SlotCounts {
         return new Count(sum[0], 0, sum[1], 0, Long.MIN_VALUE);
     }
 
-    /** Becomes the sum of some, of which it may be one. */
+    /** For an empty one, to which nothing is added afterwards. */
     void setToSum(List<SlotCounts> parts) {
-        long[] messagesBySlot = new long[Slots.COUNT];
-        long[] endBySlot = new long[Slots.COUNT];
-        parts.forEach(part -> part.visit((slot, messages, lastEnd) -> {
-            messagesBySlot[slot] += messages;
-            endBySlot[slot] = Math.max(endBySlot[slot], lastEnd);
-        }));
-        additions.clear();
-        previousEnd = 0;
-        summedBytes = Integer.MAX_VALUE;
+        long[] sum = tableOf(parts);
         for (int slot = 0; slot < Slots.COUNT; slot++) {
-            if (messagesBySlot[slot] > 0) {
-                add(slot, messagesBySlot[slot], endBySlot[slot]);
+            if (sum[2 * slot] > 0) {
+                append(slot, sum[2 * slot], sum[2 * slot + 1]);
             }
         }
-        summedBytes = additions.writerIndex();
     }
 
+    /** It must be a sum, or have been read. */
     void write(ByteBuf out) {
         Varints.write(out, additions.writerIndex());
         out.writeBytes(additions, 0, additions.writerIndex());
@@ -81,18 +79,34 @@ final class SlotCounts {
     void read(ByteBuf in) {
         ByteBuf stored = in.readSlice((int) Varints.read(in));
         additions.capacity(stored.readableBytes()).writeBytes(stored);
+        memoryBytes = additions.capacity();
     }
 
-    private void makeRoom() {
-        if (additions.writerIndex() >= Math.max(LEAST_SUMMED_BYTES, 3L * summedBytes)) {
-            setToSum(List.of(this));
-        }
+    private void append(int slot, long messages, long lastEnd) {
         if (additions.writableBytes() < MOST_ADDITION_BYTES) {
-            additions.capacity(additions.capacity() * 5 / 4 + 2 * MOST_ADDITION_BYTES);
+            memoryBytes = additions.capacity() * 5 / 4 + 2 * MOST_ADDITION_BYTES;
+            additions.capacity(memoryBytes);
         }
+        Varints.writeSigned(additions.writeByte(slot), (lastEnd - previousEnd) << 1 | (messages == 1 ? 0 : 1));
+        if (messages != 1) {
+            Varints.write(additions, messages);
+        }
+        previousEnd = lastEnd;
+    }
+
+    private static long[] tableOf(List<SlotCounts> parts) {
+        long[] sum = new long[2 * Slots.COUNT];
+        parts.forEach(part -> part.visit((slot, messages, lastEnd) -> {
+            sum[2 * slot] += messages;
+            sum[2 * slot + 1] = Math.max(sum[2 * slot + 1], lastEnd);
+        }));
+        return sum;
     }
 
     private void visit(Visitor visitor) {
+        for (int slot = 0; table != null && slot < Slots.COUNT; slot++) {
+            visitor.onAddition(slot, table[2 * slot], table[2 * slot + 1]);
+        }
         long lastEnd = 0;
         for (additions.readerIndex(0); additions.isReadable(); ) {
             int slot = additions.readUnsignedByte();

@@ -27,6 +27,7 @@ final class Tail implements DigestRows.Visitor {
     private @Nullable RecentBatches recent;
     private Delta delta;
     private long batchPosition;
+    private long batchEnd;
     private long messages;
 
     /** A topic as it is counted, from a position on. */
@@ -94,36 +95,38 @@ final class Tail implements DigestRows.Visitor {
         return ended;
     }
 
-    boolean needsRows(Digest batch) {
+    /** {@code cut} is where the delta may end. */
+    boolean needsRows(Digest batch, long cut) {
         if (!batch.header().hasOneTopic()) {
             return true;
         }
         Counted counted = lookUp(batch.header().topic());
         return counted.topic != null
                 && counted.from < batch.endPosition()
-                && (counted.from > batch.position()
+                && (Math.max(counted.from, cut) > batch.position()
                         || (recent == null && batch.header().slot() < 0)
                         || batch.header().partition(counted.topic.partitionsAt(batch.position())) < 0);
     }
 
-    void count(Digest batch) {
+    /** Counts a batch's messages below a position. Those that an earlier delta has are left out. */
+    void count(Digest batch, long end) {
         DigestHeader header = batch.header();
         batchPosition = batch.position();
-        if (needsRows(batch)) {
-            batch.forEach(this);
-            return;
-        }
-        Counted counted = lookUp(header.topic());
+        batchEnd = end;
+        Counted counted = header.hasOneTopic() ? lookUp(header.topic()) : OTHERS;
         if (batchPosition < counted.from) {
+            if (!header.hasOneTopic() || counted.from < end) {
+                batch.forEach(this);
+            }
             return;
         }
         TopicCounts counts = enter(counted, header.topic(), batchPosition);
         int partition = header.partition(counted.partitions);
-        if (recent != null) {
+        if (recent != null && partition >= 0) {
             recent.add(new RecentBatches.Batch(
                     batchPosition, header.topic(), partition, delta.from(), counts.ofPartition(partition)));
         }
-        if (header.slot() < 0 && batch.hasRows()) {
+        if (partition < 0 || end < batch.endPosition() || (header.slot() < 0 && batch.hasRows())) {
             batch.forEach(this);
             return;
         }
@@ -143,7 +146,7 @@ final class Tail implements DigestRows.Visitor {
     @Override
     public void onMessage(long position, long topic, int partitioning, int slot, int bodyBytes, long timestampMs) {
         Counted counted = lookUp(topic);
-        if (position >= counted.from) {
+        if (position >= counted.from && position < batchEnd) {
             TopicCounts counts = enter(counted, topic, position);
             messages++;
             int bytesBefore = counts.memoryBytes();
@@ -160,7 +163,7 @@ final class Tail implements DigestRows.Visitor {
                 return OTHERS;
             }
             long from = Math.max(topic.created(), state.bucketOf(id).counted());
-            counted = new Counted(topic, state.plan().numberingOf(topic), Math.max(from, state.start()));
+            counted = new Counted(topic, state.plan().numberingOf(topic), Math.max(from, delta.from()));
             known.put(id, counted);
         }
         return counted;

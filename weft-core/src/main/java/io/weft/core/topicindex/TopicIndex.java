@@ -52,6 +52,10 @@ public final class TopicIndex implements RootPart {
     private final Catalog catalog;
     private final Bucket[] buckets = new Bucket[Topics.BUCKETS];
     private final SortedMap<Integer, Link> atTrimPoint = new TreeMap<>();
+
+    /** Each bucket's, as last reported. They are only a hint, and no part of the replicated state. */
+    private final long[] strides = new long[Topics.BUCKETS];
+
     private BitSet ready = new BitSet();
     private IndexPlan plan = IndexPlan.NONE;
     private @Nullable IndexerWatch watch;
@@ -70,6 +74,11 @@ public final class TopicIndex implements RootPart {
             forgetTrimPoint();
             set(plan.withTrimPoint(position));
         }
+    }
+
+    /** For the leader: the nearest position up to this one at which all indexers probably have samples, so that a trim needs no replay. */
+    public long sampledAtOrBelow(long position) {
+        return position & -Arrays.stream(strides).reduce(1, Math::max);
     }
 
     /** The position that was last wanted. It means nothing unless it is above the log's start. */
@@ -202,6 +211,7 @@ public final class TopicIndex implements RootPart {
     private Done record(RecordSamples command) {
         refuseUnless(command.generation() == plan.generation());
         Map<Integer, Link> changed = reference(command.samples());
+        numbers(command.buckets()).forEach(number -> strides[number] = command.stride());
         numbers(command.buckets())
                 .filter(number -> command.position()
                         > Math.max(buckets[number].counted(), root.view().start()))

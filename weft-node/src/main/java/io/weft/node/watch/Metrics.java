@@ -87,7 +87,11 @@ public final class Metrics {
         constant(registry, "weft.cluster.ready", Tags.empty(), ready ? 1 : 0);
         status.filter(report -> report.rootLeader() != 0).ifPresent(report -> {
             constant(registry, "weft.log.start", Tags.empty(), report.start());
-            constant(registry, "weft.cluster.late.indexers", Tags.empty(), report.lateIndexers().size());
+            constant(
+                    registry,
+                    "weft.cluster.late.indexers",
+                    Tags.empty(),
+                    report.lateIndexers().size());
             constant(registry, "weft.log.end", Tags.empty(), report.end());
             constant(
                     registry, "weft.cluster.under.replicated.segments", Tags.empty(), report.underReplicatedSegments());

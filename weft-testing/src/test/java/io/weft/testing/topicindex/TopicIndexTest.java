@@ -172,6 +172,21 @@ class TopicIndexTest {
     }
 
     @Test
+    void retentionOnABusyLogTrimsAtSamplesAndReplaysNextToNothing() {
+        cluster.set("retention.time", "3s").start();
+        MixedLoad load = new MixedLoad(cluster, 3);
+        load.publish(1500);
+        Status.Report before = cluster.status();
+        double replayedBefore = cluster.metric("weft.indexer.replayed");
+
+        load.publish(3000);
+
+        long trimmed = cluster.status().start() - before.start();
+        assertThat(trimmed).isGreaterThan((cluster.status().end() - before.end()) * 8 / 10);
+        assertThat(cluster.metric("weft.indexer.replayed") - replayedBefore).isLessThan(trimmed / 20.0);
+    }
+
+    @Test
     void aStuckIndexerHoldsUpNoPublisherAndShowsInTheStatus() {
         IndexCheck check = new IndexCheck(cluster.start()).stop();
         MixedLoad load = new MixedLoad(cluster, 3);
@@ -181,7 +196,8 @@ class TopicIndexTest {
                 .intercept(frame -> stuck[0] && frame.service() == Service.FETCH ? Verdict.DROP : Verdict.DELIVER);
         load.publish(200);
 
-        Status.Report status = cluster.awaitStatus("it shows", report -> !report.lateIndexers().isEmpty());
+        Status.Report status =
+                cluster.awaitStatus("it shows", report -> !report.lateIndexers().isEmpty());
         assertThat(status.ready()).isTrue();
         assertThat(status.lateIndexers()).containsExactly(status.shards().get(0).node());
         stuck[0] = false;

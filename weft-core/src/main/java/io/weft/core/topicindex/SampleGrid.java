@@ -1,0 +1,55 @@
+package io.weft.core.topicindex;
+
+/**
+ * Where an indexer takes its samples: at the multiples of a power of two, which it adjusts to get a few a second. Indexers follow
+ * one log, so they come to the same positions, and a trim to one of those needs no replay.
+ */
+final class SampleGrid {
+    private static final long SHORTEST_NS = 2 * Indexer.TICK_NS;
+    private static final long LONGEST_NS = 5 * Indexer.TICK_NS;
+
+    /** Large samples are taken less often, so that they come to about this much. */
+    private static final int BYTES_A_POSITION = 2;
+
+    private final long leastStride;
+    private long stride;
+    private long passed;
+    private long takenNs;
+    private long takenBytes;
+    private boolean isBusy;
+
+    SampleGrid(long leastPositions, long position, long nowNs) {
+        this.leastStride = Long.highestOneBit(leastPositions);
+        this.stride = leastStride;
+        this.passed = position;
+        this.takenNs = nowNs;
+    }
+
+    /** For trims. It is 1 if the log is too slow for them to wait for a sample. */
+    long stride() {
+        return isBusy ? stride : 1;
+    }
+
+    /** The last of its positions up to this one, or -1 if that has been passed. */
+    long dueAt(long position) {
+        long last = position & -stride;
+        return last > passed ? last : -1;
+    }
+
+    /** No sample can be taken at this position or below any more. */
+    void pass(long position) {
+        passed = Math.max(passed, position);
+    }
+
+    void onTaken(long nowNs) {
+        long intervalNs = nowNs - takenNs;
+        long fitting = intervalNs < SHORTEST_NS ? stride * 2 : intervalNs > LONGEST_NS ? stride / 2 : stride;
+        stride = Math.max(fitting, Math.max(leastStride, Long.highestOneBit(takenBytes / BYTES_A_POSITION)));
+        takenNs = nowNs;
+        isBusy = intervalNs < 2 * LONGEST_NS;
+    }
+
+    void onStored(long bytes) {
+        takenBytes = bytes;
+    }
+}
