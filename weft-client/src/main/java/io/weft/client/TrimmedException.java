@@ -20,7 +20,8 @@ public final class TrimmedException extends WeftException {
         super(
                 Failure.Code.TRIMMED,
                 "the message of " + topic + " at position " + position + " has been trimmed from its topic: seek to "
-                        + start + " to go on with what is kept, or begin again at " + hiddenEnd + " or later");
+                        + start + " to go on with what is kept"
+                        + (hiddenEnd > start ? ", or begin again at " + hiddenEnd + " or later" : ""));
         this.start = start;
     }
 

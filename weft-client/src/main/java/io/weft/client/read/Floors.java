@@ -12,8 +12,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -72,9 +70,7 @@ public final class Floors {
         Table table = latest;
         return topics.stream()
                 .map(table.topics::get)
-                .flatMapToLong(topic -> topic == null
-                        ? LongStream.of(0)
-                        : IntStream.range(0, topic.partitions()).mapToLong(topic::floor))
+                .mapToLong(topic -> topic == null ? 0 : topic.lowestFloor())
                 .min()
                 .orElse(0);
     }

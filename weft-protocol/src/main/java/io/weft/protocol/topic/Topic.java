@@ -4,6 +4,7 @@ import io.weft.protocol.batch.Topics;
 import io.weft.protocol.wire.Sized;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The root's record of a topic.
@@ -66,6 +67,11 @@ public record Topic(
     /** A partition's messages below this position are hidden. */
     public long floor(int partition) {
         return partition < floors.length ? Math.max(floor, floors[partition]) : floor;
+    }
+
+    /** Every message below this position is hidden. */
+    public long lowestFloor() {
+        return IntStream.range(0, partitions()).mapToLong(this::floor).min().orElse(floor);
     }
 
     /** No message at or above this position is hidden. */

@@ -1,8 +1,10 @@
 package io.weft.testing.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weft.client.Publisher;
 import io.weft.testing.process.Cli;
 import java.util.ArrayList;
 import java.util.List;
@@ -124,6 +126,25 @@ class KafkaTopicsTest extends OnThreeListeners {
                 .contains("\"partitions\":3,\"settings\":{\"retention.time\":\"1m\"}");
         weft.run("topics delete shared --with-messages").expect(0);
         assertThat(weft.run("topics describe shared").expect(1).err()).contains("there is no topic shared");
+    }
+
+    @Test
+    void aGroupThatIsResetToTheStartBeginsWithWhatItsTopicKeeps() throws Exception {
+        Cli weft = Cli.at(cluster.nodes.node(1).address());
+        try (Publisher publisher = cluster.weft.publisher().open()) {
+            publisher.publish("purged", "read".getBytes(UTF_8)).join();
+            weft.run("read --topic purged --group purged").expect(0);
+            publisher.publish("purged", "lost".getBytes(UTF_8)).join();
+            weft.run("topics delete purged --with-messages").expect(0);
+            publisher.publish("purged", "kept".getBytes(UTF_8)).join();
+        }
+        assertThat(weft.run("read --topic purged --group purged").expect(1).err())
+                .contains("trimmed from its topic");
+
+        weft.run("groups reset purged --to start").expect(0);
+
+        assertThat(weft.run("read --topic purged --group purged").expect(0).lines())
+                .containsExactly("kept");
     }
 
     @Test
