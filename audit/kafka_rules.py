@@ -41,8 +41,6 @@ class KafkaRules:
     def check_restarts(self, history):
         """A consumer that resumes near the trim point is told of any loss, and without one skips nothing."""
         for _, time, (policy, topic, *numbers) in history.all("restart"):
-            if self.run.header.get("retention_s") and time > self.bounds[-1][0]:
-                continue  # Retention by time trims on after the last query, so nobody knows where the log began.
             index, count, offset, landed = map(int, numbers)
             partition, start = (topic, index, count), self.start_after(time)
             lost = self.may_have_lost(partition, offset, start)

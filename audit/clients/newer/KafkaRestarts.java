@@ -38,6 +38,10 @@ final class KafkaRestarts {
       // The trim point now stands still, so a consumer that lost nothing can be slow about its reset.
       if (recorder.weft.log().bounds().start() > recorder.base) {
         restart(history, usual, "latest", KafkaClients.TOPIC, 1, SLOW_WORK_MS);
+        // Retention by time goes on trimming, so the checker needs a start from after that.
+        long asked = System.nanoTime();
+        var bounds = recorder.weft.log().bounds();
+        history.event("bounds", asked, bounds.start(), bounds.end());
       }
     }
   }
