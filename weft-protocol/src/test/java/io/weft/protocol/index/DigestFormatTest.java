@@ -8,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.weft.protocol.batch.BatchBuilder;
 import io.weft.protocol.batch.BatchReader;
+import io.weft.protocol.batch.Batches;
 import io.weft.protocol.batch.Compression;
 import io.weft.protocol.batch.Topics;
 import java.util.ArrayList;
@@ -32,7 +33,12 @@ class DigestFormatTest {
     record Sent(String topic, int routing, boolean pinned, long timestampMs, int valueBytes) {
         Row row() {
             int bodyBytes = Long.BYTES + (pinned ? 4 : 1) + 1 + 1 + 1 + valueBytes;
-            return new Row(Topics.id(topic), pinned ? routing / 256 : routing, routing % 256, bodyBytes, timestampMs);
+            return new Row(
+                    Topics.id(topic),
+                    pinned ? routing / 256 % Batches.MAX_PARTITIONS : routing,
+                    routing % 256,
+                    bodyBytes,
+                    timestampMs);
         }
     }
 
