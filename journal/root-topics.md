@@ -26,6 +26,10 @@ Deleting cannot wait until no message is on its way, since a shard may hold a ba
 span of one partition. That put a late Kafka batch in another partition than its answer named. Now a deletion changes nothing about counting, and a late message
 revives the topic. Only a topic that is created again with other partitions can misplace a batch, which then gets an error.
 
+**Left.** A name that is used again gets a new `created`, at which indexers drop the earlier counts. A group from before then shows a wrong `lost`
+("at most 1" for 96), and one that had read everything is treated as having lost something. Keeping the whole topic's counts by slot across
+a creation would mend Weft's groups, since they do not depend on partitions. Kafka's would need each old partition's last offset.
+
 ## A wrong guess: adding partitions moves no record
 
 A history of counts by position keeps stored records in place. It does not cover a batch that is on its way: the listener chose its routing numbers
