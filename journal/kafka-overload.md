@@ -1,0 +1,40 @@
+# How are Kafka's producers held back under overload?
+
+By not being read, in a fair queue that stays two seconds ahead of the cluster, and by throttling.
+
+## The problem
+
+Kafka's clients ask for no credit. Release 0.3 already stopped reading them when its memory for requests was spent, so they did not collapse as Weft's own did. But its code had four faults:
+
+- A connection that had just been answered took the freed memory ahead of those that waited, and requests of up to 64 KiB overtook larger ones without end. At 150% of the peak the worst served producer got 53% of its share.
+- A waiting connection held its last read, of up to 256 KiB, outside the budget.
+- A batch had 10 s, whatever its request allowed. A stall of 10 s could therefore put it in doubt.
+- On a large node each loop admitted 64 MiB, which is many seconds of a thin link.
+
+## The choice
+
+`RequestQueue` admits by start-time fair queueing over bytes, and only as much as the loop has lately stored in two seconds. Reads go 4 KiB beyond the admitted request.
+A client is throttled for as long as its request waited, but no longer than the present queue needs. Throttling by the wait alone would silence every client just after a stall, when the backlog should drain.
+
+A request that times out is answered, and its batches stay in their queues. Taking them out would race with the search for a repeated batch, which holds the queue's head.
+To the queues it is the same as a client that has timed out by itself.
+
+## Measurements
+
+`bench/overload --kafka` at its defaults, as in [performance.md](../docs/performance.md#overload-on-thin-links). One run each, with several clusters on a host that was short of processors.
+
+| At 150% of the peak | Of the peak | Least share | Drain after a pause of all nodes |
+| --- | --- | --- | --- |
+| 0.3 | 90% | 53% | 93% |
+| This design | 85% | 82% | 111% |
+| With receive buffers fixed at 32 KiB | 97% | 79% | 87% |
+| With three times the throttle | 95% | 74% | Not run |
+
+**The target of 90% is missed, and the cause is not proved.** No bytes are wasted: without a reader, 2.77 entered the nodes for each one acknowledged, against 2.73 at the peak. My guess is that uploads into the sockets'
+buffers crowd out the copies on the thinnest link. One node had 127 MB unread in 769 sockets. Both variants limit that, but neither was kept. Small buffers would slow every distant producer.
+The longer throttle did not hold up on a very busy machine with thinner links: 81% and 88%, against 70% and 96%, with lower least shares. Four more runs of this design on that machine, with and without a reader, gave 73% to 89%.
+The next step is repeated runs on a quiet host, with buffers shrunk only for connections that have had to wait.
+
+## A wrong guess
+
+The first peak was measured with no rate. Such a run waits for its reader, and Kafka's one consumer was the limit, at 9 to 13 MB/s. So "150%" was no overload at all, and every release passed.
