@@ -79,7 +79,8 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [Where are topics kept, and how does everyone learn of a change in time?](root-topics.md) | In the root. Each change takes effect at a position, and an empty epoch marks it |
 | [How do Kafka's producers keep their order across listeners?](kafka-producers.md) | Each is a named publisher, which the next listener fences. A retry that may have been forgotten is refused |
 | [How are Kafka's producers held back under overload?](kafka-overload.md) | By not being read, in a fair queue that stays two seconds ahead of the cluster, and by throttling |
-| [How is a partition served from one log?](kafka-partitions.md) | As a view over shared scans. Summaries in the root give its own bounds |
+| [How is a partition served from one log?](kafka-partitions.md) | As a view over shared scans |
+| [How do Kafka's offsets become dense and exact?](dense-offsets.md) | The listener looks up one place in the topic index, and counts what it reads from there |
 | [How do Kafka's groups work without a lasting coordinator?](kafka-groups.md) | On named offsets, under a fence that only rises |
 | [What should Kafka's clients be told?](kafka-settings-and-errors.md) | Only settings that hold, and errors on which they really act |
 
@@ -117,7 +118,6 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [clients3-routing-no-longer-gives-partition](clients3-routing-no-longer-gives-partition.md) | A copy with a Kafka record's routing number can land in another partition |
 | [clients5-librdkafka-one-in-flight-reordered](clients5-librdkafka-one-in-flight-reordered.md) | librdkafka with `max.in.flight=1` gets a record stored after later ones when a listener pauses |
 | [fix16-kafkajs-sendbatch-stored-twice-at-move](fix16-kafkajs-sendbatch-stored-twice-at-move.md) | An idempotent kafkajs stores a `sendBatch()` twice if its home changes while it connects |
-| [fix20-later-kafka-python-never-reaches-end](fix20-later-kafka-python-never-reaches-end.md) | kafka-python 2.0.6 with a client id of its own can stay short of a partition's latest offset |
 | [fix22-restore-on-new-host-revokes-voters-key](fix22-restore-on-new-host-revokes-voters-key.md) | A restore with one node on a new host revoked a key that another node had |
 | [forgotten-leader-of-replaced-voters](forgotten-leader-of-replaced-voters.md) | After a rollback with clocks behind, nodes can look for a forgotten leader for good |
 | [interop-checks-fail-now-and-then](interop-checks-fail-now-and-then.md) | Two checks with other people's Kafka clients each failed once |
@@ -257,6 +257,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [fix18-kafkajs-runs-out-of-retries-after-upgrade](fix18-kafkajs-runs-out-of-retries-after-upgrade.md) | kafkajs runs out of retries after an upgrade |
 | [fix18-member-widened-to-all-not-ended](fix18-member-widened-to-all-not-ended.md) | A member whose rights were widened to all topics went on, and its group later skipped a topic |
 | [fix20-large-table-stops-summaries](fix20-large-table-stops-summaries.md) | With a large table of Kafka's topics, new topics got no summaries, and their consumers passed trims untold |
+| [fix20-later-kafka-python-never-reaches-end](fix20-later-kafka-python-never-reaches-end.md) | kafka-python 2.0.6 with a client id of its own could stay short of a partition's latest offset |
 | [fix20-many-topics-in-one-request-time-out](fix20-many-topics-in-one-request-time-out.md) | One request that created thousands of topics with long names failed every time |
 | [fix22-dropped-role-lowers-retention-for-good](fix22-dropped-role-lowers-retention-for-good.md) | A dropped role lowered retention, and deleted the log |
 | [fix22-old-image-lowers-retention-after-upgrade](fix22-old-image-lowers-retention-after-upgrade.md) | Nodes from an old image lowered retention after an upgrade |

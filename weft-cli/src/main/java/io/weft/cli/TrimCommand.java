@@ -152,9 +152,10 @@ final class TrimCommand implements Runnable {
         long lowest = group.end() - group.lag().orElse(0);
         long lost = lag == null ? 0 : Math.min(lag.messages(), position - Math.max(start, lowest));
         if (lag != null && lost > 0) {
+            String place = group.position().isPresent() ? " is at " + lowest + ", and" : "";
             System.err.printf(
-                    "Group %s is at %d, and %s %s%d unread messages%n",
-                    group.name(), lowest, dryRun ? "would lose" : "loses", lag.exact() ? "" : "up to ", lost);
+                    "Group %s%s %s %s%d unread messages%n",
+                    group.name(), place, dryRun ? "would lose" : "loses", lag.exact() ? "" : "up to ", lost);
         }
     }
 }

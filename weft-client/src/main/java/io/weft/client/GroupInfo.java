@@ -25,8 +25,8 @@ public record GroupInfo(
         Map<String, Offset> offsets,
         long fence) {
     /**
-     * How many positions lie after the committed one, or after a Kafka group's lowest offset. Those of topics that the
-     * group does not read are included. {@link Groups#lag} counts only its own.
+     * How many positions lie after the committed one, those of other topics included. A Kafka group commits offsets, so for it
+     * this is only an upper bound. {@link Groups#lag} counts the unread messages of either kind.
      */
     public OptionalLong lag() {
         return lagOf(

@@ -15,9 +15,11 @@ import io.weft.protocol.topicindex.Lookup;
 import io.weft.protocol.topicindex.Place;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -56,6 +58,7 @@ final class Fetch {
     private final Gathering.Room room;
     private final long startNs;
     private final List<Wanted> admitted = new ArrayList<>();
+    private final Set<TopicPartition> named = new HashSet<>();
     private final List<Gathering> partitions = new ArrayList<>();
 
     /** For the partitions that took records beyond their first extent. */
@@ -85,10 +88,12 @@ final class Fetch {
                 .setPartitionIndex(wanted.partition())
                 .setHighWatermark(Extent.UNKNOWN)
                 .setRecords(MemoryRecords.EMPTY);
-        if (error == Errors.NONE) {
-            admitted.add(new Wanted(new TopicPartition(topic, wanted.partition()), wanted, answer));
+        TopicPartition name = new TopicPartition(topic, wanted.partition());
+        if (error == Errors.NONE && named.add(name)) {
+            admitted.add(new Wanted(name, wanted, answer));
         } else {
-            refuse(answer, error);
+            // Each repeat of a partition could cost its indexer a search.
+            refuse(answer, error == Errors.NONE ? Errors.INVALID_REQUEST : error);
         }
         return answer;
     }

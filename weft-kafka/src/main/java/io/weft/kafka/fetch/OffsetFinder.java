@@ -7,7 +7,9 @@ import io.weft.kafka.offset.Extents.Query;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Principal.Right;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
@@ -59,6 +61,7 @@ public final class OffsetFinder {
 
     private List<Row> admit(ListOffsetsRequestData request, LeaderEpochs epochs, ListOffsetsResponseData response) {
         List<Row> rows = new ArrayList<>();
+        Set<TopicPartition> named = new HashSet<>();
         for (ListOffsetsTopic topic : request.topics()) {
             ListOffsetsTopicResponse ofTopic = new ListOffsetsTopicResponse().setName(topic.name());
             response.topics().add(ofTopic);
@@ -68,6 +71,8 @@ public final class OffsetFinder {
                 error = error == Errors.NONE ? epochs.check(wanted.currentLeaderEpoch()) : error;
                 if (error == Errors.NONE && wanted.timestamp() < ListOffsetsRequest.MAX_TIMESTAMP) {
                     error = Errors.UNSUPPORTED_VERSION;
+                } else if (error == Errors.NONE && !named.add(new TopicPartition(topic.name(), index))) {
+                    error = Errors.INVALID_REQUEST;
                 }
                 ListOffsetsPartitionResponse answer = new ListOffsetsPartitionResponse().setPartitionIndex(index);
                 ofTopic.partitions().add(answer.setErrorCode(error.code()));

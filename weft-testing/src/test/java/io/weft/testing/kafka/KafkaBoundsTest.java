@@ -24,6 +24,10 @@ import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -208,6 +212,35 @@ class KafkaBoundsTest extends OnThreeListeners {
         }
     }
 
+    @Test
+    void aPartitionIsLookedUpOnceInARequest() throws Exception {
+        publish(cluster.create("repeated", 1).get(0), "one");
+        FetchTopic fetched = new FetchTopic()
+                .setTopic("repeated")
+                .setPartitions(List.of(new FetchPartition(), new FetchPartition()));
+        ListOffsetsTopic listed = new ListOffsetsTopic()
+                .setName("repeated")
+                .setPartitions(List.of(new ListOffsetsPartition(), new ListOffsetsPartition()));
+
+        try (Line line = line(1)) {
+            assertThat(line.call(new FetchRequestData().setTopics(List.of(fetched)), 11, FetchResponseData.class)
+                            .responses()
+                            .get(0)
+                            .partitions())
+                    .extracting(answer -> Errors.forCode(answer.errorCode()))
+                    .containsExactly(Errors.NONE, Errors.INVALID_REQUEST);
+            assertThat(line.call(
+                                    new ListOffsetsRequestData().setTopics(List.of(listed)),
+                                    7,
+                                    ListOffsetsResponseData.class)
+                            .topics()
+                            .get(0)
+                            .partitions())
+                    .extracting(answer -> Errors.forCode(answer.errorCode()))
+                    .containsExactly(Errors.NONE, Errors.INVALID_REQUEST);
+        }
+    }
+
     /** Each fetch takes one record. */
     @Test
     void aReplaySeesWhatIsAcknowledgedMeanwhileAndASeekHearsOfATrimAtOnce() throws Exception {
@@ -253,6 +286,10 @@ class KafkaBoundsTest extends OnThreeListeners {
                 .hasValue(new Lag(1, true, Map.of("lagging/0", 1L, "lagging/1", 0L)));
         Cli weft = Cli.at(cluster.nodes.node(1).address());
         assertThat(weft.run("groups list").expect(0).out()).containsPattern("lagging +offsets +0 +- +1 +0 +lagging");
+        assertThat(weft.run("admin trim --dry-run", cluster.weft.log().bounds().end())
+                        .expect(0)
+                        .err())
+                .contains("Group lagging would lose 1 unread");
         assertThat(weft.run("topics --rates").expect(0).out()).containsPattern("lagging +0 +3");
     }
 

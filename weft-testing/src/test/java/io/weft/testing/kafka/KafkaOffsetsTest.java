@@ -1,17 +1,24 @@
 package io.weft.testing.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.weft.client.Publisher;
 import io.weft.client.Weft;
 import io.weft.kafka.common.Software;
 import io.weft.kafka.topic.TopicTable;
+import io.weft.protocol.batch.Batches;
+import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Principal.Right;
+import io.weft.protocol.record.Records;
 import io.weft.protocol.topicindex.AskPlaces;
 import io.weft.protocol.topicindex.AskPlaces.Question;
 import io.weft.testing.cluster.SimCluster;
@@ -23,6 +30,7 @@ import io.weft.testing.kafka.SimFetching.Fetched;
 import io.weft.testing.kafka.SimFetching.Seen;
 import io.weft.testing.sim.SimDisk;
 import io.weft.testing.sim.SimMachine;
+import io.weft.testing.sim.SimNetwork.Verdict;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -47,6 +55,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The listener's offsets in the simulator, against a plain model. Run more with {@code -Dweft.seeds=N}, from {@code -Dweft.seed=FIRST}. */
 class KafkaOffsetsTest {
     private static final Map<String, Integer> TOPICS = Map.of("orders", 3, "single", 1);
+    private static final byte[] SPOILED = "spoiled".getBytes(UTF_8);
     private static final TopicPartition ORDERS = new TopicPartition("orders", 1);
     private static final TopicPartition WHOLE_LOG = new TopicPartition(TopicTable.WHOLE_LOG, 0);
 
@@ -261,6 +270,42 @@ class KafkaOffsetsTest {
         assertThat(Stream.of(1L, 2L).map(offset -> fetch(connection, cluster, new TopicPartition("single", 0), offset)))
                 .extracting(Fetched::error, Fetched::watermark)
                 .containsExactly(tuple(Errors.NONE, 1L), tuple(Errors.OFFSET_OUT_OF_RANGE, 1L));
+    }
+
+    /** The damage is done to what the listener fetches, with a checksum to match, as if a broker had stored it unchecked. */
+    @Test
+    void aMalformedRecordStopsOnlyItsOwnPartition() {
+        SimCluster cluster = new SimCluster(1, 1);
+        int node = cluster.addNode("relay");
+        Publisher publisher =
+                cluster.await(create(cluster.start()).client("app").publisher().openAsync());
+        cluster.await(publisher.publish("single", new byte[1]));
+        cluster.await(publisher.publish("single", SPOILED));
+        cluster.await(publisher.publish("orders", 1, 0, null, List.of(), new byte[1]));
+        cluster.world().network().intercept(frame -> {
+            if (frame.type() == FrameType.BYTES && frame.to() == cluster.machine(node)) {
+                spoil(frame.body());
+            }
+            return Verdict.DELIVER;
+        });
+        Connection connection = new SimFetching(cluster, node).connect();
+
+        assertThat(Stream.of(0L, 1L).map(offset -> fetch(connection, cluster, new TopicPartition("single", 0), offset)))
+                .extracting(Fetched::error, Fetched::next)
+                .containsExactly(tuple(Errors.NONE, 1L), tuple(Errors.CORRUPT_MESSAGE, 1L));
+        assertThat(readToLatest(connection, cluster, ORDERS, 0)).hasSize(1);
+    }
+
+    /** A body is a timestamp, three lengths and here the value. */
+    private static void spoil(ByteBuf bytes) {
+        int lengths = ByteBufUtil.indexOf(Unpooled.wrappedBuffer(SPOILED), bytes) - 3;
+        if (lengths > 0) {
+            int at = lengths - Long.BYTES - Batches.HEADER_BYTES;
+            int length = Records.claimedLength(bytes, at - Records.HEADER_BYTES) - Records.HEADER_BYTES;
+            int place = bytes.getInt(at - Integer.BYTES) ^ new Records().crc(bytes, at, length);
+            bytes.setInt(lengths, -1);
+            bytes.setInt(at - Integer.BYTES, place ^ new Records().crc(bytes, at, length));
+        }
     }
 
     /** The listener is on a node of its own, so the indexer is a full round trip away. */

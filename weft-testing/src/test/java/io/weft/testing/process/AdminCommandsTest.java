@@ -65,7 +65,7 @@ class AdminCommandsTest {
             client.groups().commitOffsets("counters", 1, Map.of("any", new Offset(0, "")));
         }
         assertThat(weft.run("admin trim 3 --dry-run").expect(0).err())
-                .contains("slow is at 1, and would lose 2 unread", "kafka is at 2")
+                .contains("slow is at 1, and would lose 2 unread", "kafka would lose 1 unread")
                 .doesNotContain("done", "elsewhere", "counters");
         assertThat(cluster.status().start()).isZero();
 
