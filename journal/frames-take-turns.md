@@ -58,5 +58,6 @@ A thousand requests got one, with the next write (`TlsTransportTest`).
 
 - A reply or a frame of entries reserves nothing. If it finds the socket full and `unsent_frames` spent, its connection is still closed.
 - Each client that stops in the middle of a frame keeps its turn for 2 to 4 s. Hundreds of them with large frames delay the large frames behind them by minutes. Small frames are not held up by those.
+- A reader does not see a feed server's own slow fetch, so a `stallTimeout` below 3 s can still end it meanwhile.
 - A call's own timeout runs on while its reply flows.
 - Readers of release 0.3 are not told to wait, so they ask every replica, and reconnect after 20 s.

@@ -59,8 +59,8 @@ class CrowdedReadersTest {
     @ParameterizedTest
     @EnumSource
     void soItDoesIfTheNodesLinksAreThin(Way way) {
-        // A reader does not see how far the relays have got among themselves.
-        stallTimeout = stallTimeout.plusSeconds(way.relays);
+        // A reader does not see how far a feed server has got with its own fetch, and trusts it only after 3 s.
+        stallTimeout = way == Way.RELAYED || way == Way.SUBSCRIBED ? ofSeconds(4) : stallTimeout;
         start(way);
         scene.cluster.machines().forEach(node -> scene.cluster.world().network().shape(node, 4 * THIN_BYTES_PER_S));
 
