@@ -16,7 +16,7 @@ tests:
       - {series: 'weft_broker_wait_seconds_bucket{job="weft",stage="store",le="0.1"}', values: 0+10x29 290x40}
       - {series: 'weft_broker_wait_seconds_bucket{job="weft",stage="store",le="1.0"}', values: 0+10x70}
       - {series: 'weft_broker_wait_seconds_bucket{job="weft",stage="store",le="+Inf"}', values: 0+10x70}
-      - {series: 'weft_broker_ring_use{job="weft",instance="a"}', values: 0.2x29 1x40}
+      - {series: 'weft_broker_waiting{job="weft",instance="a"}', values: 0x29 1x40}
       - {series: 'weft_group_lag{job="weft",group="billing"}', values: 10x29 2000000+1000x40}
       - {series: 'weft_group_lost{job="weft",group="billing"}', values: 0x29 90x5 0x35}
     promql_expr_test:
@@ -35,6 +35,6 @@ tests:
           - {labels: '{alertname="WeftDamagedCopy"}', value: 1}
           - {labels: '{alertname="WeftBatchesLost"}', value: 1}
           - {labels: '{alertname="WeftAcknowledgementsSlow"}', value: 1}
-          - {labels: '{alertname="WeftRingFull"}', value: 1}
+          - {labels: '{alertname="WeftPublishersWait"}', value: 1}
           - {labels: '{alertname="WeftGroupFallingBehind"}', value: 1}
           - {labels: '{alertname="WeftGroupLostMessages"}', value: 1}

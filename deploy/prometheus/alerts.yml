@@ -65,12 +65,12 @@ groups:
         annotations:
           summary: "The p99 of the stage '{{ $labels.stage }}' is over 100 ms."
 
-      - alert: WeftRingFull
-        expr: max by (job, instance) (avg_over_time(weft_broker_ring_use[5m])) > 0.9
+      - alert: WeftPublishersWait
+        expr: max by (job, instance) (avg_over_time(weft_broker_waiting[5m])) > 0.9
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} pushes publishers back. Add brokers, or look for a slow stage."
+          summary: "{{ $labels.instance }} keeps publishers waiting. Add brokers, or look for a slow stage."
 
       - alert: WeftGroupFallingBehind
         expr: max by (job, group) (weft_group_lag) > 1e6 and max by (job, group) (deriv(weft_group_lag[10m])) > 0

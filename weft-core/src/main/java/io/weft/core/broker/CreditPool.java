@@ -166,6 +166,9 @@ final class CreditPool {
         credit.wanted = Math.max(0, credit.wanted - units);
         credit.progressNs = loop.nowNs();
         await(credit, Math.max(0, credit.called - units), 0, false);
+        if (credit.neededUnits() == 0) {
+            requeue(credit);
+        }
     }
 
     /** A client has sent so much in all, and has so much more waiting. A call that its first batch does not fit goes back. */
@@ -176,6 +179,7 @@ final class CreditPool {
         int kept = credit.called < first ? 0 : Math.min(credit.called, all);
         credit.place.refund(credit.called - kept);
         await(credit, kept, 0, false);
+        requeue(credit);
     }
 
     void onFrameEnd(Credit credit) {

@@ -169,8 +169,12 @@ final class RequestsTarget implements Target {
             Connection broker = session(Service.BROKER).connection();
             ByteBuf frame = broker.frame(FrameType.BATCHES, Submissions.QUESTION_BYTES);
             long asked = mostly(sequence - 3 * choices.below(3));
-            Submissions.writeQuestion(
-                    frame, (byte) choices.below(4), mostly(0), mostly(publisher), asked, (int) mostly(3));
+            byte kind = (byte) choices.below(5);
+            if (kind == Submissions.WANT) {
+                Submissions.writeWant(frame, (int) mostly(0), (int) mostly(1), (int) mostly(100));
+            } else {
+                Submissions.writeQuestion(frame, kind, mostly(0), mostly(publisher), asked, (int) mostly(3));
+            }
             broker.send(frame);
         }
 
