@@ -9,6 +9,8 @@ import io.weft.core.cluster.SettingsInForce;
 import io.weft.core.host.Settings;
 import io.weft.core.writer.SegmentWriter;
 import io.weft.protocol.batch.BatchReader;
+import io.weft.protocol.net.HedgeBudget;
+import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.publish.BrokerOutcomes;
@@ -29,6 +31,7 @@ final class Admission {
     final CreditPool pool;
     final KnownTopics topics;
 
+    private final Loop loop;
     private final Ring ring;
     private final SegmentWriter writer;
     private final SizeLimit size;
@@ -39,6 +42,8 @@ final class Admission {
     private final ArrayDeque<Client> stopped = new ArrayDeque<>();
 
     private final OncePerTurn resume;
+    private final HedgeBudget resends;
+    private int lastBatchBytes;
     private boolean resuming;
 
     /** @param goOn handles the rest of a frame, once there is room */
@@ -50,6 +55,8 @@ final class Admission {
             LaneMetrics metrics,
             BiConsumer<Client, ByteBuf> goOn,
             KnownTopics.Listener onRegistered) {
+        this.loop = cluster.loop();
+        this.resends = new HedgeBudget(loop.nowNs());
         this.ring = ring;
         this.writer = writer;
         this.metrics = metrics;
@@ -102,6 +109,8 @@ final class Admission {
     /** Whether a batch is to be stored. If not, its client is told why. */
     boolean admits(Client client, BatchReader batch, int batchBytes) {
         pool.onBatch(client.credit, units(batchBytes));
+        resends.onFirstSend(batchBytes, loop.nowNs());
+        lastBatchBytes = batchBytes;
         if (size.awaitsRoot(batchBytes)) {
             doubts.add(client, batch, batchBytes);
             return false;
@@ -114,6 +123,15 @@ final class Admission {
         metrics.refused++;
         client.report(code, batch.publisher(), batch.firstSequence(), value);
         return true;
+    }
+
+    /**
+     * Whether a client may hear that its shard lacks a batch. One that knows no calls would upload it again at once, though it most
+     * likely lies unread at another broker. It asks again, so under overload only a few are told each time.
+     */
+    boolean invitesResend(Client client) {
+        long nowNs = loop.nowNs();
+        return client.knowsCalls() || !pool.isSaturated(nowNs) || resends.trySpend(lastBatchBytes, nowNs);
     }
 
     void onRoom() {

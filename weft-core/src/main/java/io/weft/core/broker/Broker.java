@@ -20,7 +20,6 @@ import io.weft.protocol.publish.ClosePublisher;
 import io.weft.protocol.publish.DeleteName;
 import io.weft.protocol.publish.NameNote;
 import io.weft.protocol.publish.OpenPublisher;
-import io.weft.protocol.publish.Submissions;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
@@ -51,7 +50,7 @@ public final class Broker {
                 BrokerLane lane = new BrokerLane(host, cluster, number, pusher, bodies);
                 routes.onFrame(
                                 FrameType.BATCHES,
-                                (session, frame) -> lane.onBatches(session, Submissions.withoutPadding(frame)))
+                                lane::onBatches)
                         .onBegin(FrameType.BATCHES, lane::mayBegin)
                         .onArriving(lane::onArriving)
                         .onWritable(session -> session.connection().setReading(true))

@@ -121,8 +121,11 @@ final class BrokerLane {
 
     void onBatches(Session session, ByteBuf frame) {
         Client client = session.attachment(newClient);
-        client.onHeard(!frame.isReadable(), loop.nowNs());
-        onSubmissions(client, frame);
+        ByteBuf submissions = Submissions.withoutPadding(frame);
+        // A padded ping asks whether a batch would get through sooner here.
+        boolean ping = !frame.isReadable() || (!submissions.isReadable() && !admission.pool.isSaturated(loop.nowNs()));
+        client.onHeard(ping, loop.nowNs());
+        onSubmissions(client, submissions);
     }
 
     /** The transport is not there to end the connection, if this is malformed. */
@@ -283,7 +286,9 @@ final class BrokerLane {
             writer.leave(slot.segment);
         }
         metrics.lost += code == Outcomes.LOST ? 1 : 0;
-        slot.client().answer(slot, code == Outcomes.HELD ? Outcomes.RETRY : code, value);
+        if (code != Outcomes.RESEND || slot.kind != Descriptors.ASK || admission.invitesResend(slot.client())) {
+            slot.client().answer(slot, code == Outcomes.HELD ? Outcomes.RETRY : code, value);
+        }
         ring.free(slot);
     }
 

@@ -172,8 +172,8 @@ final class Client {
     private void flush() {
         ByteBuf ready = Objects.requireNonNull(frame);
         frame = null;
-        // A window has room for one batch more, so that its client keeps a place in the queue.
-        int counted = knowsCalls() ? credit.received : unansweredUnits() + credit.lastBatch;
+        // Unless the queue is long, a window has room for one batch more, so that its client keeps a place in it.
+        int counted = knowsCalls() ? credit.received : unansweredUnits() + (pool.isCrowded() ? 0 : credit.lastBatch);
         BrokerOutcomes.setCredit(ready, headerAt, counted + pool.offer(credit));
         lastFrameBytes = ready.readableBytes();
         sentNs = loop.nowNs();

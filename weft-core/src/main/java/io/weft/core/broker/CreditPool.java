@@ -97,6 +97,11 @@ final class CreditPool {
         return nowNs < saturatedUntilNs;
     }
 
+    /** Whether more connections wait than a pool has calls. */
+    boolean isCrowded() {
+        return waiting() > CALLS_IN_POOL;
+    }
+
     boolean isAtRest() {
         return owing.isEmpty() && waiting() == 0 && !isSaturated(loop.nowNs());
     }
