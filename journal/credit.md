@@ -53,15 +53,29 @@ Counting resends by their cause led to the rest.
 | The target counts one and a half syncs | Batches that are called at a sync miss the write that it starts, so they always wait for two | Slow disks carried 0.54 to 0.70 of an offered 0.7, six seeds | 0.69 to 0.73 |
 | The pool stretches for a short backlog | The old window let quiet publishers go beyond it. Without that, quick lanes overflowed to slow ones | `RecoveryTest` at 85%: 570 to 680 ms in its last second, and failing | 280 to 420 ms |
 | A quiet publisher waits at all its brokers at once | It waited for one broker's next sync | Its p99 in overload, 61 ms | 47 ms |
+| It may take its connection's next turn early | The longer target had cost it 5 ms | 48 to 56 ms | 45 to 53, six seeds |
+| The last quarter of the ring is for connections with one batch | In a small ring they waited for a slow sync before their own | `PushbackTest`: 101 ms | 71 ms |
+| One who comes straight back keeps its place on the queue's clock | A large batch moved the clock past those with small ones, at each turn | One of two users got 0.38 of the other | 0.48. The rest was a test that measured before the pool had closed. It is now 1.0 |
 
 **Moves under saturation.** A writer leaves a replica that takes 1.5 times as long as a detour. On full links the detour always wins, since it has no backlog of its own.
 With three brokers and f = 1, once two writers copy to the same node its link carries every batch, and the capacity falls by a third. On real processes that held a drain at 35,000 a second where
 the links allow about 50,000. Bearing slow replicas among 48 brokers made `RecoveryTest` fall behind by 2.6 s, so the rule is only for few. Placement by capacity would replace it.
 
+**Clients of release 0.3.** The simulator can only make today's client speak the old frames, and showed 0.85. The real one carried 64% at 150%, and drained at 37%, with three bytes coming in
+for each that was acknowledged, where two are needed. Its probe of other brokers is a small padded ping, which the fair queue put first. So every other broker looked quicker, and a batch that lay unread went again every few seconds.
+A saturated lane now answers no such ping, and passes on few `RESEND`s. Together with a smaller window in a crowd, that gave 86% and 90%, and 2.3 and 2.7 bytes. Each is one run on a busy machine.
+
+## The starvation on 48 brokers
+
+At 4 M messages a second, the median wait was 116 ms while some publishers waited for minutes. **This was not reproduced at that size, so the cause is inferred.** In 0.3 a publisher that found no room queued at one link,
+and stayed there until its turn. One with connections of its own never left its three brokers. Links differed fourfold, so some neighbourhoods were over capacity while most had room, and there
+the collapse above ran by itself. Twelve uneven brokers show the same shape in the simulator: with the window some clients got nothing, and with credit the least got 0.84 of its share.
+
 ## What failed
 
 - Counting only the part of the calls that clients really use, as airlines do. It gave the drain about 0.04, and in one of two versions made `RecoveryTest` fall behind.
 - Asking only brokers whose delay is near that of the first. No gain.
+- Giving quiet publishers three turns of four gained 2 ms at most.
 - Choosing a quiet publisher's broker by delay alone raised its p99 from 53 to 65 ms.
 - A least pool of 48 batches made floods worse, and one of 21 carried only 0.89 to 0.91 in `FlowControlTest`.
 - A target of three or four whole round trips cured the slow disks too, and raised the quiet p99 to 57 and 66 ms.
@@ -72,7 +86,7 @@ in each run, as there still are. What helps is that an alarm costs nothing. The 
 ## What it costs
 
 - A crowd with large batches pays a round trip at any load: with a pool of 2 MB, more than 128 connections that send 64 KiB.
-- In overload a quiet publisher's p99 is about 51 ms in `FlowControlTest`, where it was 45, and the cluster carries 0.93 of its links where it carried 0.96.
+- In overload a quiet publisher's p99 is 45 to 53 ms in `FlowControlTest`, where it was 45, and the cluster carries 0.94 of its links where it carried 0.96.
 - A client of release 0.3 uploads unasked. If it has waited nearly all of its timeout by then, it gives up a batch that lies unread, and those bytes are wasted.
 - `RETRY` for a full table, a closed segment, and a batch over a size limit that is in doubt still cost an upload. None is for lack of room in the pool.
 - Fairness is for each lane. A client that is connected to more brokers than another gets more.

@@ -48,9 +48,7 @@ public final class Broker {
             lanes.add(new Host.Lane(loop, routes));
             agent.onJoined(loop, cluster -> {
                 BrokerLane lane = new BrokerLane(host, cluster, number, pusher, bodies);
-                routes.onFrame(
-                                FrameType.BATCHES,
-                                lane::onBatches)
+                routes.onFrame(FrameType.BATCHES, lane::onBatches)
                         .onBegin(FrameType.BATCHES, lane::mayBegin)
                         .onArriving(lane::onArriving)
                         .onWritable(session -> session.connection().setReading(true))

@@ -7,12 +7,22 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
 import io.weft.client.LostException;
+import io.weft.protocol.net.Connection;
+import io.weft.protocol.net.Endpoint;
+import io.weft.protocol.net.FrameType;
+import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
+import io.weft.protocol.net.Routes;
+import io.weft.protocol.net.Service;
+import io.weft.protocol.net.Session;
+import io.weft.protocol.publish.BrokerOutcomes;
 import io.weft.protocol.publish.Submissions;
 import io.weft.testing.sim.SimMachine;
 import io.weft.testing.sim.SimNetwork.Verdict;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
@@ -162,6 +172,47 @@ class OverloadTest {
         thin.world.run(ofSeconds(2));
 
         assertThat(thin.carried(living, ofSeconds(3))).isGreaterThan(0.85 * peak);
+    }
+
+    /** Each of these would have a client of release 0.3 upload a batch that only lies unread. */
+    @ParameterizedTest
+    @CsvSource({"false, 2, 500, 500", "true, 1, 1, 100"})
+    void aSaturatedLaneDoesNotInviteResends(boolean overloaded, int pongs, int leastAnswers, int mostAnswers) {
+        ThinCluster thin = new ThinCluster(1, 1, 0);
+        thin.measurePeak();
+        long publisher = thin.open(1, machine -> machine.speakRelease(3), builder -> builder)
+                .get(0)
+                .publisher
+                .id();
+        Loop loop = thin.clientMachines.get(0).newLoop();
+        openBusy(thin, 1, overloaded ? 40 : 0, BATCH_BYTES);
+        thin.world.run(ofSeconds(3));
+        List<Integer> residences = new ArrayList<>();
+        AtomicInteger answers = new AtomicInteger();
+        Routes routes = new Routes().onFrame(FrameType.OUTCOMES, (session, body) -> {
+            residences.add(BrokerOutcomes.residenceUs(body));
+            answers.addAndGet((body.readableBytes() - BrokerOutcomes.HEADER_BYTES) / BrokerOutcomes.BYTES);
+        });
+
+        loop.execute(() -> {
+            Endpoint broker = new Endpoint(thin.cluster.machine(1).address(), Service.BROKER);
+            Connection old = Session.connect(loop, broker, routes).connection();
+            old.send(old.frame(FrameType.BATCHES, 0));
+            ByteBuf questions = old.frame(FrameType.BATCHES, 0);
+            for (int sequence = 0; sequence < 500; sequence++) {
+                Submissions.writeQuestion(questions, Submissions.ASK, 0, publisher, sequence, 1);
+            }
+            old.send(questions);
+            loop.schedule(ofSeconds(1).toNanos(), () -> {
+                ByteBuf padding = old.frame(FrameType.BATCHES, 0);
+                Submissions.writePadding(padding, 500, loop.random());
+                old.send(padding);
+            });
+        });
+        thin.world.run(ofSeconds(3));
+
+        assertThat(residences).filteredOn(us -> us == BrokerOutcomes.PONG).hasSize(pongs);
+        assertThat(answers).hasValueBetween(leastAnswers, mostAnswers);
     }
 
     /** A few send batches of the default size, and a crowd sends small ones. All are idle for seconds in between. */
