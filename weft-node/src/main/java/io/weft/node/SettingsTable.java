@@ -6,6 +6,7 @@ import io.weft.core.host.Setting;
 import io.weft.core.index.IndexSettings;
 import io.weft.core.settings.SharedSetting;
 import io.weft.core.shard.ShardSettings;
+import io.weft.core.topicindex.Indexers;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -22,6 +23,7 @@ public final class SettingsTable {
             BrokerSettings.RING_BYTES,
             BrokerSettings.RING_SLOTS,
             IndexSettings.PAGE_SPANS,
+            Indexers.SAMPLE_MESSAGES,
             RaftConsensus.SNAPSHOT_ENTRIES,
             ShardSettings.HOLD_TIME,
             ShardSettings.INLINE_BYTES,

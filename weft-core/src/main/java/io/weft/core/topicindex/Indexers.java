@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * shard of that bucket, so indexers are placed, moved and replaced with the shards. They have a loop of their own.
  */
 public final class Indexers {
-    static final Setting<Integer> SAMPLE_MESSAGES = Setting.number(
+    public static final Setting<Integer> SAMPLE_MESSAGES = Setting.number(
             "index.sample.messages",
             16_384,
             1,
