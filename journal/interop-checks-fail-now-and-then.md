@@ -18,6 +18,9 @@ where the script's rewinding could make one overwrite the other's line.
 **Open.** The failure of `quiet`. Its demands and its limits are unchanged. It now tells the lag before the restart, the age and position of c2, and the log's start.
 A start at or below that position means that kept records were skipped. A higher one means that c2 may have expired, and the question is why the consumer was late.
 
+**Since 0.4.** `quiet` raises retention once that has passed the commits, so c2 cannot expire, and a failure can only be Weft's. A failed run keeps the logs of its nodes and clients.
+It passed seven times of seven on a machine whose load was over three times its cores. The fetch that it ran against has been [replaced](dense-offsets.md), so the one failure stays unexplained.
+
 **Test.** With nodes starved of CPU, seven Java consumers in three runs of `quiet` skipped nothing. `history` passed in each run that was not disturbed, and 50 consumers at once followed a restore.
 
 **Cost.** None.

@@ -39,9 +39,16 @@ by the old count, and it is placed by the new one. The model of Kafka's offsets 
 | --- | --- |
 | Grow in two steps, and wait out the listeners' lease | A batch can be late by any time, so some would still be misplaced, after a failure |
 | Pin every record, as 0.3 pinned a few | Exact. But `routing()` modulo the partitions would no longer be the partition, which 0.3's manual promises |
-| **Pin every record, and choose the free top bits so that the remainder holds** | Chosen. It costs up to 3 bytes a record. `KafkaPartitions.partitioning` of a 0.3 client does not mask those bits |
+| **Pin every record, and choose the free top bits so that the remainder holds** | Chosen. It costs up to 3 bytes a record |
 
-No number satisfies both of 0.3's promises in 0.3's client, since the key fixes the low eight bits. With the new client both hold.
+No number satisfies both of 0.3's promises in a client that knows it for a pin, since the key fixes the low eight bits. That was first left as a warning.
+Now a pin with top bits has a padding of three bytes in place of four. 0.3 does not take that for a pin, and goes by the remainder, which is right.
+Where the top bits cannot make the remainder hold, as for some of over 2,048 partitions or for a key of 16 KiB, `routing()` misses and `partitioning` is still right.
+
+## During an upgrade
+
+A listener of 0.3 lets `CreateTopics` choose the partitions of any topic that has no entry in `__weft_partitions`. At first a new listener stored none, so a topic
+that it had served could be partitioned anew, and the changelog warned of that. It now stores the entry of every listed topic before it uses it.
 
 ## Telling a reader
 

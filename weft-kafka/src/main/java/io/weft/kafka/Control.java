@@ -64,7 +64,7 @@ final class Control {
         contact = new Contact(loop, weft.log());
         listeners = new Listeners(loop, weft, options.nodeId());
         this.loop = loop;
-        topics = new TopicTable(loop, weft);
+        topics = new TopicTable(loop, weft, options.nodeId());
         discovery = new Discovery(options.clusterId(), options.epochs(), listeners, topics);
         topicRequests = new TopicRequests(topics, options.shared());
         records = new RecordDeletion(topics, weft.log());

@@ -126,7 +126,7 @@ public final class Unpacker {
                 batch.add(append.topic, routing, timestampMs, key, record.headers(), array, offset, length);
             } else {
                 int slotHash = key == null ? routing : hash;
-                int pin = format.getAsInt() < 4
+                int pin = format.getAsInt() < 4 || (key != null && key.length > Batches.MAX_WIDE_PIN_KEY_BYTES)
                         ? Batches.pin(slotHash, append.partition)
                         : pins.of(slotHash, append.partition);
                 KafkaPartitions.addPinned(

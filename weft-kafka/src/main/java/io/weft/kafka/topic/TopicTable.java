@@ -17,6 +17,7 @@ import io.weft.protocol.topic.TopicSettings;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -41,12 +42,20 @@ public final class TopicTable {
     private final Loop loop;
     private final TopicAdmin admin;
     private final TopicFollower follower;
+    private final OldEntries oldEntries;
+    private final Supplier<CompletableFuture<Void>> settling = Futures.shared(this::settle);
 
     /** The client must have only this loop. */
-    public TopicTable(Loop loop, Weft weft) {
+    public TopicTable(Loop loop, Weft weft, int nodeId) {
         this.loop = loop;
         this.admin = weft.admin().topics();
         this.follower = admin.follower();
+        this.oldEntries = new OldEntries(weft.groups(), nodeId);
+        follower.onChange((before, after) -> {
+            if (before != null && (after == null || after.base() != Topic.NO_BASE)) {
+                oldEntries.forget(before.name());
+            }
+        });
         loop.execute(this::poll);
     }
 
@@ -58,7 +67,8 @@ public final class TopicTable {
 
     /** Also that of a deleted topic. */
     public @Nullable Topic record(String name) {
-        return name.equals(WHOLE_LOG) ? WHOLE : follower.topic(name);
+        Topic topic = follower.topic(name);
+        return name.equals(WHOLE_LOG) ? WHOLE : topic != null && oldEntries.isSettled(topic) ? topic : null;
     }
 
     /** The root's records by name, with the deleted ones. */
@@ -110,12 +120,9 @@ public final class TopicTable {
 
     /** Afterwards this has every change that was made before the call. */
     public CompletableFuture<Void> refresh() {
-        return Futures.on(loop, () -> {
-            CompletableFuture<Void> synced = new CompletableFuture<>();
-            follower.sync(
-                    () -> synced.complete(null), failure -> synced.completeExceptionally(new WeftException(failure)));
-            return synced;
-        });
+        return Futures.on(
+                loop,
+                () -> sync().thenCompose(synced -> unsettled().isEmpty() ? completedFuture(null) : settling.get()));
     }
 
     /** Afterwards this has every change up to a version of the root's table. It is complete at once if it has those already. */
@@ -148,6 +155,22 @@ public final class TopicTable {
 
     TopicAdmin admin() {
         return admin;
+    }
+
+    private CompletableFuture<Void> sync() {
+        CompletableFuture<Void> synced = new CompletableFuture<>();
+        follower.sync(() -> synced.complete(null), failure -> synced.completeExceptionally(new WeftException(failure)));
+        return synced;
+    }
+
+    private CompletableFuture<Void> settle() {
+        return oldEntries.settle(unsettled()).thenCompose(stored -> sync());
+    }
+
+    private List<Topic> unsettled() {
+        return follower.version() > 0
+                ? List.of()
+                : all().stream().filter(topic -> !oldEntries.isSettled(topic)).toList();
     }
 
     private void poll() {

@@ -110,7 +110,7 @@ public final class BatchBuilder {
         int end = start;
         try {
             out.writeLong(timestampMs);
-            writeKey(key, pinned);
+            writeKey(key, pinned, routing);
             writeRest(headers, value, valueOffset, valueLength);
             out.ensureWritable(newTableBytes); // So that finishing needs no memory.
             int crc = checksums.crc(out, start, out.writerIndex() - start);
@@ -187,10 +187,15 @@ public final class BatchBuilder {
         return known < 0 ? topics.size() : known;
     }
 
-    private void writeKey(byte @Nullable [] key, boolean pinned) {
+    private void writeKey(byte @Nullable [] key, boolean pinned, int routing) {
         if (pinned) {
             int length = key == null ? 0 : key.length + 1;
-            out.writeInt(Batches.PADDING | (length & 0x7F) << 24 | (length >>> 7 & 0x7F) << 16 | length >>> 14 << 8);
+            int digits = (length & 0x7F) << 24 | (length >>> 7 & 0x7F) << 16 | length >>> 14 << 8;
+            if (routing >>> Byte.SIZE >= Batches.MAX_PARTITIONS && length <= Batches.MAX_WIDE_PIN_KEY_BYTES + 1) {
+                out.writeMedium((Batches.SHORT_PADDING | digits) >>> Byte.SIZE);
+            } else {
+                out.writeInt(Batches.PADDING | digits);
+            }
             if (key != null) {
                 out.writeBytes(key);
             }

@@ -130,9 +130,12 @@ public final class BatchReader {
 
     public boolean isPinned(int message) {
         int keyAt = bodyStart(message) + Long.BYTES;
-        return compression() == Compression.NONE
-                && keyAt + Integer.BYTES <= bodyEnd(message)
-                && (bytes.getInt(bodiesIndex() + keyAt) & Batches.PADDING_MASK) == Batches.PADDING;
+        if (compression() != Compression.NONE || keyAt + Integer.BYTES > bodyEnd(message)) {
+            return false;
+        }
+        int length = bytes.getInt(bodiesIndex() + keyAt);
+        return (length & Batches.PADDING_MASK) == Batches.PADDING
+                || (length & Batches.SHORT_PADDING_MASK) == Batches.SHORT_PADDING;
     }
 
     /** The size of a message's body, uncompressed. */

@@ -19,7 +19,8 @@ import io.netty.buffer.ByteBuf;
  *
  * <p>From format 3 on, a message is <i>pinned</i> if its key's length, even a null's, is padded to four bytes, which readers of every release
  * pass over. Its routing number is then its Kafka partition, above the eight bits of its slot. Its batch is not compressed.
- * From format 4 on the bits above those twenty may be set, and mean nothing.
+ * From format 4 on the bits above those twenty may be set, so that the number's remainder is the partition too. The length is then
+ * padded to three bytes. Release 0.3 does not take that for a pin, and goes by the remainder.
  */
 public final class Batches {
     public static final int HEADER_BYTES = 28;
@@ -32,12 +33,17 @@ public final class Batches {
     /** A longer key's length leaves no byte for padding. */
     public static final int MAX_PINNED_KEY_BYTES = (1 << 21) - 2;
 
+    /** The same for a pin with higher bits. */
+    public static final int MAX_WIDE_PIN_KEY_BYTES = (1 << 14) - 2;
+
     public static final int MAX_PARTITIONS = 1 << 12;
 
     /** The bits of a padded length that do not depend on its value. */
     static final int PADDING_MASK = 0x808080FF;
 
     static final int PADDING = 0x80808000;
+    static final int SHORT_PADDING_MASK = 0x8080FF00;
+    static final int SHORT_PADDING = 0x80800000;
     static final int VERSION = 1;
     static final int SELECTION = 0x80;
     static final int ROW_BYTES = 14;

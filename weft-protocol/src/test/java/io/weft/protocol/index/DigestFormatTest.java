@@ -32,7 +32,8 @@ class DigestFormatTest {
 
     record Sent(String topic, int routing, boolean pinned, long timestampMs, int valueBytes) {
         Row row() {
-            int bodyBytes = Long.BYTES + (pinned ? 4 : 1) + 1 + 1 + 1 + valueBytes;
+            int keyBytes = !pinned ? 1 : routing / 256 < Batches.MAX_PARTITIONS ? 4 : 3;
+            int bodyBytes = Long.BYTES + keyBytes + 1 + 1 + 1 + valueBytes;
             return new Row(
                     Topics.id(topic),
                     pinned ? routing / 256 % Batches.MAX_PARTITIONS : routing,

@@ -47,7 +47,7 @@ class GroupExpiryTest {
                 host.historyGate(),
                 host.memory().share(MemoryUse.KAFKA_GROUPS));
         loop.execute(new Sweeper(loop, weft.groups(), coordinator, this::settings)::sweepLater);
-        TopicTable topics = new TopicTable(loop, weft);
+        TopicTable topics = new TopicTable(loop, weft, 1);
         Offsets offsets = new Offsets(
                 weft.groups(),
                 coordinator,

@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.tuple;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.weft.client.GroupInfo;
+import io.weft.client.KafkaGroups;
 import io.weft.client.Publisher;
 import io.weft.client.Weft;
 import io.weft.kafka.common.Software;
@@ -186,6 +188,23 @@ class KafkaOffsetsTest {
             assertThat(connections).allMatch(connection -> latest(connection, cluster, ORDERS) == last + 1);
             cluster.world().run(ofSeconds(6));
         }
+    }
+
+    /** A listener of 0.3 gives a topic the partitions of its entry, and refuses to create one that has an entry. */
+    @Test
+    void aTopicThatIsUsedDuringAnUpgradeKeepsItsPartitions() throws IOException {
+        SimCluster cluster = new StoredKafkaCluster().load();
+        cluster.machine(3).speakRelease(3);
+        cluster.ids().forEach(cluster::start);
+        cluster.awaitHealthy();
+        Weft operator = cluster.client("operator");
+
+        assertThat(latest(new SimFetching(cluster, 1).connect(), cluster, new TopicPartition("plain", 1)))
+                .isPositive();
+
+        assertThat(cluster.await(operator.groups().describeAsync(KafkaGroups.PARTITION_COUNTS))
+                        .offsets())
+                .containsEntry("plain", new GroupInfo.Offset(2, ""));
     }
 
     /** The brokers lose what was written in the middle, and keep what came before and after. */

@@ -60,7 +60,7 @@ class LargeTopicTableTest {
 
     private TopicTable startListener() {
         return new TopicTable(
-                loop, Weft.on(List.of(loop), List.of(cluster.machine(1).address())));
+                loop, Weft.on(List.of(loop), List.of(cluster.machine(1).address())), 1);
     }
 
     private static List<String> names(int from, int to) {

@@ -74,7 +74,7 @@ final class SimFetching {
         Loop loop = host.newLoop("kafka");
         String address = cluster.machine(id).address();
         Weft weft = Weft.inNode(List.of(loop), address);
-        TopicTable topics = new TopicTable(loop, weft);
+        TopicTable topics = new TopicTable(loop, weft, id);
         Supplier<LeaderEpochs> epochs = () -> epochs(cluster.node(id).lineage());
         MemoryShare share = host.memory().share(MemoryUse.KAFKA_NOTES);
         context = new Fetcher.Context(

@@ -59,7 +59,7 @@ final class SimListener {
                 weft,
                 IssuedIds.of(weft, host.historyGate()),
                 listeners,
-                new TopicTable(loop, weft),
+                new TopicTable(loop, weft, node),
                 new Unpacker(cluster.node(node)::format),
                 new Budget(loop, share, 1),
                 new OpenQueues(share, 1 << 20),
