@@ -171,8 +171,8 @@ final class Lateness {
                         && segment.detourNs > 0
                         && peer.health.isOutrun(
                                 nowNs - segment.detourSinceNs, handicapped(segment.detourNs), toleranceNs(lateNs))) {
-                    boolean frozen = unansweredNs > HedgeDelay.overdueNs(probes.lateNs(nowNs));
-                    avoid(peer, frozen || waitNs > stalledNs(nowNs), nowNs);
+                    // A slow disk also leaves probes unanswered, for a few syncs in a row. That must not cost a rack.
+                    avoid(peer, waitNs > stalledNs(nowNs), nowNs);
                 }
             }
         }
