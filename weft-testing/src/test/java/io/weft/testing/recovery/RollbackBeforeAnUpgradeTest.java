@@ -35,6 +35,11 @@ class RollbackBeforeAnUpgradeTest {
         cluster.awaitHealthy();
         site.restartAll();
         site.publish("late", 60);
+        // The first writer need not choose the witness, which must hold a closed segment.
+        for (int round = 0; site.keptFiles(WITNESS).isEmpty(); round++) {
+            assertThat(round).isLessThan(20);
+            site.publish("late", 60);
+        }
         assertThat(cluster.node(WITNESS).format()).isEqualTo(4);
         site.killAll();
         latest = copyVoters();
