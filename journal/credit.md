@@ -65,6 +65,13 @@ the links allow about 50,000. Bearing slow replicas among 48 brokers made `Recov
 for each that was acknowledged, where two are needed. Its probe of other brokers is a small padded ping, which the fair queue put first. So every other broker looked quicker, and a batch that lay unread went again every few seconds.
 A saturated lane now answers no such ping, and passes on few `RESEND`s. Together with a smaller window in a crowd, that gave 86% and 90%, and 2.3 and 2.7 bytes. Each is one run on a busy machine.
 
+**A greedy lane.** A lane whose uploads filled its own link saw long pings, took them for distance, and opened its pool. Its neighbours' copies starved, so their pools closed, so its own copies were quick.
+On one seed of four, three brokers carried what one link does, and a user got 0.44 of another. A saturated lane among few brokers now goes by its calm ping: six seeds of six are fair, and drains rose from 0.92 to 0.96 to between 0.95 and 1.00.
+
+**Dead and slow crowds.** A test on real processes paused 300 publishers that each waited with 1 MB, and the living got nothing for 16 s: each dead one was called in turn.
+Those that have stopped repeating their `WANT` are now passed over. And 16 slow uploads of 6 MB held up one of 300 kB for 10 s, so far smaller ones now pass them.
+They can still wait for the transport's memory for unfinished frames, which goes in order.
+
 ## The starvation on 48 brokers
 
 At 4 M messages a second, the median wait was 116 ms while some publishers waited for minutes. **This was not reproduced at that size, so the cause is inferred.** In 0.3 a publisher that found no room queued at one link,

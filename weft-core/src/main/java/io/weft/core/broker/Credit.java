@@ -29,6 +29,8 @@ final class Credit {
     /** Its part of the pool's backlog. */
     int backlog;
 
+    /** When its last frame came. */
+    long heardNs;
     /** When it was called, or last brought a batch. */
     long progressNs;
     /** Whether what the pool awaits of it is late, and no longer keeps others waiting. */

@@ -67,6 +67,9 @@ final class CreditPool {
     /** What clients have waiting. */
     private long backlogUnits;
 
+    /** What a client may be late by, for the queues of this node's own link. */
+    private long slackNs;
+
     private int peakUnits;
     /** For how many ticks in a row there has been no room to spare. */
     private int fullTicks;
@@ -188,7 +191,8 @@ final class CreditPool {
     }
 
     void onFrameEnd(Credit credit) {
-        if (credit.begun > 0) {
+        credit.heardNs = loop.nowNs();
+        if (credit.begun > 0 || (credit.overdue && credit.called == 0)) {
             await(credit, credit.called, 0, false);
         }
         notePeak();
@@ -218,13 +222,14 @@ final class CreditPool {
         }
         peakUnits = 0;
         notePeak();
-        owing.removeIf(credit -> !goesOnOwing(credit, 4 * delayNs, nowNs));
+        slackNs = 4 * delayNs;
+        owing.removeIf(credit -> !goesOnOwing(credit, nowNs));
         onRoom();
     }
 
     /** If this node's own link is full then all uploads are slow, and so is storing. More calls would only slow them further. */
-    private boolean goesOnOwing(Credit credit, long allowedNs, long nowNs) {
-        long lateNs = nowNs - credit.progressNs - allowedNs;
+    private boolean goesOnOwing(Credit credit, long nowNs) {
+        long lateNs = nowNs - credit.progressNs - slackNs;
         boolean uploading = credit.client.isUploading(nowNs);
         boolean isSmall = credit.awaitedUnits() <= idleUnits;
         if (credit.awaitedUnits() > 0 && lateNs > (uploading && isSmall ? FORGOTTEN_NS : OVERDUE_NS)) {
@@ -241,7 +246,9 @@ final class CreditPool {
             if (!large.isEmpty() && !areUploadsSlow()) {
                 Credit credit = large.iterator().next();
                 large.remove(credit);
-                call(credit, credit.neededUnits());
+                if (!isSilent(credit)) {
+                    call(credit, credit.neededUnits());
+                }
             } else if (queue.size() > 0) {
                 callFirst();
             } else {
@@ -253,6 +260,9 @@ final class CreditPool {
 
     private void callFirst() {
         Credit credit = queue.first();
+        if (isSilent(credit)) {
+            return;
+        }
         int units = credit.neededUnits();
         if (credit.unread == 0) {
             int most = Math.min(credit.wanted - credit.called, Math.min(freeUnits(1), poolUnits() / CALLS_IN_POOL));
@@ -264,6 +274,16 @@ final class CreditPool {
         } else {
             call(credit, units);
         }
+    }
+
+    /** A client that waits says so twice a second. One that has stopped is passed over until it speaks, or a dead crowd would be called one by one. */
+    private boolean isSilent(Credit credit) {
+        boolean silent = credit.unread == 0 && loop.nowNs() - credit.heardNs > FORGOTTEN_NS + slackNs;
+        if (silent) {
+            await(credit, credit.called, credit.begun, true);
+            requeue(credit);
+        }
+        return silent;
     }
 
     private void call(Credit credit, int units) {
@@ -335,8 +355,9 @@ final class CreditPool {
         return queue.size() == 0 && freeUnits(1) > 0;
     }
 
+    /** One that is much smaller than the slow uploads does not wait for them. */
     private boolean isOneTooMany(int units) {
-        return units > idleUnits && areUploadsSlow();
+        return units > idleUnits && areUploadsSlow() && units > overdueUnits / overdueLarge / SLOW_UPLOADS;
     }
 
     private boolean areUploadsSlow() {

@@ -19,6 +19,8 @@ final class Lateness {
     private static final long THIN_LINK_NS_PER_BYTE = 1_000;
 
     private static final int SATURATED_HANDICAP = 4;
+    /** A longer ping is taken for the link's own after about so many of the owner's ticks. */
+    private static final int CALM_TICKS = 4096;
 
     private final HedgeDelay patience = new HedgeDelay(5 * PROBE_AFTER_NS);
     private final HedgeDelay probes = new HedgeDelay(0);
@@ -31,6 +33,8 @@ final class Lateness {
     private long quickestNs;
 
     private boolean saturated;
+    /** A ping that meets no queue. Otherwise a lane whose uploads fill its own link would take that for distance, and starve the others' copies. */
+    private long calmPingNs = Long.MAX_VALUE;
 
     Lateness(List<OpenSegment> segments, Peers peers) {
         this.segments = segments;
@@ -42,6 +46,10 @@ final class Lateness {
      * any replica look slow, so those that are avoided get another trial.
      */
     void setSaturated(boolean ownerIsSaturated) {
+        long pingNs = probes.usualNs();
+        if (pingNs > 0) {
+            calmPingNs = pingNs < calmPingNs ? pingNs : calmPingNs + (pingNs - calmPingNs) / CALM_TICKS;
+        }
         boolean was = saturated;
         saturated = ownerIsSaturated && peers.areFew();
         if (saturated && !was) {
@@ -55,7 +63,7 @@ final class Lateness {
 
     /** A record also waits for the sync that is under way, on average for half of it. */
     long unqueuedNs() {
-        return quickestNs * 3 / 2 + probes.usualNs();
+        return quickestNs * 3 / 2 + (saturated ? Math.min(calmPingNs, probes.usualNs()) : probes.usualNs());
     }
 
     void onSynced(OpenSegment segment, int replica, int end, boolean detour, long nowNs) {

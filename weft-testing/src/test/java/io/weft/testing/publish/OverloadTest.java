@@ -25,8 +25,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -159,19 +161,39 @@ class OverloadTest {
     }
 
     @ParameterizedTest
-    @MethodSource("seeds")
-    void clientsThatDieWhileTheyWaitHoldNobodyUp(long seed) {
-        ThinCluster thin = new ThinCluster(seed, 1, 0);
+    @CsvSource({"100, 16384", "200, 1000000"})
+    void clientsThatDieWhileTheyWaitHoldNobodyUp(int publishers, int bytes) {
+        ThinCluster thin = new ThinCluster(1, 1, 0);
         double peak = thin.measurePeak();
-        openBusy(thin, 1, 100, BATCH_BYTES);
+        thin.open(publishers)
+                .forEach(sender ->
+                        IntStream.range(0, bytes > BATCH_BYTES ? 1 : 50).forEach(i -> sender.send(bytes)));
         List<SimMachine> doomed = List.copyOf(thin.clientMachines);
         List<Sender> living = openBusy(thin, 1, 40, BATCH_BYTES);
         thin.world.run(ofSeconds(2));
 
         doomed.forEach(SimMachine::cutPower);
-        thin.world.run(ofSeconds(2));
+        thin.world.run(ofSeconds(bytes > BATCH_BYTES ? 4 : 2));
 
         assertThat(thin.carried(living, ofSeconds(3))).isGreaterThan(0.85 * peak);
+    }
+
+    @Test
+    void slowUploadsOfLargeBatchesHoldUpNoSmallerOne() {
+        ThinCluster thin = new ThinCluster(1, 1, 0);
+        List<Sender> quick = thin.open(1);
+        List<Sender> slow = thin.open(
+                30,
+                machine -> thin.world.network().shape(machine, 1_000_000),
+                builder -> builder.maxMessageBytes(8 << 20));
+        slow.forEach(sender -> sender.send(6 << 20));
+        thin.world.run(ofSeconds(3));
+
+        quick.get(0).sendFor(ofSeconds(5), 2, 300_000);
+        thin.world.run(ofSeconds(7));
+
+        assertThat(quick.get(0).outstanding()).isZero();
+        assertThat(Sender.longestNs(quick)).isLessThan(ofSeconds(1).toNanos());
     }
 
     /** Each of these would have a client of release 0.3 upload a batch that only lies unread. */
