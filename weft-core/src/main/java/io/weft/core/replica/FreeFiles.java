@@ -28,11 +28,15 @@ public final class FreeFiles {
     private static final long MAX_MARGIN_BYTES = 4 << 20;
     private static final long IDLE_NS = 4_000_000_000L;
     private static final long KEEP_NS = 60_000_000_000L;
+
+    /** A trim of a busy log frees many files at once, and writers take them all before the next. */
+    private static final long SURPLUS_NS = IDLE_NS / 4;
+
     private static final long MAX_UNMEASURED_BYTES = 16 << 20;
 
     private final Disk disk;
     private final long reservedBytes;
-    /** They take a sixteenth of {@code retention.bytes} at most, which is one for each open segment. */
+    /** They take a sixteenth of {@code retention.bytes} at most, which is one for each open segment, except just after a trim. */
     private final long mostUsedFiles;
     /** It is less than a segment, so trimming a single one lets writers back. */
     private final long marginBytes;
@@ -228,7 +232,10 @@ public final class FreeFiles {
             reusedNs = nowNs;
         }
         long keepNs = nowNs - reusedNs < IDLE_NS ? KEEP_NS : IDLE_NS;
-        boolean unwanted = !used.isEmpty() && (used.size() > mostUsedFiles || nowNs - used.getFirst().sinceNs > keepNs);
+        if (used.size() > mostUsedFiles) {
+            keepNs = keepNs == KEEP_NS && used.size() <= MAX_USED_FILES ? SURPLUS_NS : Long.MIN_VALUE;
+        }
+        boolean unwanted = !used.isEmpty() && nowNs - used.getFirst().sinceNs > keepNs;
         return unwanted ? used.removeFirst() : null;
     }
 
