@@ -16,6 +16,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | --- | --- |
 | [How can ordering scale without losing each publisher's order?](two-levels.md) | Shards restore each publisher's order, and one Raft group gives positions to whole slices |
 | [How is the index kept, and how does it reach readers?](epoch-log.md) | Epochs are archived in segments behind pages, and flow down a tree only to the nodes that need them |
+| [How are a topic's messages counted exactly, behind the order?](topic-index.md) | In samples beside the shards, with a replay of digests for the positions between |
 | [How does the topic index learn what a batch holds?](digests.md) | From a small header that travels with the order, and rows that are stored with the batch and fetched in bulk |
 | [What happens to a batch that arrives before an earlier one?](gaps.md) | Its shard holds it within bounds, and its broker parks it, so it holds up nobody else |
 | [Where do shards run, and how does another node take one over?](shard-takeover.md) | The root names the heir in the entry that ends the owner. The heir replays from checkpoints that are written a few buckets at a time |
