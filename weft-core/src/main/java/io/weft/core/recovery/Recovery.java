@@ -180,7 +180,7 @@ public final class Recovery implements RootPart {
 
     private RecoveryState onAsked(PlanRecovery request) {
         long nowNs = root.loop().nowNs();
-        if (job == null || job.ticket != request.ticket()) {
+        if (job == null || job.ticket != request.ticket() || job.isOutdated()) {
             if (request.consent() != Consent.NONE) {
                 throw new Refusal(Failure.Code.FENCED, "the root has a new leader, or somebody else has asked since");
             }
@@ -286,8 +286,15 @@ public final class Recovery implements RootPart {
             return !plan.isDone() || (applied != null && !applied.isDone());
         }
 
+        /** Checkpoints and trims go on, and may delete a segment that it had yet to read. */
+        boolean isOutdated() {
+            return plan.handle((made, thrown) ->
+                            thrown != null && Steps.cause(thrown).code() == Failure.Code.TRIMMED)
+                    .getNow(false);
+        }
+
         RecoveryState answer(Consent consent) {
-            if (!plan.isDone()) {
+            if (!plan.isDone() || isOutdated()) {
                 return new RecoveryState("reading what is left", null);
             }
             RecoveryPlan made = outcome(plan);

@@ -228,7 +228,6 @@ class KafkaOffsetsTest {
         }
         brokers.forEach(cluster::start);
         cluster.awaitStatus("the loss is known", report -> report.waitingFor().contains("weft admin recover"));
-        cluster.world().run(ofSeconds(10));
         cluster.await(cluster.await(cluster.client("operator").admin().planRecovery(work -> {}))
                 .accept());
         cluster.awaitHealthy();
