@@ -3,9 +3,11 @@ package io.weft.core.lag;
 import io.weft.core.access.ReadableTopics;
 import io.weft.core.catalog.GivenUp;
 import io.weft.core.lag.Bookmark.Found;
+import io.weft.core.lag.Bookmark.Kind;
 import io.weft.core.lag.CommitCounts.AskCounts;
 import io.weft.core.lag.CommitCounts.Noted;
 import io.weft.core.lag.CommitCounts.Notes;
+import io.weft.core.topicindex.IndexPlan;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topicindex.AskPlaces;
@@ -40,9 +42,6 @@ final class BacklogCounter {
     private final Set<Bookmark> bookmarks = new LinkedHashSet<>();
     private final Map<Bookmark, Found> found = new LinkedHashMap<>();
     private final Map<Bookmark, Backlog> backlogs = new LinkedHashMap<>();
-
-    /** Those that may count messages which are not their reader's. */
-    private final Set<Bookmark> bounds = new LinkedHashSet<>();
 
     private long marked;
     private long start;
@@ -82,7 +81,7 @@ final class BacklogCounter {
         List<Bookmark> marks = new ArrayList<>();
         Topic topic = sources.topics().topic(name);
         if (topic != null && !topic.isDeleted() && partition < topic.partitions()) {
-            add(new Bookmark(name, partition, Slots.ALL, offset, true, 0), marks);
+            add(new Bookmark(name, partition, Slots.ALL, offset, Kind.OFFSET, 0), marks);
         }
         return marks;
     }
@@ -125,6 +124,7 @@ final class BacklogCounter {
     /** What the index would forget by a trim at {@code below}. */
     Notes notes() {
         List<Map.Entry<Bookmark, Found>> passed = found.entrySet().stream()
+                .filter(mark -> mark.getKey().kind() == Kind.POSITION || mark.getKey().kind() == Kind.OFFSET)
                 .filter(mark -> mark.getValue().reader().position() < below)
                 .filter(mark -> mark.getKey().countBefore(mark.getValue()) >= 0)
                 .toList();
@@ -135,36 +135,38 @@ final class BacklogCounter {
                         .toArray());
     }
 
-    /** The index counts by partition or by slot, never by both. */
+    /** One bookmark is of the whole topic whatever its floors are, so that what was noted for it is found again. */
     private void markNamed(String name, Slots slots, long at, List<Bookmark> marks) {
         Topic topic = sources.topics().topic(name);
         if (topic == null) {
+            if (at < IndexPlan.in(sources.cluster().view()).countedFrom() || sources.topics().hasDropped()) {
+                add(inTopic(name, slots, at, 0), marks);
+            }
             return;
         }
-        boolean uneven = topic.highestFloor() > Math.max(at, topic.floor());
-        if (uneven && slots.equals(Slots.ALL)) {
+        add(inTopic(name, slots, at, topic.floor()), marks);
+        long from = Math.max(at, topic.floor());
+        if (slots.equals(Slots.ALL)) {
             IntStream.range(0, topic.partitions())
-                    .forEach(each -> add(new Bookmark(name, each, slots, at, false, topic.floor(each)), marks));
-        } else {
-            Bookmark whole = inTopic(name, slots, at, topic.floor());
-            if (add(whole, marks) && uneven) {
-                bounds.add(whole);
-            }
+                    .filter(each -> topic.floor(each) > from)
+                    .forEach(each -> add(new Bookmark(name, each, slots, from, Kind.HIDDEN, topic.floor(each)), marks));
+        } else if (topic.highestFloor() > from) {
+            add(new Bookmark(name, Lookup.WHOLE_TOPIC, slots, from, Kind.MAYBE_HIDDEN, topic.highestFloor()), marks);
         }
     }
 
     private static Bookmark inTopic(String topic, Slots slots, long at, long floor) {
-        return new Bookmark(topic, Lookup.WHOLE_TOPIC, slots, at, false, floor);
+        return new Bookmark(topic, Lookup.WHOLE_TOPIC, slots, at, Kind.POSITION, floor);
     }
 
     /** Once it is overfull the count will fail, so it keeps no more. */
-    private boolean add(Bookmark mark, List<Bookmark> marks) {
+    private void add(Bookmark mark, List<Bookmark> marks) {
         if (isOverfull()) {
-            return false;
+            return;
         }
         marked++;
         bookmarks.add(mark);
-        return marks.add(mark);
+        marks.add(mark);
     }
 
     private boolean isOverfull() {
@@ -210,16 +212,25 @@ final class BacklogCounter {
         sources.index().ask(AskPlaces.FRESH, questions, Sources.TIMEOUT_NS, take, onFailure);
     }
 
-    /** What an earlier release trimmed of a topic lies below its floors. A forced trim may have taken messages of any topic. */
+    /** A deleted topic of which the root has no record may have had any message that is trimmed or hidden. */
     private long uncountedEnd(Bookmark mark, Answer answer) {
         Topic topic = sources.topics().topic(mark.topic());
-        if (topic == null || topic.created() >= answer.countedFrom()) {
+        if (topic == null) {
+            return sources.topics().hasDropped() ? answer.start() : answer.countedFrom();
+        }
+        long deletedEnd = mark.kind() == Kind.OFFSET ? Long.MAX_VALUE : Math.max(answer.start(), topic.floor());
+        return Math.max(Math.min(topic.forgottenEnd(), deletedEnd), trimmedUncounted(topic, mark.partition(), answer));
+    }
+
+    /** What an earlier release trimmed of a topic lies below its floors. A forced trim may have taken messages of any topic. */
+    private long trimmedUncounted(Topic topic, int partition, Answer answer) {
+        if (topic.firstCreated() >= answer.countedFrom()) {
             return 0;
         } else if (sources.skippedTo(answer) > 0) {
             return answer.countedFrom();
         }
-        boolean isWhole = mark.partition() == Lookup.WHOLE_TOPIC;
-        return Math.min(answer.countedFrom(), isWhole ? topic.highestFloor() : topic.floor(mark.partition()));
+        boolean isWhole = partition == Lookup.WHOLE_TOPIC;
+        return Math.min(answer.countedFrom(), isWhole ? topic.highestFloor() : topic.floor(partition));
     }
 
     private void askRoot(Runnable then, Consumer<Failure> onFailure) {
@@ -238,7 +249,7 @@ final class BacklogCounter {
                 Backlog backlog = places == null
                         ? inWholeLog(mark.at(), noted)
                         : mark.backlog(places, before.getOrDefault(mark, mark.countBefore(places)));
-                backlogs.put(mark, bounds.contains(mark) ? backlog.asBound() : backlog);
+                backlogs.put(mark, backlog);
             }
             then.run();
         };

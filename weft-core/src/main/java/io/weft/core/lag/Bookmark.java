@@ -14,11 +14,24 @@ import java.util.List;
  *
  * @param topic empty for the whole log, whose positions need no index to be counted
  * @param partition or {@link Lookup#WHOLE_TOPIC}
- * @param at a position, or if {@code isOffset} a Kafka partition's offset
  * @param floor the messages below this position are deleted for this reader, whatever the log's start
  */
-record Bookmark(String topic, int partition, Slots slots, long at, boolean isOffset, long floor) {
+record Bookmark(String topic, int partition, Slots slots, long at, Kind kind, long floor) {
     static final int LOOKUPS = 3;
+
+    /** What {@code at} is. */
+    enum Kind {
+        POSITION,
+
+        /** Of a Kafka partition. */
+        OFFSET,
+
+        /** From here up to the floor, a partition hides messages that a bookmark of the whole topic counts as unread. */
+        HIDDEN,
+
+        /** The same for some slots. The index counts by partition or by slot and never by both, so it may be only some of them. */
+        MAYBE_HIDDEN
+    }
 
     /**
      * The index's answers to a bookmark's {@link #lookups}.
@@ -28,11 +41,11 @@ record Bookmark(String topic, int partition, Slots slots, long at, boolean isOff
     record Found(Answer answer, long uncountedEnd, Place reader, Place firstKept, Place end) {}
 
     static Bookmark inWholeLog(long position) {
-        return new Bookmark("", Lookup.WHOLE_TOPIC, Slots.ALL, position, false, 0);
+        return new Bookmark("", Lookup.WHOLE_TOPIC, Slots.ALL, position, Kind.POSITION, 0);
     }
 
     List<Lookup> lookups(long below) {
-        return isOffset
+        return kind == Kind.OFFSET
                 ? List.of(Lookup.atOffset(partition, at), Lookup.start(partition), countBelow(below))
                 : List.of(countBelow(at), countBelow(floor), countBelow(below));
     }
@@ -48,7 +61,9 @@ record Bookmark(String topic, int partition, Slots slots, long at, boolean isOff
 
     /** How many of its messages lie before it, or -1 if the index has forgotten that. */
     long countBefore(Found found) {
-        if (!isOffset) {
+        if (kind == Kind.HIDDEN || kind == Kind.MAYBE_HIDDEN) {
+            return found.reader.messages();
+        } else if (kind == Kind.POSITION) {
             return at >= found.answer.start() ? found.reader.messages() : mayHaveLost(found) ? -1 : trimmed(found);
         } else if (!mayHaveLost(found)) {
             return found.reader.messages();
@@ -61,6 +76,9 @@ record Bookmark(String topic, int partition, Slots slots, long at, boolean isOff
 
     /** {@code before} is {@link #countBefore}, as it was while the index knew it, or -1. */
     Backlog backlog(Found found, long before) {
+        if (kind == Kind.HIDDEN || kind == Kind.MAYBE_HIDDEN) {
+            return hidden(found);
+        }
         long unread = Math.max(0, found.end.messages() - Math.max(found.reader.messages(), trimmed(found)));
         if (!mayHaveLost(found)) {
             return new Backlog(unread, true, 0, true);
@@ -69,11 +87,16 @@ record Bookmark(String topic, int partition, Slots slots, long at, boolean isOff
             return new Backlog(unread, true, trimmed(found) - before, true);
         }
         long most = endOfLoss(found) - at;
-        return new Backlog(
-                unread,
-                true,
-                found.answer.countedFrom() == 0 ? Math.max(1, Math.min(most, trimmed(found))) : most,
-                false);
+        return new Backlog(unread, true, at >= found.uncountedEnd ? Math.min(most, trimmed(found)) : most, false);
+    }
+
+    /** What to add to the backlog in the whole topic. */
+    private Backlog hidden(Found found) {
+        long hidden = trimmed(found) - found.reader.messages();
+        long notUnread = Math.max(0, Math.min(hidden, found.end.messages() - found.reader.messages()));
+        return kind == Kind.HIDDEN
+                ? new Backlog(-notUnread, true, hidden, true)
+                : new Backlog(0, notUnread == 0, hidden, hidden == 0);
     }
 
     private boolean mayHaveLost(Found found) {
@@ -81,7 +104,9 @@ record Bookmark(String topic, int partition, Slots slots, long at, boolean isOff
     }
 
     private long endOfLoss(Found found) {
-        return Math.max(found.uncountedEnd, isOffset ? found.firstKept.offsetAfterLast() : found.firstKept.lastEnd());
+        Place first = found.firstKept;
+        long counted = kind == Kind.OFFSET ? first.offsetAfterLast() : first.lastEnd();
+        return Math.max(found.uncountedEnd, first.messages() == 0 ? 0 : counted);
     }
 
     private static long trimmed(Found found) {

@@ -34,7 +34,7 @@ record TopicCounter(Sources sources) {
             List<Topic> topics = sources.topics().all().stream()
                     .filter(topic -> !topic.isDeleted() && isShown.test(topic.name()))
                     .toList();
-            ask(topics.stream().map(Topic::name).toList(), reply, answers -> {
+            ask(topics.stream().map(Topic::name).toList(), List.of(Lookup.TOTAL), reply, answers -> {
                 if (earlier.settled() || answers.stream().allMatch(answer -> answer.countedFrom() == 0)) {
                     reply.send(totals(topics, answers, earlier));
                 } else {
@@ -49,6 +49,7 @@ record TopicCounter(Sources sources) {
     void summarize(List<Partitioned> topics, Reply<Summaries> reply) {
         ask(
                 topics.stream().map(Partitioned::topic).toList(),
+                List.of(Lookup.start(Lookup.WHOLE_TOPIC), Lookup.end(Lookup.WHOLE_TOPIC)),
                 reply,
                 answers -> reply.send(new Summaries(
                         answers.stream().mapToLong(Answer::start).min().orElse(0),
@@ -63,13 +64,12 @@ record TopicCounter(Sources sources) {
         return new TopicSummary(List.of(Track.EMPTY), kept, answer.start(), Edge.NONE, 0);
     }
 
-    private void ask(List<String> topics, Reply<?> reply, Consumer<List<Answer>> onAnswers) {
-        List<Lookup> bounds = List.of(Lookup.start(Lookup.WHOLE_TOPIC), Lookup.end(Lookup.WHOLE_TOPIC));
+    private void ask(List<String> topics, List<Lookup> lookups, Reply<?> reply, Consumer<List<Answer>> onAnswers) {
         sources.index()
                 .ask(
                         AskPlaces.FRESH,
                         topics.stream()
-                                .map(topic -> new Question(topic, bounds))
+                                .map(topic -> new Question(topic, lookups))
                                 .toList(),
                         Sources.TIMEOUT_NS,
                         onAnswers,
@@ -83,13 +83,13 @@ record TopicCounter(Sources sources) {
         for (int i = 0; i < topics.size(); i++) {
             Topic topic = topics.get(i);
             Answer answer = answers.get(i);
-            Count before = topic.created() >= answer.countedFrom()
+            Count before = topic.created() > 0 || answer.countedFrom() == 0
                     ? new Count(topic.id(), 0, true)
                     : inherited.getOrDefault(topic.id(), new Count(topic.id(), 0, false));
             totals.topics()
                     .add(new NamedCount(
                             topic.name(),
-                            before.messages() + answer.places().get(1).messages()));
+                            before.messages() + answer.places().get(0).messages()));
             if (!before.exact() || sources.skippedTo(answer) > topic.created()) {
                 totals.inexact().add(topic.name());
             }

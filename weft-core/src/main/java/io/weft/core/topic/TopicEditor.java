@@ -30,6 +30,7 @@ import java.util.stream.Stream;
 final class TopicEditor {
     private static final int MOST_PARTITIONS_IN_ALL = 200_000;
     private static final int MOST_DELETED_TOPICS = 20_000;
+    private static final int MOST_EARLIER_SPANS = 256;
 
     /** Topics that a first message creates may pass it, since {@code topics.max} bounds those. */
     private static final long MOST_BYTES = 32 << 20;
@@ -134,11 +135,16 @@ final class TopicEditor {
         return fitted(created(name, partitions, own));
     }
 
-    /** Offsets of an earlier topic of this name may still be stored, and none of those exceeds the log's end. */
+    /** Offsets of an earlier topic of this name may still be stored. Its counts go on, or else begin at the log's end, which none exceeds. */
     private Topic created(String name, int partitions, TopicSettings own) {
         Topic earlier = store.find(name);
-        return Topic.of(name, root.end(), store.mayHaveBeenUsed(name) ? root.end() : 0, partitions, own)
-                .withFloors(earlier == null ? 0 : earlier.highestFloor(), new long[0]);
+        Topic anew = Topic.of(name, root.end(), store.mayHaveBeenUsed(name) ? root.end() : 0, partitions, own);
+        if (earlier == null) {
+            return anew;
+        }
+        Topic next = anew.after(earlier);
+        return (next.earlierSpans().size() <= MOST_EARLIER_SPANS ? next : anew)
+                .withFloors(earlier.highestFloor(), new long[0]);
     }
 
     private Topic addPartitions(Topic topic, int partitions) {

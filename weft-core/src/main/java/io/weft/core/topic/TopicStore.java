@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The topics' records, by name and by version, and what they add up to.
  *
- * <p>A deleted topic's record stays, since its floor hides its messages and a late message may bring it back. Such records are dropped
+ * <p>A deleted topic's record stays, since its floor hides its messages, its counts may go on, and a late message may bring it back. Such records are dropped
  * oldest first, and only for room. All that is left of one then is a bit under a hash of its name, so a name may be taken for
  * one that has been used, but never the reverse.
  */
@@ -192,7 +192,7 @@ final class TopicStore {
         return RECORD_BYTES
                 + topic.name().length()
                 + (long) SETTING_BYTES * topic.settings().values().size()
-                + (long) SPAN_BYTES * topic.spans().size()
+                + (long) SPAN_BYTES * (topic.spans().size() + topic.earlierSpans().size())
                 + (long) Long.BYTES * topic.floors().length;
     }
 

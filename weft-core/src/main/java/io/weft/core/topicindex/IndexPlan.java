@@ -49,6 +49,6 @@ public record IndexPlan(
     }
 
     Numbering numberingOf(Topic topic) {
-        return numbering.after(topic.created()).plus(0, topic.base());
+        return numbering.after(topic.firstCreated()).plus(0, topic.base());
     }
 }

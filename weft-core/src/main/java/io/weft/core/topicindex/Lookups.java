@@ -43,7 +43,7 @@ final class Lookups {
 
     private record Asked(
             long topic,
-            long created,
+            long firstCreated,
             int partition,
             @Nullable Slots slots,
             long position) {}
@@ -120,11 +120,11 @@ final class Lookups {
             this.bucket = state.bucketOf(id);
             this.isForPosition = lookup.kind() == Lookup.Kind.POSITION || lookup.kind() == Lookup.Kind.START;
             long least = lookup.kind() == Lookup.Kind.POSITION ? lookup.value() : Math.max(lookup.from(), floor());
-            this.from = Math.min(through, Math.max(Math.max(start, topic.created()), least));
+            this.from = Math.min(through, Math.max(Math.max(start, topic.firstCreated()), least));
             for (Delta delta : deltas) {
                 TopicCounts counts = delta.countsOf(id, topic);
                 if (counts != null) {
-                    Count count = lookup.slots() != null && counts.lacksSlots() ? null : counts.of(lookup);
+                    Count count = lookup.slots() != null && counts.lacksSlots() ? null : counts.of(lookup, topic);
                     stretches.add(new Stretch(counts.changedFrom(), Math.min(through, delta.to()), count));
                 }
             }
@@ -183,7 +183,7 @@ final class Lookups {
                 return completedFuture(new Found(from, before.then(batch.before(), numbering)));
             }
             return replays.count(topic, numbering, first, from, added -> {
-                Count count = before.then(added.of(lookup), numbering);
+                Count count = before.then(added.of(lookup, topic), numbering);
                 remember(asked(), count);
                 return new Found(from, count);
             });
@@ -191,7 +191,7 @@ final class Lookups {
 
         private Counted extract(Sample sample) {
             TopicCounts counts = sample.countsOf(id, topic);
-            return counts == null ? new Counted(Count.NONE, 0) : new Counted(counts.of(lookup), counts.changedFrom());
+            return counts == null ? new Counted(Count.NONE, 0) : new Counted(counts.of(lookup, topic), counts.changedFrom());
         }
 
         private long floor() {
@@ -199,7 +199,7 @@ final class Lookups {
         }
 
         private Asked asked() {
-            return new Asked(id, topic.created(), lookup.partition(), lookup.slots(), from);
+            return new Asked(id, topic.firstCreated(), lookup.partition(), lookup.slots(), from);
         }
 
         /**
@@ -207,8 +207,8 @@ final class Lookups {
          * assumed, so that no offset falls and no consumer passes a loss untold.
          */
         private long endOfUncounted() {
-            long known = Math.max(Math.min(floor(), plan.countedFrom()), Math.min(topic.base(), topic.created()));
-            return Math.max(known, plan.skippedTo());
+            long known = Math.max(Math.min(floor(), plan.countedFrom()), topic.forgottenEnd());
+            return Math.max(known, topic.firstCreated() < plan.skippedTo() ? plan.skippedTo() : 0);
         }
 
         private Place toPlace(Found found) {

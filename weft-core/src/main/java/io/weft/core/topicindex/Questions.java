@@ -162,7 +162,7 @@ final class Questions {
 
     private static boolean isValid(Lookup lookup) {
         return lookup.slots() == null
-                ? lookup.partition() >= Lookup.WHOLE_TOPIC
+                ? lookup.partition() >= Lookup.WHOLE_TOPIC || lookup.equals(Lookup.TOTAL)
                 : lookup.partition() == Lookup.WHOLE_TOPIC && lookup.kind() == Lookup.Kind.POSITION;
     }
 }

@@ -72,7 +72,7 @@ final class Replays {
     <T> CompletableFuture<T> count(
             Topic topic, Numbering numbering, long from, long to, Function<TopicCounts, T> extract) {
         if (from >= to) {
-            return CompletableFuture.completedFuture(extract.apply(new TopicCounts(topic.created(), from)));
+            return CompletableFuture.completedFuture(extract.apply(new TopicCounts(topic, from)));
         }
         CompletableFuture<T> result = new CompletableFuture<>();
         add(new Job(topic, numbering, from, to, null, counts -> result.complete(extract.apply(counts)), result));
@@ -160,7 +160,7 @@ final class Replays {
 
         Cursor(Job first) {
             this.first = first;
-            this.counts = new TopicCounts(first.topic.created(), first.from);
+            this.counts = new TopicCounts(first.topic, first.from);
         }
 
         void add(Job job) {

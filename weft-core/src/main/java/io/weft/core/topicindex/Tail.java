@@ -162,7 +162,7 @@ final class Tail implements DigestRows.Visitor {
             if (topic == null) {
                 return OTHERS;
             }
-            long from = Math.max(topic.created(), state.bucketOf(id).counted());
+            long from = Math.max(topic.firstCreated(), state.bucketOf(id).counted());
             counted = new Counted(topic, state.plan().numberingOf(topic), Math.max(from, delta.from()));
             known.put(id, counted);
         }
@@ -178,9 +178,10 @@ final class Tail implements DigestRows.Visitor {
             counted.base = counted.numbering.baseAt(position);
             counted.counts = counted.counts == null ? delta.countsOf(id, topic) : counted.counts;
             if (counted.counts == null) {
-                counted.counts = new TopicCounts(topic.created(), position);
+                counted.counts = new TopicCounts(topic, position);
                 delta.put(id, counted.counts);
             }
+            counted.counts.follow(topic);
             if (topic.isDeleted() && position >= topic.deleted()) {
                 onDeleted.accept(topic);
             }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * One topic's {@link Count} for each partition, and its {@link SlotCounts}, in a stretch of the log. Partitions take memory a few
  * at a time, so a wide and quiet topic is small.
  *
- * <p>It is stored as varints: {@code created}, {@code changedFrom}, the partitions that have messages, a 0, and the slots after their
+ * <p>It is stored as varints: {@code firstCreated}, {@code changedFrom}, {@code created}, {@code sinceCreated}, the partitions that have messages, a 0, and the slots after their
  * length. A partition is its number plus one, and for each of its five columns the difference from the partition before.
  */
 final class TopicCounts {
@@ -34,23 +34,37 @@ final class TopicCounts {
     private static final int OWN_BYTES = 384;
 
     private final SlotCounts slots = new SlotCounts();
-    private final long created;
+    private final long firstCreated;
     private final long changedFrom;
+
+    /** When the name was last taken for a topic, and how many of the messages have come since. */
+    private long created;
+
+    private long sinceCreated;
     private long[][] pages = NO_PAGES;
     private int pagesInUse;
     private boolean lacksSlots;
 
-    /**
-     * @param created as in {@link Topic}: counts of a deleted topic of the same name have another
-     * @param changedFrom the position of its first message after the sample before it
-     */
-    TopicCounts(long created, long changedFrom) {
-        this.created = created;
-        this.changedFrom = changedFrom;
+    /** {@code changedFrom} is the position of its first message after the sample before it. */
+    TopicCounts(Topic topic, long changedFrom) {
+        this(topic.firstCreated(), changedFrom, topic.created());
     }
 
+    private TopicCounts(long firstCreated, long changedFrom, long created) {
+        this.firstCreated = firstCreated;
+        this.changedFrom = changedFrom;
+        this.created = created;
+    }
+
+    /** Also if they are of a deleted topic whose counts go on in this one. */
     boolean isOf(Topic topic) {
-        return created == topic.created();
+        return firstCreated == topic.firstCreated();
+    }
+
+    /** Call it before adding messages by a later record of the topic. */
+    void follow(Topic topic) {
+        sinceCreated = messagesSince(topic.created());
+        created = topic.created();
     }
 
     long changedFrom() {
@@ -75,6 +89,7 @@ final class TopicCounts {
         page[at + MESSAGES] += messages;
         page[at + LAST_END] = position + messages;
         page[at + BYTES] += bytes;
+        sinceCreated += position >= created ? messages : 0;
         if (slot < 0) {
             lacksSlots = true;
         } else {
@@ -82,7 +97,10 @@ final class TopicCounts {
         }
     }
 
-    Count of(Lookup lookup) {
+    Count of(Lookup lookup, Topic topic) {
+        if (lookup.equals(Lookup.TOTAL)) {
+            return new Count(messagesSince(topic.created()), 0, 0, 0, Long.MIN_VALUE);
+        }
         Slots chosen = lookup.slots();
         return chosen != null ? slots.of(chosen) : ofPartition(lookup.partition());
     }
@@ -106,18 +124,21 @@ final class TopicCounts {
 
     /** New counts, of the messages of {@code earlier} and then these. */
     TopicCounts after(@Nullable TopicCounts earlier, Numbering numbering) {
-        TopicCounts sum = new TopicCounts(created, changedFrom);
+        TopicCounts sum = new TopicCounts(firstCreated, changedFrom, Math.max(created, earlier == null ? 0 : earlier.created));
         List<TopicCounts> parts = earlier == null ? List.of(this) : List.of(earlier, this);
         for (TopicCounts part : parts) {
             part.used().forEach(each -> sum.set(each, sum.ofPartition(each).then(part.ofPartition(each), numbering)));
+            sum.sinceCreated += part.messagesSince(sum.created);
         }
         sum.slots.setToSum(parts.stream().map(part -> part.slots).toList());
         return sum;
     }
 
     void write(ByteBuf out) {
-        Varints.write(out, created);
+        Varints.write(out, firstCreated);
         Varints.write(out, changedFrom);
+        Varints.write(out, created);
+        Varints.write(out, sinceCreated);
         long[] previous = new long[COLUMNS];
         used().forEach(partition -> {
             Varints.write(out, partition + 1L);
@@ -132,7 +153,8 @@ final class TopicCounts {
     }
 
     static TopicCounts read(ByteBuf in) {
-        TopicCounts counts = new TopicCounts(Varints.read(in), Varints.read(in));
+        TopicCounts counts = new TopicCounts(Varints.read(in), Varints.read(in), Varints.read(in));
+        counts.sinceCreated = Varints.read(in);
         long[] values = new long[COLUMNS];
         for (long number = Varints.read(in); number != 0; number = Varints.read(in)) {
             MalformedException.require(number > 0 && number <= Topic.MAX_PARTITIONS, "a sample has no such partition");
@@ -144,6 +166,10 @@ final class TopicCounts {
         }
         counts.slots.read(in);
         return counts;
+    }
+
+    private long messagesSince(long creation) {
+        return creation == created ? sinceCreated : 0;
     }
 
     private IntStream used() {

@@ -78,15 +78,15 @@ final class WholeLog {
             Topic topic = seen.get(i);
             Place first = answers.get(i).places().get(0);
             Place last = answers.get(i).places().get(1);
-            // The whole log shows the messages of an earlier topic of this name, and the index has dropped their count.
-            boolean hasForebear = topic.base() > 0 && topic.created() > start;
-            boolean hidesSome = hasForebear || topic.highestFloor() > start;
-            uncountedEnd = Math.max(uncountedEnd, hasForebear ? topic.created() : 0);
+            // The whole log shows the messages of an earlier topic of this name, even if their count is gone.
+            boolean isUncounted = topic.forgottenEnd() > start;
+            boolean hidesSome = isUncounted || topic.highestFloor() > start;
+            uncountedEnd = Math.max(uncountedEnd, isUncounted ? topic.forgottenEnd() : 0);
             earliest = Math.max(earliest, first.lastEnd() > start ? 0 : first.lastEnd());
-            latest = Math.max(latest, hasForebear && last.messages() == 0 ? 0 : last.lastEnd());
+            latest = Math.max(latest, isUncounted && last.messages() == 0 ? 0 : last.lastEnd());
             found = Math.min(
                     found, hidesSome ? start : answers.get(i).places().get(2).position());
-            lostMs = Math.max(lostMs, hasForebear ? Long.MAX_VALUE : first.latestMs());
+            lostMs = Math.max(lostMs, isUncounted ? Long.MAX_VALUE : first.latestMs());
             latestMs = Math.max(latestMs, Math.max(lostMs, last.latestMs()));
         }
         latest = Math.max(latest, earliest);

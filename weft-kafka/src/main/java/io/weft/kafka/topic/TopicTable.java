@@ -90,7 +90,7 @@ public final class TopicTable {
     /** False if no message of an earlier topic of this name can be in the log. */
     public boolean mayHaveBeenDeleted(String name) {
         Topic topic = topic(name);
-        return topic == null || (topic.created() > 0 && topic.base() > 0);
+        return topic == null || topic.hasForebear();
     }
 
     /** As in Kafka, a topic's limit is on the batch as it was sent. */

@@ -2,6 +2,7 @@ package io.weft.protocol.topic;
 
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.wire.Sized;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -12,8 +13,9 @@ import java.util.stream.IntStream;
  * @param version the table's, at this topic's last change. No two records share one
  * @param created the log's end when the topic was created, or 0 if an earlier release did that. It tells a topic from a deleted one of its name
  * @param base a record at or above this position has this offset, plus the number of its partition's records from here up to it. Below,
- *     offsets are positions. It is 0 for a name that is new, and {@link #NO_BASE} until the root has taken over an earlier release's topics
+ *     offsets are positions. It is 0 for a name that is new, stays when a name is used again, and is {@link #NO_BASE} until the root has taken over an earlier release's topics
  * @param spans the numbers of partitions that it has had, oldest first. The first is from position 0
+ * @param earlierSpans the same for the deleted topics of its name whose counts it goes on from. The first is from the oldest one's creation
  * @param floor its messages below this position are hidden. It never falls, even if the name is deleted and used again
  * @param floors the same for single partitions. It may be shorter than their number
  * @param deleted {@link #NOT_DELETED}, or the position below which its deletion knew every message. A later one brings it back
@@ -25,6 +27,7 @@ public record Topic(
         long created,
         long base,
         List<Span> spans,
+        List<Span> earlierSpans,
         long floor,
         long[] floors,
         TopicSettings settings,
@@ -38,8 +41,34 @@ public record Topic(
     public record Span(long from, int partitions) {}
 
     public static Topic of(String name, long created, long base, int partitions, TopicSettings settings) {
-        return new Topic(
-                name, 0, created, base, List.of(new Span(0, partitions)), 0, new long[0], settings, NOT_DELETED);
+        List<Span> spans = List.of(new Span(0, partitions));
+        return new Topic(name, 0, created, base, spans, List.of(), 0, new long[0], settings, NOT_DELETED);
+    }
+
+    /** As the successor of a deleted topic of its name, whose counts and offsets go on in it. */
+    public Topic after(Topic earlier) {
+        List<Span> all = new ArrayList<>(earlier.earlierSpans);
+        for (Span span : earlier.spans) {
+            if (all.isEmpty() || all.get(all.size() - 1).partitions != span.partitions) {
+                all.add(new Span(Math.max(span.from, earlier.created), span.partitions));
+            }
+        }
+        return new Topic(name, version, created, earlier.base, spans, all, floor, floors, settings, deleted);
+    }
+
+    /** The position from which the messages of its name are counted. */
+    public long firstCreated() {
+        return earlierSpans.isEmpty() ? created : earlierSpans.get(0).from;
+    }
+
+    /** A deleted topic of its name, whose counts are gone, may have had messages and offsets below this. Otherwise it is 0. */
+    public long forgottenEnd() {
+        return Math.min(base, firstCreated());
+    }
+
+    /** Whether a deleted topic may have had its name. */
+    public boolean hasForebear() {
+        return !earlierSpans.isEmpty() || forgottenEnd() > 0;
     }
 
     /** What stands for its name in descriptors and digests. The root refuses a name whose id is another's. */
@@ -52,11 +81,12 @@ public record Topic(
     }
 
     public int partitionsAt(long position) {
-        int span = spans.size() - 1;
-        while (span > 0 && spans.get(span).from > position) {
+        List<Span> then = position < created && !earlierSpans.isEmpty() ? earlierSpans : spans;
+        int span = then.size() - 1;
+        while (span > 0 && then.get(span).from > position) {
             span--;
         }
-        return spans.get(span).partitions;
+        return then.get(span).partitions;
     }
 
     /** {@code partitioning} is a message's routing number, or the partition that it is pinned to. */
@@ -95,26 +125,26 @@ public record Topic(
     }
 
     public Topic withVersion(long newVersion) {
-        return new Topic(name, newVersion, created, base, spans, floor, floors, settings, deleted);
+        return new Topic(name, newVersion, created, base, spans, earlierSpans, floor, floors, settings, deleted);
     }
 
     public Topic withBase(long newBase) {
-        return new Topic(name, version, created, newBase, spans, floor, floors, settings, deleted);
+        return new Topic(name, version, created, newBase, spans, earlierSpans, floor, floors, settings, deleted);
     }
 
     public Topic withSpans(List<Span> newSpans) {
-        return new Topic(name, version, created, base, newSpans, floor, floors, settings, deleted);
+        return new Topic(name, version, created, base, newSpans, earlierSpans, floor, floors, settings, deleted);
     }
 
     public Topic withFloors(long newFloor, long[] newFloors) {
-        return new Topic(name, version, created, base, spans, newFloor, newFloors, settings, deleted);
+        return new Topic(name, version, created, base, spans, earlierSpans, newFloor, newFloors, settings, deleted);
     }
 
     public Topic withSettings(TopicSettings newSettings) {
-        return new Topic(name, version, created, base, spans, floor, floors, newSettings, deleted);
+        return new Topic(name, version, created, base, spans, earlierSpans, floor, floors, newSettings, deleted);
     }
 
     public Topic withDeleted(long position) {
-        return new Topic(name, version, created, base, spans, floor, floors, settings, position);
+        return new Topic(name, version, created, base, spans, earlierSpans, floor, floors, settings, position);
     }
 }

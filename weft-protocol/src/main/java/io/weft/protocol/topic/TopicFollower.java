@@ -78,6 +78,11 @@ public final class TopicFollower {
         return version;
     }
 
+    /** Whether the root has ever dropped a deleted topic's record. Only for the loop that syncs. */
+    public boolean hasDropped() {
+        return next.dropped() > 0;
+    }
+
     /** The log's end at the last sync. It has every change below that position. */
     public long end() {
         return end;

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 public record Lookup(Kind kind, int partition, @Nullable Slots slots, long value, long from) {
     public static final int WHOLE_TOPIC = -1;
 
+    /** Only the number of the topic's messages, without those of deleted topics of its name. Other lookups count them too. */
+    public static final Lookup TOTAL = end(-2);
+
     /** What {@code value} is. The ordinal is on the wire, so new kinds go last. */
     public enum Kind {
         START,

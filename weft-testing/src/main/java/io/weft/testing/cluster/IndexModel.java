@@ -24,12 +24,12 @@ final class IndexModel {
     Place place(Topic topic, Lookup lookup, Answer answer) {
         List<Message> counted = messages.stream()
                 .filter(message -> message.topic().equals(topic.name()) && isAbout(topic, lookup, message))
-                .filter(message -> message.position() >= Math.max(topic.created(), answer.countedFrom()))
+                .filter(message -> message.position() >= Math.max(topic.firstCreated(), answer.countedFrom()))
                 .filter(message -> message.position() < answer.through())
                 .toList();
         long floor = lookup.partition() < 0 ? topic.floor() : topic.floor(lookup.partition());
         long least = lookup.kind() == Lookup.Kind.POSITION ? lookup.value() : Math.max(floor, lookup.from());
-        long from = Math.min(answer.through(), Math.max(least, Math.max(answer.start(), topic.created())));
+        long from = Math.min(answer.through(), Math.max(least, Math.max(answer.start(), topic.firstCreated())));
         boolean isForPosition = lookup.kind() == Lookup.Kind.POSITION || lookup.kind() == Lookup.Kind.START;
         long position = isForPosition ? from : answer.through();
         long bytesLeft = counted.stream().mapToLong(IndexModel::bytes).sum();

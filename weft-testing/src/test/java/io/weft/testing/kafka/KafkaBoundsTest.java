@@ -113,16 +113,15 @@ class KafkaBoundsTest extends OnThreeListeners {
         assertThat(cluster.weft.topics()).doesNotContain("returns", "unused");
         assertThat(cluster.weft.log().topicTotalsAsync().join()).doesNotContainKeys("returns", "unused");
 
-        long base = cluster.weft.log().bounds().end();
         cluster.create("returns", 2);
         publish(new TopicPartition("returns", 3), "new");
         TopicPartition unharmed = new TopicPartition("returns", 0);
         publish(unharmed, "kept");
-        PartitionData answer = fetch(unharmed, base);
-        assertThat(List.of(answer.logStartOffset(), answer.highWatermark())).containsExactly(base, base + 1);
+        PartitionData answer = fetch(unharmed, 0);
+        assertThat(List.of(answer.logStartOffset(), answer.highWatermark())).containsExactly(0L, 1L);
         assertThat(((MemoryRecords) answer.records()).records())
                 .extracting(record -> record.offset())
-                .containsExactly(base);
+                .containsExactly(0L);
         for (int node = 1; node <= 3; node++) {
             assertThat(metadata(node, 3, List.of(new MetadataRequestTopic().setName("returns")))
                             .topics()
@@ -139,7 +138,7 @@ class KafkaBoundsTest extends OnThreeListeners {
             }
             assertThatThrownBy(() -> drain(strict, partition)).isInstanceOf(OffsetOutOfRangeException.class);
             assertThat(drain(rewinding, partition)).containsExactly("new");
-            assertThatThrownBy(() -> drain(caughtUp, partition)).isInstanceOf(OffsetOutOfRangeException.class);
+            assertThat(drain(caughtUp, partition)).containsExactly("new");
         }
     }
 

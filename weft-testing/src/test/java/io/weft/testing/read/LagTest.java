@@ -16,6 +16,7 @@ import io.weft.testing.sim.SimMachine;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -71,24 +72,8 @@ class LagTest {
     @Test
     void aKafkaGroupCountsItsOwnPartitions() {
         scene.cluster.await(weft.admin().topics().create("orders", 3, Map.of()));
-        Publisher publisher = scene.cluster.await(weft.publisher().openAsync());
-        IntStream.range(0, 300).forEach(i -> publisher.publish("orders", i % 3, 0, null, List.of(), null));
-        scene.cluster.await(publisher.flushAsync());
-        scene.cluster.await(weft.groups()
-                .commitOffsetsAsync(
-                        "g",
-                        1,
-                        Map.of(
-                                KafkaGroups.IDLE,
-                                new GroupInfo.Offset(0, ""),
-                                "orders/0",
-                                new GroupInfo.Offset(10, ""),
-                                "orders/1",
-                                new GroupInfo.Offset(70, ""),
-                                "orders/3",
-                                new GroupInfo.Offset(0, ""),
-                                "absent/0",
-                                new GroupInfo.Offset(0, ""))));
+        publishOrders(300, 3);
+        commitOffsets("g", Map.of("orders/0", 10L, "orders/1", 70L, "orders/3", 0L, "absent/0", 0L));
         assertThat(lag()).isEqualTo(new Lag(120, true, Map.of("orders/0", 90L, "orders/1", 30L)));
 
         scene.cluster.await(weft.admin().trim(150));
@@ -122,13 +107,7 @@ class LagTest {
 
     @Test
     void whatATopicsFloorsHideIsLostToo() {
-        scene.cluster.await(weft.admin().topics().create("orders", 2, Map.of()));
-        scene.cluster.await(scene.app("reader", reader -> reader.group("g").topics("orders"))
-                .close());
-        Publisher publisher = scene.cluster.await(weft.publisher().openAsync());
-        IntStream.range(0, 100).forEach(i -> publisher.publish("orders", i % 2, 0, null, List.of(), null));
-        scene.cluster.await(publisher.flushAsync());
-        scene.cluster.await(weft.groups().resetAsync("g", 10));
+        standAt(10);
 
         raiseFloors(20, new long[0]);
         assertLag(80, 10);
@@ -136,6 +115,91 @@ class LagTest {
         assertLag(60, 30);
         scene.cluster.await(weft.admin().trim(40));
         assertLag(50, 40);
+    }
+
+    @Test
+    void aLossStaysExactIfOnePartitionsFloorRisesAfterTheTrim() {
+        standAt(10);
+        scene.cluster.await(weft.admin().trim(20));
+        raiseFloors(0, new long[] {0, 60});
+
+        assertLag(60, 30);
+    }
+
+    @Test
+    void membersThatShareTheKeysGetBoundsWherePartitionsHaveDifferentFloors() {
+        scene.cluster.await(weft.admin().topics().create(TOPICS.get(0), 2, Map.of()));
+        App quick = member("quick");
+        App stuck = member("stuck");
+        scene.run(1_000);
+        stuck.polling(false);
+        scene.topics(batch -> TOPICS.get(0)).publish(1_000);
+        scene.awaitEnd(quick);
+        scene.run(100);
+        Set<Integer> slots = stuck.reader.slots();
+        Predicate<Scene.Sent> isStuck = sent -> slots.contains(Slots.ofRouting(Routing.ofKey(sent.key())));
+        Predicate<Scene.Sent> isHidden = sent -> Routing.ofKey(sent.key()) % 2 == 1;
+        long lost = unread(0, isStuck.and(isHidden)) - unread(500, isStuck.and(isHidden));
+        raiseFloors(TOPICS.get(0), 0, new long[] {0, 500});
+
+        Lag lag = lag();
+        assertThat(lost).isPositive();
+        assertThat(lag.lost()).isBetween(lost, unread(0, isStuck) - unread(500, isStuck));
+        assertThat(lag.messages()).isBetween(unread(0, isStuck) - lost, unread(0, isStuck));
+        assertThat(List.of(lag.exact(), lag.lostIsExact())).containsOnly(false);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 5})
+    void aLossStaysExactWhenATopicsNameIsUsedAgain(int partitions) {
+        standAt(4);
+        commitOffsets("behind", Map.of("orders/0", 4L));
+        commitOffsets("caught-up", Map.of("orders/0", 50L));
+        createAgain(partitions);
+
+        assertLag(3, 96);
+        assertThat(lag("behind")).isEqualTo(new Lag(3, true, Map.of("orders/0", 3L), 46, true));
+        assertThat(lag("caught-up")).isEqualTo(new Lag(3, true, Map.of("orders/0", 3L)));
+        assertThat(scene.cluster.await(weft.log().topicTotalsAsync())).containsEntry("orders", 3L);
+
+        scene.cluster.await(weft.admin().trim(102));
+        scene.cluster.machines().forEach(SimMachine::cutPower);
+        scene.cluster.ids().forEach(scene.cluster::start);
+        scene.cluster.awaitHealthy();
+        assertLag(1, 98);
+        assertThat(scene.cluster.await(weft.log().topicTotalsAsync())).containsEntry("orders", 3L);
+    }
+
+    @Test
+    void aGroupThatHadReadAllOfADeletedTopicReadsOnInItsSuccessor() {
+        standAt(100);
+        scene.topics(batch -> "others").publish(10);
+        createAgain(3);
+        assertLag(3, 0);
+
+        scene.cluster.await(weft.admin().trim(110));
+
+        App next = scene.app("next", reader -> reader.group("g").topics("orders"));
+        scene.runUntil("it has read on", () -> next.positions().size() == 3);
+    }
+
+    @Test
+    void aDeletedTopicThatTheRootHasForgottenGivesABound() {
+        standAt(4);
+        scene.cluster.await(weft.admin().topics().delete("orders"));
+        scene.cluster.await(weft.admin().trim(100));
+        for (int i = 0; i < 49; i++) {
+            scene.cluster.await(weft.admin().topics().create("wide-" + i, 4096, Map.of()));
+            scene.cluster.await(weft.admin().topics().delete("wide-" + i));
+        }
+        assertThat(scene.cluster.await(weft.admin().topics().records(List.of("orders"))))
+                .isEmpty();
+        assertThat(lag()).isEqualTo(new Lag(0, true, Map.of(), 96, false));
+
+        scene.cluster.await(weft.admin().topics().create("orders", 1, Map.of()));
+        publishOrders(3, 1);
+
+        assertThat(lag()).isEqualTo(new Lag(3, true, Map.of(), 96, false));
     }
 
     @Test
@@ -261,10 +325,41 @@ class LagTest {
                 .committing();
     }
 
+    /** The log begins with 100 orders, which alternate between two partitions, and the group that reads them is at a position. */
+    private void standAt(long position) {
+        scene.cluster.await(weft.admin().topics().create("orders", 2, Map.of()));
+        scene.cluster.await(scene.app("reader", reader -> reader.group("g").topics("orders"))
+                .close());
+        publishOrders(100, 2);
+        scene.cluster.await(weft.groups().resetAsync("g", position));
+    }
+
+    private void createAgain(int partitions) {
+        scene.cluster.await(weft.admin().topics().delete("orders"));
+        scene.cluster.await(weft.admin().topics().create("orders", partitions, Map.of()));
+        publishOrders(3, 1);
+    }
+
+    private void publishOrders(int count, int partitions) {
+        Publisher publisher = scene.cluster.await(weft.publisher().openAsync());
+        IntStream.range(0, count).forEach(i -> publisher.publish("orders", i % partitions, 0, null, List.of(), null));
+        scene.cluster.await(publisher.flushAsync());
+    }
+
+    private void commitOffsets(String group, Map<String, Long> partitions) {
+        Map<String, GroupInfo.Offset> offsets = new TreeMap<>(Map.of(KafkaGroups.IDLE, new GroupInfo.Offset(0, "")));
+        partitions.forEach((name, offset) -> offsets.put(name, new GroupInfo.Offset(offset, "")));
+        scene.cluster.await(weft.groups().commitOffsetsAsync(group, 1, offsets));
+    }
+
     private void raiseFloors(long floor, long[] floors) {
+        raiseFloors("orders", floor, floors);
+    }
+
+    private void raiseFloors(String topic, long floor, long[] floors) {
         assertThat(scene.cluster.await(weft.admin()
                         .topics()
-                        .change(List.of(new TopicChange.RaiseFloors("orders", 0, floor, floors)), false)))
+                        .change(List.of(new TopicChange.RaiseFloors(topic, 0, floor, floors)), false)))
                 .isEmpty();
     }
 
@@ -274,10 +369,14 @@ class LagTest {
     }
 
     private Lag lag() {
-        GroupInfo group = scene.cluster.await(weft.groups().describeAsync("g"));
+        return lag("g");
+    }
+
+    private Lag lag(String name) {
+        GroupInfo group = scene.cluster.await(weft.groups().describeAsync(name));
         return scene.cluster
                 .await(weft.groups().lagsAsync(List.of(group), true))
-                .get("g");
+                .get(name);
     }
 
     private long unread(long position, Predicate<Scene.Sent> own) {

@@ -78,16 +78,18 @@ class TopicChangesTest {
     }
 
     @Test
-    void aNameThatIsUsedAgainCountsFromTheLogsEnd() {
+    void aNameThatIsUsedAgainKeepsItsBaseAndTheEarlierPartitions() {
         connect(cluster.start());
         long end = publish("t") + 1;
+        int before = record("t").partitions();
         cluster.await(topics.delete("t"));
         assertThatThrownBy(() -> cluster.await(topics.describe("t"))).hasMessageContaining("there is no topic t");
         cluster.await(topics.create("t", 3, Map.of()));
 
         assertThat(record("t"))
                 .extracting(Topic::base, Topic::floor, Topic::partitions)
-                .containsExactly(end, end, 3);
+                .containsExactly(0L, end, 3);
+        assertThat(record("t").partitionsAt(end - 1)).isEqualTo(before);
         assertThatThrownBy(() -> cluster.await(topics.create("t", Map.of()))).hasMessageContaining("already exists");
     }
 
