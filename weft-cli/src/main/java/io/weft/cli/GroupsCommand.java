@@ -9,7 +9,6 @@ import io.weft.client.Lag;
 import io.weft.client.Weft;
 import io.weft.client.WeftException;
 import io.weft.protocol.group.GroupMessages;
-import io.weft.protocol.topic.Topic;
 import io.weft.protocol.wire.Failure;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -160,28 +159,9 @@ final class GroupsCommand {
                     throw new IllegalStateException("group " + name + " has only named offsets, which a reset does not"
                             + " move. For Kafka's consumers, use `kafka-consumer-groups --reset-offsets`");
                 }
-                long position = Math.max(place.find(weft.log()), to.equals("start") ? firstKept(weft, name) : 0);
-                weft.groups().reset(name, position);
-                System.out.println(position);
+                System.out.println(place.reset(weft, name));
             }
             return 0;
-        }
-
-        /** The group's topics hide every message below this. It is 0 for a new group, and during an upgrade. */
-        private static long firstKept(Weft weft, String name) {
-            return weft.groups()
-                    .describeAsync(name)
-                    .thenCompose(known -> weft.admin()
-                            .topics()
-                            .records(known.topics())
-                            .thenApply(topics -> topics.size() < known.topics().size()
-                                    ? 0
-                                    : topics.stream()
-                                            .mapToLong(Topic::lowestFloor)
-                                            .min()
-                                            .orElse(0)))
-                    .exceptionally(thrown -> 0L)
-                    .join();
         }
 
         /** A group that cannot be described is new, or its reset fails for the same reason. */

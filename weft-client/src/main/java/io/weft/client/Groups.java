@@ -1,5 +1,7 @@
 package io.weft.client;
 
+import io.weft.protocol.group.PassedFloors;
+import io.weft.client.read.Floors;
 import io.weft.client.read.ReadLoop;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.front.Buckets;
@@ -141,6 +143,27 @@ public final class Groups {
                         .thenCompose(checked -> change(revision -> new ResetGroup(group, position, revision))));
     }
 
+    /**
+     * As {@link #reset}, to whatever is kept from a position on: the group is not told of what is trimmed or hidden by now.
+     * Returns where it resumes.
+     */
+    public long resetToKept(String group, long from) {
+        return weft.await(resetToKeptAsync(group, from));
+    }
+
+    public CompletableFuture<Long> resetToKeptAsync(String group, long from) {
+        return turns.take(checkName(group), () -> stateOf(group).thenCompose(state -> {
+            List<String> topics = state.map(GroupState::topics).orElse(List.of());
+            return Weft.start(home.loop(), new Floors(home, topics).load())
+                    .thenCompose(floors -> log.boundsAsync().thenCompose(bounds -> {
+                        long position = bounds.check(Math.max(from, Math.max(bounds.start(), floors.lowest())));
+                        List<Offset> marks = topics.isEmpty() ? List.of(PassedFloors.PENDING) : floors.marks(position);
+                        return change(revision -> new ResetGroup(group, position, revision, marks, false))
+                                .thenApply(done -> position);
+                    }));
+        }));
+    }
+
     /** Forgets a group, if there is one. It must have no members. Commits under its last fence or a lower one stay fenced. */
     public void delete(String group) {
         weft.await(deleteAsync(group));
@@ -201,14 +224,40 @@ public final class Groups {
 
     /** False if there is no such group, or it has only named offsets. */
     CompletableFuture<Boolean> hasPositionAsync(String group) {
+        return stateOf(group).thenApply(Optional::isPresent);
+    }
+
+    /**
+     * Has a reader accept what its group passes over. A group that begins now notes that first, for its later readers and its lag.
+     *
+     * @param fromKept whether a new group begins with whatever is kept from {@code start} on
+     */
+    CompletableFuture<Void> passHidden(String group, Floors floors, long start, boolean fromKept) {
+        return stateOf(group).thenCompose(state -> {
+            PassedFloors passed = new PassedFloors(state.map(GroupState::offsets).orElse(List.of()));
+            if (state.isPresent() ? !passed.isPending() : !fromKept) {
+                floors.accept(passed);
+                return CompletableFuture.completedFuture(null);
+            }
+            floors.accept();
+            long position = state.map(known -> known.positions()[0]).orElse(start);
+            List<Offset> marks = floors.marks(position);
+            return marks.isEmpty()
+                    ? CompletableFuture.completedFuture(null)
+                    : change(revision -> new ResetGroup(group, position, revision, marks, true));
+        });
+    }
+
+    /** Empty unless the group has a position. */
+    private CompletableFuture<Optional<GroupState>> stateOf(String group) {
         return Weft.start(
                 home.loop(),
                 (onReply, onFailure) -> home.askFront(
                         new DescribeGroup(group),
-                        state -> onReply.accept(lowest(state, Slots.ALL).isPresent()),
+                        state -> onReply.accept(Optional.of(state).filter(any -> lowest(state, Slots.ALL).isPresent())),
                         failure -> {
                             if (failure.code() == Failure.Code.NOT_FOUND) {
-                                onReply.accept(false);
+                                onReply.accept(Optional.empty());
                             } else {
                                 onFailure.accept(failure);
                             }
@@ -254,7 +303,7 @@ public final class Groups {
                     return new GroupInfo.Member(id, owned.size(), lowest(state, owned));
                 })
                 .toList();
-        Map<String, GroupInfo.Offset> offsets = KafkaGroups.byName(state.offsets());
+        Map<String, GroupInfo.Offset> offsets = KafkaGroups.byName(state.offsets().stream().filter(offset -> !PassedFloors.isMark(offset)).toList());
         return new GroupInfo(
                 name,
                 state.shared(),

@@ -184,8 +184,9 @@ public final class ReaderBuilder {
                 .thenCombine(Weft.start(home.loop(), floors.load()), (bounds, loaded) -> bounds)
                 .thenCompose(bounds -> first.find(log, bounds)
                         .thenCompose(position -> kept
-                                ? passHidden(floors, options.group(), position, bounds)
+                                ? CompletableFuture.completedFuture(Math.max(position, Math.min(floors.lowest(), bounds.end())))
                                 : checkStart(home, options, bounds, position))
+                        .thenCompose(position -> passHidden(floors, options.group(), position, kept).thenApply(done -> position))
                         .thenCompose(position ->
                                 Reader.open(weft, home, options, floors, told, position, end.applyAsLong(bounds))))
                 .whenComplete((reader, failure) -> {
@@ -198,17 +199,14 @@ public final class ReaderBuilder {
         return opened;
     }
 
-    /** A reader that begins anew has lost nothing. One whose group has a position goes on from there, and may have. */
-    private CompletableFuture<Long> passHidden(Floors floors, String groupName, long position, Bounds bounds) {
-        CompletableFuture<Boolean> resumes = groupName.isEmpty() || floors.end() == 0
-                ? CompletableFuture.completedFuture(false)
-                : weft.groups().hasPositionAsync(groupName);
-        return resumes.thenApply(has -> {
-            if (!has) {
-                floors.accept();
-            }
-            return Math.max(position, Math.min(floors.lowest(), bounds.end()));
-        });
+    /** A reader that begins with whatever is kept has lost nothing. One whose group has a position goes on from there, and may have. */
+    private CompletableFuture<Void> passHidden(Floors floors, String groupName, long position, boolean kept) {
+        if (!groupName.isEmpty() && floors.end() > 0) {
+            return weft.groups().passHidden(groupName, floors, position, kept);
+        } else if (kept) {
+            floors.accept();
+        }
+        return CompletableFuture.completedFuture(null);
     }
 
     /** A start outside the log will do for a group that has a position, and a trimmed one if none of the reader's messages is gone. */

@@ -3,6 +3,7 @@ package io.weft.cli.pipe;
 import io.weft.cli.common.UsageException;
 import io.weft.client.Log;
 import io.weft.client.ReaderBuilder;
+import io.weft.client.Weft;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.function.ToLongFunction;
@@ -18,19 +19,23 @@ public final class Place {
     private final ToLongFunction<Log> position;
     private final Instant time;
 
+    /** Whether it asks for whatever is kept from there, rather than for every message. */
+    private final boolean isForKept;
+
     private Place(UnaryOperator<ReaderBuilder> start, ToLongFunction<Log> position) {
-        this(start, position, Instant.MIN);
+        this(start, position, Instant.MIN, false);
     }
 
-    private Place(UnaryOperator<ReaderBuilder> start, ToLongFunction<Log> position, Instant time) {
+    private Place(UnaryOperator<ReaderBuilder> start, ToLongFunction<Log> position, Instant time, boolean isForKept) {
         this.time = time;
+        this.isForKept = isForKept;
         this.start = start;
         this.position = position;
     }
 
     public static Place parse(String option, String text) {
         if (text.equals("start")) {
-            return new Place(ReaderBuilder::fromStart, log -> log.bounds().start());
+            return new Place(ReaderBuilder::fromStart, log -> log.bounds().start(), Instant.MIN, true);
         }
         if (text.equals("end")) {
             return new Place(ReaderBuilder::fromEnd, log -> log.bounds().end());
@@ -41,7 +46,7 @@ public final class Place {
         }
         try {
             Instant time = Instant.parse(text);
-            return new Place(builder -> builder.from(time), log -> log.positionAt(time), time);
+            return new Place(builder -> builder.from(time), log -> log.positionAt(time), time, true);
         } catch (DateTimeParseException e) {
             throw new UsageException(option + " takes start, end, a position or a time such as 2027-01-05T12:00:00Z");
         }
@@ -49,6 +54,16 @@ public final class Place {
 
     public long find(Log log) {
         return position.applyAsLong(log);
+    }
+
+    /** Makes a group resume here, and returns the position. */
+    public long reset(Weft weft, String group) {
+        long found = find(weft.log());
+        if (isForKept) {
+            return weft.groups().resetToKept(group, found);
+        }
+        weft.groups().reset(group, found);
+        return found;
     }
 
     /** A time that is still to come has no position yet. */

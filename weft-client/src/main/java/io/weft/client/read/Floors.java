@@ -1,5 +1,7 @@
 package io.weft.client.read;
 
+import io.weft.protocol.group.PassedFloors;
+import io.weft.protocol.group.GroupMessages.Offset;
 import io.weft.client.context.Call;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topic.TopicMessages.DescribeTopics;
@@ -8,6 +10,7 @@ import io.weft.protocol.wire.Request;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
@@ -84,6 +87,16 @@ public final class Floors {
 
     public void accept() {
         accepted = latest;
+    }
+
+    public void accept(PassedFloors passed) {
+        Table table = latest;
+        accepted = new Table(table.topics.values().stream().collect(Collectors.toMap(Topic::name, passed::in)), table.end);
+    }
+
+    /** Those of {@link PassedFloors}, for a group that begins at a position now. */
+    public List<Offset> marks(long position) {
+        return PassedFloors.marks(new TreeMap<>(latest.topics).values(), position);
     }
 
     /** Whether nothing may be delivered until an answer has come. */

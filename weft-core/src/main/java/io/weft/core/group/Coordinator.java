@@ -142,7 +142,7 @@ public final class Coordinator implements Tenant<GroupTable> {
         route(routes, lane, ReleaseSlots.class, Coordinator::release);
         route(routes, lane, FinishMember.class, Coordinator::finish);
         route(routes, lane, LeaveGroup.class, Coordinator::leave);
-        route(routes, lane, ResetGroup.class, Coordinator::reset);
+        route(routes, lane, ResetGroup.class, this::reset);
         route(routes, lane, DeleteGroup.class, Coordinator::delete);
         route(routes, lane, CommitOffsets.class, Coordinator::commitOffsets);
         route(routes, lane, DescribeGroup.class, Coordinator::describe);
@@ -289,10 +289,15 @@ public final class Coordinator implements Tenant<GroupTable> {
         return DONE;
     }
 
-    private static Attempt reset(Owned<GroupTable> bucket, ResetGroup reset) {
+    private Attempt reset(Owned<GroupTable> bucket, ResetGroup asked) {
+        // A shard of release 0.3 would never remove a mark. No topic has a floor while one may run.
+        ResetGroup reset = upgraded.getAsBoolean() ? asked : new ResetGroup(asked.group(), asked.position(), asked.revision(), List.of(), asked.onlyIfNew());
+        if (reset.onlyIfNew() && existingOrNew(bucket, reset.group()).hasBegun()) {
+            return new Attempt(true, bucket.state().revision());
+        }
         checkIdle(bucket, reset.group());
         KafkaUse.checkMayGetPosition(reset.group(), existingOrNew(bucket, reset.group()));
-        checkQuota(bucket, reset.group(), false, List.of(), List.of());
+        checkQuota(bucket, reset.group(), false, List.of(), reset.passed());
         return recordIf(existingOrNew(bucket, reset.group()).changedAt() <= reset.revision(), bucket, reset);
     }
 

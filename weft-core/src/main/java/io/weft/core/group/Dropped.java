@@ -1,5 +1,6 @@
 package io.weft.core.group;
 
+import io.weft.protocol.group.PassedFloors;
 import io.weft.core.root.Refusal;
 import io.weft.protocol.group.GroupMessages.JoinGroup;
 import io.weft.protocol.group.GroupMessages.Offset;
@@ -25,7 +26,7 @@ final class Dropped {
     /** A program's own offset of such a name would be hidden, and taken for a mark. */
     static void checkNoMark(List<Offset> offsets) {
         for (Offset offset : offsets) {
-            if (isMark(offset)) {
+            if (isMark(offset) || PassedFloors.isMark(offset)) {
                 throw new Refusal(
                         Failure.Code.INVALID, "the offset's name " + offset.name() + " is reserved: choose another");
             }

@@ -1,6 +1,7 @@
 package io.weft.core.group;
 
 import io.netty.buffer.ByteBufUtil;
+import io.weft.protocol.group.PassedFloors;
 import io.weft.client.KafkaGroups;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages;
@@ -301,14 +302,16 @@ final class Group {
         readScope = join.readScope();
         setTopics(join.topics());
         if (positions[0] == GroupMessages.NO_POSITION) {
-            reset(join.start());
+            reset(join.start(), List.of());
         }
+        forgetPassedFloors(lowestPosition());
         members.put(join.member(), new Member(join.member(), join.timeoutMs()));
         rebalance();
     }
 
     void leave(long member) {
         members.remove(member);
+        forgetPassedFloors(lowestPosition());
         leftAt = changedAt;
         rebalance();
     }
@@ -335,7 +338,13 @@ final class Group {
         rebalance();
     }
 
-    void reset(long position) {
+    boolean hasBegun() {
+        return positions[0] != GroupMessages.NO_POSITION && !has(PassedFloors.PENDING.name());
+    }
+
+    void reset(long position, List<Offset> passed) {
+        forgetPassedFloors(Long.MAX_VALUE);
+        passed.forEach(mark -> setOffset(mark, changedAt));
         Arrays.fill(positions, position);
         resetAt = changedAt;
         List.copyOf(offsets.values()).stream()
@@ -371,7 +380,7 @@ final class Group {
         List<Offset> all = List.copyOf(offsets.values());
         Map<String, Long> partitions = KafkaGroups.partitionOffsets(KafkaGroups.byName(all));
         return all.stream()
-                .filter(offset -> Dropped.isMark(offset) || partitions.containsKey(offset.name()))
+                .filter(offset -> Dropped.isMark(offset) || PassedFloors.isMark(offset) || partitions.containsKey(offset.name()))
                 .toList();
     }
 
@@ -386,6 +395,12 @@ final class Group {
 
     private List<Offset> takenBack(JoinGroup join) {
         return changesTopics(join) ? Dropped.takenBack(join, topics, offsets.values()) : List.of();
+    }
+
+    private void forgetPassedFloors(long upTo) {
+        List.copyOf(offsets.values()).stream()
+                .filter(offset -> PassedFloors.isMark(offset) && offset.offset() <= upTo)
+                .forEach(this::remove);
     }
 
     private void remove(Offset offset) {

@@ -198,7 +198,7 @@ public final class GroupTable implements Tenant.State<GroupTable> {
             leftAt = leftAt == null ? new long[LEAVE_MARKS] : leftAt;
             leftAt[markOf(leave.member())] = revision;
         } else if (change instanceof ResetGroup reset) {
-            group.reset(reset.position());
+            group.reset(reset.position(), reset.passed());
         } else if (change instanceof DeleteGroup) {
             groups.remove(change.group());
             deletedAt = revision;

@@ -1,5 +1,6 @@
 package io.weft.core.lag;
 
+import io.weft.protocol.group.PassedFloors;
 import io.weft.core.access.ReadableTopics;
 import io.weft.core.catalog.GivenUp;
 import io.weft.core.lag.Bookmark.Found;
@@ -43,6 +44,9 @@ final class BacklogCounter {
     private final Map<Bookmark, Found> found = new LinkedHashMap<>();
     private final Map<Bookmark, Backlog> backlogs = new LinkedHashMap<>();
 
+    /** Those that may count messages which are not their reader's. */
+    private final Set<Bookmark> bounds = new LinkedHashSet<>();
+
     private long marked;
     private long start;
 
@@ -56,15 +60,16 @@ final class BacklogCounter {
      * @param named none for a reader of the whole log, from which no floor hides anything
      * @param readable what its rights allow, if they are limited
      * @param positions by slot, and negative for the slots that it does not read
+     * @param passed null if only the log's start counts, and no floor
      */
-    List<Bookmark> mark(List<String> named, ReadableTopics.@Nullable Found readable, long[] positions) {
+    List<Bookmark> mark(List<String> named, ReadableTopics.@Nullable Found readable, long[] positions, @Nullable PassedFloors passed) {
         List<Bookmark> marks = new ArrayList<>();
         // Below this, some positions hold no message.
         long givenUpEnd = GivenUp.of(sources.cluster().view()).endPosition();
         for (long at : Arrays.stream(positions).filter(at -> at >= 0).distinct().toArray()) {
             Slots slots = Slots.where(slot -> positions[slot] == at);
             if (!named.isEmpty()) {
-                named.forEach(topic -> markNamed(topic, slots, at, marks));
+                named.forEach(topic -> markNamed(topic, slots, at, passed, marks));
             } else if (readable != null && readable.known()) {
                 readable.topics().forEach(topic -> add(inTopic(topic, slots, at, 0), marks));
             } else if (slots.equals(Slots.ALL) && at >= givenUpEnd) {
@@ -135,23 +140,44 @@ final class BacklogCounter {
                         .toArray());
     }
 
-    /** One bookmark is of the whole topic whatever its floors are, so that what was noted for it is found again. */
-    private void markNamed(String name, Slots slots, long at, List<Bookmark> marks) {
+    private void markNamed(String name, Slots slots, long at, @Nullable PassedFloors passed, List<Bookmark> marks) {
         Topic topic = sources.topics().topic(name);
-        if (topic == null) {
-            if (at < IndexPlan.in(sources.cluster().view()).countedFrom() || sources.topics().hasDropped()) {
-                add(inTopic(name, slots, at, 0), marks);
-            }
+        if (topic != null && passed != null) {
+            markWithFloors(topic, passed.in(topic), slots, at, marks);
+        } else if (topic != null
+                || at < IndexPlan.in(sources.cluster().view()).countedFrom()
+                || sources.topics().hasDropped()) {
+            add(inTopic(name, slots, at, 0), marks);
+        }
+    }
+
+    /** Where a reader stands does not depend on the topic's present floors, so what was noted for it is found again. */
+    private void markWithFloors(Topic topic, Topic passed, Slots slots, long position, List<Bookmark> marks) {
+        String name = topic.name();
+        long at = Math.max(position, passed.floor());
+        boolean isUneven = passed.highestFloor() > at;
+        if (isUneven && slots.equals(Slots.ALL)) {
+            IntStream.range(0, topic.mostPartitions())
+                    .mapToObj(each -> new Bookmark(
+                            name, each, slots, Math.max(at, passed.floor(each)), Kind.POSITION, topic.floor(each)))
+                    .forEach(mark -> add(mark, marks));
             return;
         }
-        add(inTopic(name, slots, at, topic.floor()), marks);
+        Bookmark whole = inTopic(name, slots, at, topic.floor());
+        add(whole, marks);
+        if (isUneven && !isOverfull()) {
+            bounds.add(whole);
+        }
         long from = Math.max(at, topic.floor());
+        IntStream higher = IntStream.range(0, topic.floors().length)
+                .filter(each -> topic.floor(each) > Math.max(from, passed.floor(each)));
         if (slots.equals(Slots.ALL)) {
-            IntStream.range(0, topic.partitions())
-                    .filter(each -> topic.floor(each) > from)
-                    .forEach(each -> add(new Bookmark(name, each, slots, from, Kind.HIDDEN, topic.floor(each)), marks));
-        } else if (topic.highestFloor() > from) {
-            add(new Bookmark(name, Lookup.WHOLE_TOPIC, slots, from, Kind.MAYBE_HIDDEN, topic.highestFloor()), marks);
+            higher.forEach(each -> add(new Bookmark(name, each, slots, from, Kind.HIDDEN, topic.floor(each)), marks));
+        } else {
+            higher.mapToLong(topic::floor)
+                    .max()
+                    .ifPresent(floor ->
+                            add(new Bookmark(name, Lookup.WHOLE_TOPIC, slots, from, Kind.MAYBE_HIDDEN, floor), marks));
         }
     }
 
@@ -249,7 +275,7 @@ final class BacklogCounter {
                 Backlog backlog = places == null
                         ? inWholeLog(mark.at(), noted)
                         : mark.backlog(places, before.getOrDefault(mark, mark.countBefore(places)));
-                backlogs.put(mark, backlog);
+                backlogs.put(mark, bounds.contains(mark) ? backlog.asBound() : backlog);
             }
             then.run();
         };

@@ -2,6 +2,7 @@ package io.weft.core.lag;
 
 import static io.weft.protocol.group.GroupMessages.NO_POSITION;
 
+import io.weft.protocol.group.PassedFloors;
 import io.weft.client.KafkaGroups;
 import io.weft.core.access.ReadableTopics;
 import io.weft.protocol.feed.Slots;
@@ -52,13 +53,14 @@ final class GroupBacklog {
         }
         hasCommitted = true;
         topics.addAll(state.topics());
-        whole.addAll(counter.mark(state.topics(), readable, state.positions()));
+        PassedFloors passed = new PassedFloors(state.offsets());
+        whole.addAll(counter.mark(state.topics(), readable, state.positions(), passed));
         for (long member : withShares ? state.members() : new long[0]) {
             long[] owned = IntStream.range(0, Slots.COUNT)
                     .mapToLong(slot -> state.owners()[slot] == member ? state.positions()[slot] : NO_POSITION)
                     .toArray();
             if (Arrays.stream(owned).anyMatch(position -> position != NO_POSITION)) {
-                shares.put(Long.toHexString(member), counter.mark(state.topics(), readable, owned));
+                shares.put(Long.toHexString(member), counter.mark(state.topics(), readable, owned, passed));
             }
         }
     }
@@ -91,7 +93,7 @@ final class GroupBacklog {
         if (topic.equals(KafkaGroups.WHOLE_LOG) && index == 0) {
             long[] positions = new long[Slots.COUNT];
             Arrays.fill(positions, offset);
-            marks = counter.mark(List.of(), readable, positions);
+            marks = counter.mark(List.of(), readable, positions, null);
         } else {
             marks = counter.markOffset(topic, index, offset);
             if (marks.isEmpty()) {

@@ -124,9 +124,8 @@ public final class LagService {
         }
         Runnable count = () -> {
             BacklogCounter counter = new BacklogCounter(sources(), 0);
-            List<Bookmark> marks = counter.mark(request.topics(), readableBy(asker), request.positions());
-            // Those are still in the log, so the reader finds out by meeting one.
-            marks.removeIf(mark -> mark.kind() == Bookmark.Kind.MAYBE_HIDDEN);
+            // Hidden messages are still in the log, so the reader finds out by meeting one.
+            List<Bookmark> marks = counter.mark(request.topics(), readableBy(asker), request.positions(), null);
             counter.count(
                     () -> reply.send(
                             new Resume(counter.start(), counter.sum(marks).lost() > 0)),

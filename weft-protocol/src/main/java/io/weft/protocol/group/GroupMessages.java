@@ -3,6 +3,7 @@ package io.weft.protocol.group;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.net.Principal;
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Guarded;
 import io.weft.protocol.wire.Request;
@@ -190,12 +191,21 @@ public final class GroupMessages {
     /** Answers a change that names a revision of its group's bucket. */
     public record Attempt(boolean made, long revision) implements Guarded.Answer {}
 
-    /** Sets every slot's position, in a group that has no members, and creates the group if need be. */
+    /**
+     * Sets every slot's position, in a group that has no members, and creates the group if need be.
+     *
+     * @param passed the marks of {@link PassedFloors}, in place of those that it has
+     * @param onlyIfNew it does nothing to a group that has a position, unless that awaits its marks
+     */
     @Tag(0x1192BE90)
-    public record ResetGroup(String group, long position, long revision)
+    public record ResetGroup(String group, long position, long revision, @Added List<Offset> passed, @Added boolean onlyIfNew)
             implements GroupRequest<Attempt>, Change, Guarded {
         public ResetGroup {
-            check(position >= 0);
+            check(position >= 0 && passed.stream().allMatch(PassedFloors::isMark));
+        }
+
+        public ResetGroup(String group, long position, long revision) {
+            this(group, position, revision, List.of(), false);
         }
     }
 

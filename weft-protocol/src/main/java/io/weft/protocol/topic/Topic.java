@@ -80,6 +80,11 @@ public record Topic(
         return spans.get(spans.size() - 1).partitions;
     }
 
+    /** Also those of the deleted topics of its name count. */
+    public int mostPartitions() {
+        return earlierSpans.stream().mapToInt(Span::partitions).reduce(partitions(), Math::max);
+    }
+
     public int partitionsAt(long position) {
         List<Span> then = position < created && !earlierSpans.isEmpty() ? earlierSpans : spans;
         int span = then.size() - 1;

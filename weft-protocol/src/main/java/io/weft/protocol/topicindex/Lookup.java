@@ -16,7 +16,7 @@ public record Lookup(Kind kind, int partition, @Nullable Slots slots, long value
     public static final int WHOLE_TOPIC = -1;
 
     /** Only the number of the topic's messages, without those of deleted topics of its name. Other lookups count them too. */
-    public static final Lookup TOTAL = end(-2);
+    public static final Lookup TOTAL = end(Integer.MIN_VALUE);
 
     /** What {@code value} is. The ordinal is on the wire, so new kinds go last. */
     public enum Kind {

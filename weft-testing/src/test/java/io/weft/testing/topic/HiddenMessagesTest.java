@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.weft.client.GroupInfo;
+import io.weft.client.Lag;
 import io.weft.client.Message;
 import io.weft.client.Publisher;
 import io.weft.client.Reader;
@@ -22,6 +24,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A topic's retention, its deletion and the deletion of records raise floors, and readers that name the topic heed them. */
 class HiddenMessagesTest {
@@ -126,6 +130,52 @@ class HiddenMessagesTest {
     }
 
     @Test
+    void aGroupHasNotLostWhatWasHiddenBeforeItBegan() {
+        List<Long> kept = keepUnevenly();
+        ReaderBuilder member = weft.reader().topics("t", "u").group("g");
+        Reader first = cluster.await(member.openAsync());
+        cluster.await(first.commitAsync(kept.get(1)));
+        cluster.await(first.closeAsync());
+        cluster.machines().forEach(SimMachine::cutPower);
+        cluster.ids().forEach(cluster::start);
+        cluster.awaitHealthy();
+
+        assertThat(lag()).isEqualTo(new Lag(kept.size() - 1, true, Map.of()));
+        assertThat(cluster.await(weft.groups().describeAsync("g")).offsets()).isEmpty();
+        assertThat(read(member)).isEqualTo(kept.subList(1, kept.size()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norBeforeItWasResetToWhatIsKept(boolean hasRead) {
+        ReaderBuilder member = weft.reader().topics("t", "u").group("g");
+        if (hasRead) {
+            cluster.await(cluster.await(member.openAsync()).closeAsync());
+        }
+        List<Long> kept = keepUnevenly();
+
+        cluster.await(weft.groups().resetToKeptAsync("g", 0));
+
+        assertThat(read(member)).isEqualTo(kept);
+    }
+
+    @Test
+    void butWhatIsHiddenLaterAndWhatAResetToAPositionAsksFor() {
+        List<Long> kept = keepUnevenly();
+        ReaderBuilder member = weft.reader().topics("t", "u").group("g");
+        cluster.await(cluster.await(member.openAsync()).closeAsync());
+        hideInFirstPartition("t", 9);
+
+        assertThat(lag()).isEqualTo(new Lag(kept.size() - 1, true, Map.of(), 1, true));
+
+        cluster.await(weft.groups().resetToKeptAsync("g", 0));
+        assertThat(lag()).isEqualTo(new Lag(kept.size() - 1, true, Map.of()));
+        cluster.await(weft.groups().resetAsync("g", 0));
+        assertThat(lag()).isEqualTo(new Lag(kept.size() - 1, true, Map.of(), 6, true));
+        assertThatThrownBy(() -> read(member)).isInstanceOf(TrimmedException.class);
+    }
+
+    @Test
     void aRunningReaderThatIsFarBehindHearsOfItSoon() {
         LongStream.range(0, 100).forEach(i -> publish("t", 0));
         Reader slow = cluster.await(weft.reader().topics("t").openAsync());
@@ -152,6 +202,21 @@ class HiddenMessagesTest {
 
         assertThat(cluster.await(weft.topicsAsync())).containsExactly("t");
         assertThat(read(weft.reader().topics("t"))).containsExactly(later);
+    }
+
+    /** Returns the positions that are kept. Both topics hide messages after the first of those, and one only in one partition. */
+    private List<Long> keepUnevenly() {
+        cluster.await(topics.create("t", 2, Map.of()));
+        LongStream.range(0, 10).forEach(i -> publish("t", (int) i % 2));
+        publish("u", 0);
+        cluster.await(topics.delete("u"));
+        hideInFirstPartition("t", 7);
+        return List.of(1L, 3L, 5L, 7L, 8L, 9L, publish("u", 0));
+    }
+
+    private Lag lag() {
+        GroupInfo group = cluster.await(weft.groups().describeAsync("g"));
+        return cluster.await(weft.groups().lagsAsync(List.of(group), false)).get("g");
     }
 
     private void hideInFirstPartition(String topic, long below) {

@@ -1,0 +1,66 @@
+package io.weft.protocol.group;
+
+import io.weft.protocol.group.GroupMessages.Offset;
+import io.weft.protocol.topic.Topic;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The floors that a group's topics had when it began with whatever they kept. It has not lost what those hide. No one position
+ * says that, since floors differ between topics and partitions. So the group keeps a named offset, a <i>mark</i>, for each floor above its position.
+ */
+public final class PassedFloors {
+    private static final String PREFIX = "#passed:";
+
+    /** For a group that names no topics yet. Its first reader puts the marks in its place. */
+    public static final Offset PENDING = new Offset(PREFIX + "*", 0, "");
+
+    /** The group is told of what further floors hide. */
+    private static final int MOST_MARKS = 2048;
+
+    private final Map<String, Long> marks;
+
+    /** It takes the marks from among a group's offsets. */
+    public PassedFloors(List<Offset> offsets) {
+        marks = offsets.stream()
+                .filter(PassedFloors::isMark)
+                .collect(Collectors.toMap(Offset::name, Offset::offset, Math::max));
+    }
+
+    public static boolean isMark(Offset offset) {
+        return offset.name().startsWith(PREFIX);
+    }
+
+    /** For a group that begins at a position now. */
+    public static List<Offset> marks(Collection<Topic> topics, long position) {
+        return topics.stream()
+                .flatMap(topic -> Stream.concat(
+                        Stream.of(new Offset(PREFIX + topic.name(), topic.floor(), "")),
+                        IntStream.range(0, topic.floors().length)
+                                .filter(partition -> topic.floor(partition) > topic.floor())
+                                .mapToObj(partition -> new Offset(name(topic, partition), topic.floor(partition), ""))))
+                .filter(mark -> mark.offset() > position)
+                .limit(MOST_MARKS)
+                .toList();
+    }
+
+    public boolean isPending() {
+        return marks.containsKey(PENDING.name());
+    }
+
+    /** The topic with the floors that the group passes over. */
+    public Topic in(Topic topic) {
+        long[] floors = IntStream.range(0, marks.isEmpty() ? 0 : topic.mostPartitions())
+                .mapToLong(partition -> marks.getOrDefault(name(topic, partition), 0L))
+                .toArray();
+        return topic.withFloors(marks.getOrDefault(PREFIX + topic.name(), 0L), floors);
+    }
+
+    private static String name(Topic topic, int partition) {
+        return PREFIX + topic.name() + "/" + partition;
+    }
+}
