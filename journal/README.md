@@ -43,6 +43,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [How fast may repair, the scrub and replays go?](background-work.md) | As fast as they can without delaying appends and commits, under one budget |
 | [What must still work on a full disk?](full-disks.md) | Voting, starting, reading and trimming, in space that a node owns beforehand |
 | [How does a trim know whom it hurts?](one-trim.md) | The indexers store their counts at its position first, and the root notes those of the commits that it passes |
+| [What has a group lost in a deleted topic, or behind a floor?](deleted-and-hidden.md) | The index counts on when a name is used again, and a group keeps the floors that it began with |
 
 ## Publishing
 

@@ -86,6 +86,6 @@ with 6 partitions and messages of 100 bytes:
 - Upgraded brokers feed no summaries, so a listener that still runs 0.3 guesses more often. In one of two rolling upgrades, a latest offset was 82,841 for 68,540 after a wait of 3.4 s, which fits such a guess.
 - A produce request and a fetch each ask an indexer, so they wait while its shard fails over.
 - The retry of a batch that has been trimmed gets the offset -1, since the index keeps nothing below the log's start.
-- A deleted topic's counts are dropped. If its name is used again, a consumer that had read everything is out of range, as in Kafka. 0.3 let it read on.
+- A deleted topic's counts were dropped at first, so a consumer that had read everything was out of range once the name was used again. [Now they go on](deleted-and-hidden.md).
 - A replay of a partition that is rare in a busy topic may get one record for each fetch. Summaries let 0.3 jump within a fetch.
 - Scans run on loops, so that the simulator can run them. Two loops for each of `kafka.threads` take the place of up to 32 threads.

@@ -1,6 +1,5 @@
 package io.weft.client;
 
-import io.weft.protocol.group.PassedFloors;
 import io.weft.client.read.Floors;
 import io.weft.client.read.ReadLoop;
 import io.weft.protocol.feed.Slots;
@@ -15,6 +14,7 @@ import io.weft.protocol.group.GroupMessages.ListGroups;
 import io.weft.protocol.group.GroupMessages.Offset;
 import io.weft.protocol.group.GroupMessages.ReadFence;
 import io.weft.protocol.group.GroupMessages.ResetGroup;
+import io.weft.protocol.group.PassedFloors;
 import io.weft.protocol.lag.LagMessages;
 import io.weft.protocol.lag.LagMessages.AskLags;
 import io.weft.protocol.wire.Failure;
@@ -152,16 +152,19 @@ public final class Groups {
     }
 
     public CompletableFuture<Long> resetToKeptAsync(String group, long from) {
-        return turns.take(checkName(group), () -> stateOf(group).thenCompose(state -> {
-            List<String> topics = state.map(GroupState::topics).orElse(List.of());
-            return Weft.start(home.loop(), new Floors(home, topics).load())
-                    .thenCompose(floors -> log.boundsAsync().thenCompose(bounds -> {
-                        long position = bounds.check(Math.max(from, Math.max(bounds.start(), floors.lowest())));
-                        List<Offset> marks = topics.isEmpty() ? List.of(PassedFloors.PENDING) : floors.marks(position);
-                        return change(revision -> new ResetGroup(group, position, revision, marks, false))
-                                .thenApply(done -> position);
-                    }));
-        }));
+        return turns.take(
+                checkName(group),
+                () -> stateOf(group).thenCompose(state -> {
+                    List<String> topics = state.map(GroupState::topics).orElse(List.of());
+                    return Weft.start(home.loop(), new Floors(home, topics).load())
+                            .thenCompose(floors -> log.boundsAsync().thenCompose(bounds -> {
+                                long position = bounds.check(Math.max(from, Math.max(bounds.start(), floors.lowest())));
+                                List<Offset> marks =
+                                        topics.isEmpty() ? List.of(PassedFloors.PENDING) : floors.marks(position);
+                                return change(revision -> new ResetGroup(group, position, revision, marks, false))
+                                        .thenApply(done -> position);
+                            }));
+                }));
     }
 
     /** Forgets a group, if there is one. It must have no members. Commits under its last fence or a lower one stay fenced. */
@@ -234,7 +237,8 @@ public final class Groups {
      */
     CompletableFuture<Void> passHidden(String group, Floors floors, long start, boolean fromKept) {
         return stateOf(group).thenCompose(state -> {
-            PassedFloors passed = new PassedFloors(state.map(GroupState::offsets).orElse(List.of()));
+            PassedFloors passed =
+                    new PassedFloors(state.map(GroupState::offsets).orElse(List.of()));
             if (state.isPresent() ? !passed.isPending() : !fromKept) {
                 floors.accept(passed);
                 return CompletableFuture.completedFuture(null);
@@ -254,7 +258,8 @@ public final class Groups {
                 home.loop(),
                 (onReply, onFailure) -> home.askFront(
                         new DescribeGroup(group),
-                        state -> onReply.accept(Optional.of(state).filter(any -> lowest(state, Slots.ALL).isPresent())),
+                        state -> onReply.accept(Optional.of(state)
+                                .filter(any -> lowest(state, Slots.ALL).isPresent())),
                         failure -> {
                             if (failure.code() == Failure.Code.NOT_FOUND) {
                                 onReply.accept(Optional.empty());
@@ -303,7 +308,9 @@ public final class Groups {
                     return new GroupInfo.Member(id, owned.size(), lowest(state, owned));
                 })
                 .toList();
-        Map<String, GroupInfo.Offset> offsets = KafkaGroups.byName(state.offsets().stream().filter(offset -> !PassedFloors.isMark(offset)).toList());
+        Map<String, GroupInfo.Offset> offsets = KafkaGroups.byName(state.offsets().stream()
+                .filter(offset -> !PassedFloors.isMark(offset))
+                .toList());
         return new GroupInfo(
                 name,
                 state.shared(),

@@ -184,9 +184,11 @@ public final class ReaderBuilder {
                 .thenCombine(Weft.start(home.loop(), floors.load()), (bounds, loaded) -> bounds)
                 .thenCompose(bounds -> first.find(log, bounds)
                         .thenCompose(position -> kept
-                                ? CompletableFuture.completedFuture(Math.max(position, Math.min(floors.lowest(), bounds.end())))
+                                ? CompletableFuture.completedFuture(
+                                        Math.max(position, Math.min(floors.lowest(), bounds.end())))
                                 : checkStart(home, options, bounds, position))
-                        .thenCompose(position -> passHidden(floors, options.group(), position, kept).thenApply(done -> position))
+                        .thenCompose(position -> passHidden(floors, options.group(), position, kept)
+                                .thenApply(done -> position))
                         .thenCompose(position ->
                                 Reader.open(weft, home, options, floors, told, position, end.applyAsLong(bounds))))
                 .whenComplete((reader, failure) -> {

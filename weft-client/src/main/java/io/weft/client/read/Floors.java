@@ -1,8 +1,8 @@
 package io.weft.client.read;
 
-import io.weft.protocol.group.PassedFloors;
-import io.weft.protocol.group.GroupMessages.Offset;
 import io.weft.client.context.Call;
+import io.weft.protocol.group.GroupMessages.Offset;
+import io.weft.protocol.group.PassedFloors;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topic.TopicMessages.DescribeTopics;
 import io.weft.protocol.wire.Failure;
@@ -91,7 +91,8 @@ public final class Floors {
 
     public void accept(PassedFloors passed) {
         Table table = latest;
-        accepted = new Table(table.topics.values().stream().collect(Collectors.toMap(Topic::name, passed::in)), table.end);
+        accepted =
+                new Table(table.topics.values().stream().collect(Collectors.toMap(Topic::name, passed::in)), table.end);
     }
 
     /** Those of {@link PassedFloors}, for a group that begins at a position now. */

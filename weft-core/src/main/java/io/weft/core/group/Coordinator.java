@@ -291,7 +291,9 @@ public final class Coordinator implements Tenant<GroupTable> {
 
     private Attempt reset(Owned<GroupTable> bucket, ResetGroup asked) {
         // A shard of release 0.3 would never remove a mark. No topic has a floor while one may run.
-        ResetGroup reset = upgraded.getAsBoolean() ? asked : new ResetGroup(asked.group(), asked.position(), asked.revision(), List.of(), asked.onlyIfNew());
+        ResetGroup reset = upgraded.getAsBoolean()
+                ? asked
+                : new ResetGroup(asked.group(), asked.position(), asked.revision(), List.of(), asked.onlyIfNew());
         if (reset.onlyIfNew() && existingOrNew(bucket, reset.group()).hasBegun()) {
             return new Attempt(true, bucket.state().revision());
         }

@@ -1,9 +1,9 @@
 package io.weft.core.group;
 
-import io.weft.protocol.group.PassedFloors;
 import io.weft.core.root.Refusal;
 import io.weft.protocol.group.GroupMessages.JoinGroup;
 import io.weft.protocol.group.GroupMessages.Offset;
+import io.weft.protocol.group.PassedFloors;
 import io.weft.protocol.wire.Failure;
 import java.util.Collection;
 import java.util.List;

@@ -1,7 +1,6 @@
 package io.weft.core.group;
 
 import io.netty.buffer.ByteBufUtil;
-import io.weft.protocol.group.PassedFloors;
 import io.weft.client.KafkaGroups;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages;
@@ -14,6 +13,7 @@ import io.weft.protocol.group.GroupMessages.JoinGroup;
 import io.weft.protocol.group.GroupMessages.Offset;
 import io.weft.protocol.group.GroupMessages.Progress;
 import io.weft.protocol.group.GroupMessages.ReleaseSlots;
+import io.weft.protocol.group.PassedFloors;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
@@ -380,7 +380,8 @@ final class Group {
         List<Offset> all = List.copyOf(offsets.values());
         Map<String, Long> partitions = KafkaGroups.partitionOffsets(KafkaGroups.byName(all));
         return all.stream()
-                .filter(offset -> Dropped.isMark(offset) || PassedFloors.isMark(offset) || partitions.containsKey(offset.name()))
+                .filter(offset ->
+                        Dropped.isMark(offset) || PassedFloors.isMark(offset) || partitions.containsKey(offset.name()))
                 .toList();
     }
 

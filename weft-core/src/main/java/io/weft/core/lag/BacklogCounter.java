@@ -1,6 +1,5 @@
 package io.weft.core.lag;
 
-import io.weft.protocol.group.PassedFloors;
 import io.weft.core.access.ReadableTopics;
 import io.weft.core.catalog.GivenUp;
 import io.weft.core.lag.Bookmark.Found;
@@ -10,6 +9,7 @@ import io.weft.core.lag.CommitCounts.Noted;
 import io.weft.core.lag.CommitCounts.Notes;
 import io.weft.core.topicindex.IndexPlan;
 import io.weft.protocol.feed.Slots;
+import io.weft.protocol.group.PassedFloors;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topicindex.AskPlaces;
 import io.weft.protocol.topicindex.AskPlaces.Answer;
@@ -62,7 +62,11 @@ final class BacklogCounter {
      * @param positions by slot, and negative for the slots that it does not read
      * @param passed null if only the log's start counts, and no floor
      */
-    List<Bookmark> mark(List<String> named, ReadableTopics.@Nullable Found readable, long[] positions, @Nullable PassedFloors passed) {
+    List<Bookmark> mark(
+            List<String> named,
+            ReadableTopics.@Nullable Found readable,
+            long[] positions,
+            @Nullable PassedFloors passed) {
         List<Bookmark> marks = new ArrayList<>();
         // Below this, some positions hold no message.
         long givenUpEnd = GivenUp.of(sources.cluster().view()).endPosition();
@@ -129,7 +133,8 @@ final class BacklogCounter {
     /** What the index would forget by a trim at {@code below}. */
     Notes notes() {
         List<Map.Entry<Bookmark, Found>> passed = found.entrySet().stream()
-                .filter(mark -> mark.getKey().kind() == Kind.POSITION || mark.getKey().kind() == Kind.OFFSET)
+                .filter(mark ->
+                        mark.getKey().kind() == Kind.POSITION || mark.getKey().kind() == Kind.OFFSET)
                 .filter(mark -> mark.getValue().reader().position() < below)
                 .filter(mark -> mark.getKey().countBefore(mark.getValue()) >= 0)
                 .toList();

@@ -2,11 +2,11 @@ package io.weft.core.lag;
 
 import static io.weft.protocol.group.GroupMessages.NO_POSITION;
 
-import io.weft.protocol.group.PassedFloors;
 import io.weft.client.KafkaGroups;
 import io.weft.core.access.ReadableTopics;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages.GroupState;
+import io.weft.protocol.group.PassedFloors;
 import io.weft.protocol.lag.LagMessages.Lag;
 import io.weft.protocol.lag.LagMessages.Loss;
 import io.weft.protocol.lag.LagMessages.NamedCount;

@@ -192,7 +192,8 @@ final class TopicStore {
         return RECORD_BYTES
                 + topic.name().length()
                 + (long) SETTING_BYTES * topic.settings().values().size()
-                + (long) SPAN_BYTES * (topic.spans().size() + topic.earlierSpans().size())
+                + (long) SPAN_BYTES
+                        * (topic.spans().size() + topic.earlierSpans().size())
                 + (long) Long.BYTES * topic.floors().length;
     }
 

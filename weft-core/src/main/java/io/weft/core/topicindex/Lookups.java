@@ -191,7 +191,9 @@ final class Lookups {
 
         private Counted extract(Sample sample) {
             TopicCounts counts = sample.countsOf(id, topic);
-            return counts == null ? new Counted(Count.NONE, 0) : new Counted(counts.of(lookup, topic), counts.changedFrom());
+            return counts == null
+                    ? new Counted(Count.NONE, 0)
+                    : new Counted(counts.of(lookup, topic), counts.changedFrom());
         }
 
         private long floor() {

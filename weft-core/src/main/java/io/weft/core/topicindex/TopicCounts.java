@@ -124,7 +124,8 @@ final class TopicCounts {
 
     /** New counts, of the messages of {@code earlier} and then these. */
     TopicCounts after(@Nullable TopicCounts earlier, Numbering numbering) {
-        TopicCounts sum = new TopicCounts(firstCreated, changedFrom, Math.max(created, earlier == null ? 0 : earlier.created));
+        TopicCounts sum =
+                new TopicCounts(firstCreated, changedFrom, Math.max(created, earlier == null ? 0 : earlier.created));
         List<TopicCounts> parts = earlier == null ? List.of(this) : List.of(earlier, this);
         for (TopicCounts part : parts) {
             part.used().forEach(each -> sum.set(each, sum.ofPartition(each).then(part.ofPartition(each), numbering)));

@@ -8,7 +8,6 @@ import io.weft.kafka.common.Quirks;
 import io.weft.kafka.common.SharedSettings;
 import io.weft.kafka.offset.StoredBatches;
 import io.weft.kafka.topic.Discovery;
-import io.weft.kafka.topic.Recreation;
 import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
@@ -75,7 +74,7 @@ public final class Producer {
         this.writers = writers;
         this.origin = origin;
         this.sends = new KafkaJsSends(context, origin);
-        this.stored = new StoredBatches(context.weft().log());
+        this.stored = new StoredBatches(context.loop(), context.weft().log(), context.topics());
     }
 
     /** Opens a publisher for its identity, and closes it at once. */
@@ -96,8 +95,7 @@ public final class Producer {
 
     /** The request's bytes are in use until the result is complete, which it always becomes. */
     public CompletableFuture<ProduceResponseData> produce(Caller caller, ProduceRequestData request) {
-        Recreation recreation = new Recreation(context.topics(), request);
-        return sends.screen(caller, request, () -> store(caller, request).thenApply(recreation::check));
+        return sends.screen(caller, request, () -> store(caller, request));
     }
 
     /** For a client that {@linkplain Quirks#judgesWholeSends goes by the first error}, whatever partition that names. */

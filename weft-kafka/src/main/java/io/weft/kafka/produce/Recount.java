@@ -3,7 +3,7 @@ package io.weft.kafka.produce;
 import io.weft.client.KafkaPartitions;
 import io.weft.client.MessageView;
 import io.weft.client.Reader;
-import io.weft.kafka.topic.Recreation;
+import io.weft.kafka.offset.StoredBatches;
 import io.weft.protocol.front.Buckets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -84,7 +84,7 @@ final class Recount {
             }
             return read(append.topic, Math.max(bounds.start(), position), end, message -> {
                         if (!sharesPartition(append, message)) {
-                            throw Errors.UNKNOWN_SERVER_ERROR.exception(Recreation.MOVED);
+                            throw Errors.UNKNOWN_SERVER_ERROR.exception(StoredBatches.MOVED);
                         }
                     })
                     .thenApply(done -> position);

@@ -198,8 +198,12 @@ public final class GroupMessages {
      * @param onlyIfNew it does nothing to a group that has a position, unless that awaits its marks
      */
     @Tag(0x1192BE90)
-    public record ResetGroup(String group, long position, long revision, @Added List<Offset> passed, @Added boolean onlyIfNew)
-            implements GroupRequest<Attempt>, Change, Guarded {
+    public record ResetGroup(
+            String group,
+            long position,
+            long revision,
+            @Added List<Offset> passed,
+            @Added boolean onlyIfNew) implements GroupRequest<Attempt>, Change, Guarded {
         public ResetGroup {
             check(position >= 0 && passed.stream().allMatch(PassedFloors::isMark));
         }

@@ -118,13 +118,6 @@ public record Topic(
         return position < floor(partitionOf(position, partitioning));
     }
 
-    /** Whether this is a later record of the same topic. Two of one name differ in nothing else if no message lies between their creations. */
-    public boolean continues(Topic earlier) {
-        return created == earlier.created
-                && spans.size() >= earlier.spans.size()
-                && spans.subList(0, earlier.spans.size()).equals(earlier.spans);
-    }
-
     public boolean isDeleted() {
         return deleted != NOT_DELETED;
     }

@@ -54,10 +54,10 @@ class RecreatedTopicTest {
                 .term(1)
                 .keepOutcomes(8)
                 .openAsync());
-        long offset = cluster.await(ofListener.publish("orders", routing, 0, null, List.of(), null));
+        cluster.await(ofListener.publish("orders", routing, 0, null, List.of(), null));
 
         assertThat(other.connect(Software.JAVA).append("orders", 4, KafkaJsTest.batchOf(7, 0, "retry")))
-                .isEqualTo(routing == 4 ? offset : Errors.UNKNOWN_SERVER_ERROR);
+                .isEqualTo(routing == 4 ? (Object) 0L : Errors.UNKNOWN_SERVER_ERROR);
     }
 
     @Test
@@ -76,6 +76,19 @@ class RecreatedTopicTest {
 
         assertThat(cluster.await(answer)).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
         assertThat(listener.values("orders")).containsExactly("late");
+    }
+
+    @Test
+    void norOneThatItTookBeforeItHeardOfThat() {
+        SimListener listener = new SimListener(cluster, 2);
+        var producer = listener.connect(Software.JAVA);
+        assertThat(producer.append("orders", 4, KafkaJsTest.batchOf(7, 0, "early")))
+                .isEqualTo(0L);
+        cluster.await(client.admin().topics().delete("orders"));
+        cluster.await(client.admin().topics().create("orders", 2, Map.of()));
+
+        assertThat(producer.append("orders", 4, KafkaJsTest.batchOf(7, 1, "late")))
+                .isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
     }
 
     private void delete() {

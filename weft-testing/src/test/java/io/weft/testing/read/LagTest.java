@@ -342,7 +342,8 @@ class LagTest {
 
     private void publishOrders(int count, int partitions) {
         Publisher publisher = scene.cluster.await(weft.publisher().openAsync());
-        IntStream.range(0, count).forEach(i -> publisher.publish("orders", i % partitions, 0, new byte[1], List.of(), new byte[1]));
+        IntStream.range(0, count)
+                .forEach(i -> publisher.publish("orders", i % partitions, 0, new byte[1], List.of(), new byte[1]));
         scene.cluster.await(publisher.flushAsync());
     }
 

@@ -133,7 +133,8 @@ class HiddenMessagesTest {
     void aGroupHasNotLostWhatWasHiddenBeforeItBegan() {
         List<Long> kept = keepUnevenly();
         ReaderBuilder member = weft.reader().topics("t", "u").group("g");
-        Reader first = cluster.await(member.openAsync());
+        Reader first = cluster.await(member.untilEnd().openAsync());
+        drain(first, new ArrayList<>());
         cluster.await(first.commitAsync(kept.get(1)));
         cluster.await(first.closeAsync());
         cluster.machines().forEach(SimMachine::cutPower);
