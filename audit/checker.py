@@ -132,7 +132,8 @@ class Checker(GroupRules, KafkaRules, OperationRules):
         if content != message.content or extras != message.extras and "-" not in (extras, message.extras):
             self.fail("content", f"{history.name} read {content} {extras} for {message_id}, "
                       f"sent as {message.content} {message.extras}")
-        if "-" not in (routing, message.key) and int(routing) & 0x7FFFFFFF != kafka_hash(message.key):
+        bits = 0xFF if "-kafka-" in message.history.name else 0x7FFFFFFF  # A Kafka record keeps only its key's slot.
+        if "-" not in (routing, message.key) and (int(routing) ^ kafka_hash(message.key)) & bits:
             self.fail("routing", f"{history.name} read routing number {routing} for key {message.key}")
         self.place(message, int(position), time, history)
 
