@@ -117,17 +117,12 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [absent-node-keeps-replaced-keys-good](absent-node-keeps-replaced-keys-good.md) | After a restore, one absent node kept the others' replaced keys good |
 | [clients-kafka-producers-use-up-names](clients-kafka-producers-use-up-names.md) | Kafka producers that had gone used up the names that Weft's own publishers need |
 | [clients3-kafkajs-equal-sends-lost-at-restart](clients3-kafkajs-equal-sends-lost-at-restart.md) | An idempotent kafkajs lost an acknowledged record after a restart, if its records were equal |
-| [clients3-routing-no-longer-gives-partition](clients3-routing-no-longer-gives-partition.md) | A copy with a Kafka record's routing number can land in another partition |
 | [clients5-librdkafka-one-in-flight-reordered](clients5-librdkafka-one-in-flight-reordered.md) | librdkafka with `max.in.flight=1` gets a record stored after later ones when a listener pauses |
-| [fix16-kafkajs-sendbatch-stored-twice-at-move](fix16-kafkajs-sendbatch-stored-twice-at-move.md) | An idempotent kafkajs stores a `sendBatch()` twice if its home changes while it connects |
 | [fix22-restore-on-new-host-revokes-voters-key](fix22-restore-on-new-host-revokes-voters-key.md) | A restore with one node on a new host revoked a key that another node had |
 | [forgotten-leader-of-replaced-voters](forgotten-leader-of-replaced-voters.md) | After a rollback with clocks behind, nodes can look for a forgotten leader for good |
 | [interop-checks-fail-now-and-then](interop-checks-fail-now-and-then.md) | Two checks with other people's Kafka clients each failed once |
 | [kafkajs-stays-at-hung-home](kafkajs-stays-at-hung-home.md) | kafkajs stays at a home that hangs |
 | [kleads-held-request-lands-after-later-record](kleads-held-request-lands-after-later-record.md) | Without idempotence, a request that the network held landed after a later record |
-| [ops5-old-log-name-goes-back-to-zero](ops5-old-log-name-goes-back-to-zero.md) | After going back to an old log, a name can fall to 0 though none of its messages was trimmed |
-| [review-kafkajs-third-try-stored-twice](review-kafkajs-third-try-stored-twice.md) | An idempotent kafkajs stored a send twice if it had not heard that a retry was refused |
-| [rollback-of-last-second-unseen](rollback-of-last-second-unseen.md) | A rollback of the voters by less than a second is not found |
 
 ### Not reproduced
 
@@ -142,7 +137,6 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 
 | Id | What happened |
 | --- | --- |
-| [overtaken-topic-passes-quota](overtaken-topic-passes-quota.md) | A topic beyond `topics.max` could take a message while others used up the quota |
 | [admin-commands-without-the-right](admin-commands-without-the-right.md) | Three `weft admin` commands ran without the admin right |
 | [admin-dropped-role-never-repaired](admin-dropped-role-never-repaired.md) | A node that came back without its role was never made up for |
 | [admin-old-folder-serves-another-logs-messages](admin-old-folder-serves-another-logs-messages.md) | A broker's folder from an earlier cluster with the same `cluster.id` was adopted, and its messages were served |
@@ -170,10 +164,6 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [badly-connected-witnesses-fell-healthy-nodes](badly-connected-witnesses-fell-healthy-nodes.md) | Two badly connected nodes had healthy ones declared dead, again and again |
 | [body-check-outside-the-budget](body-check-outside-the-budget.md) | Each lane's check of a compressed batch took up to 32 MiB outside the memory budget |
 | [clients-batch-default-timestamp](clients-batch-default-timestamp.md) | In a MessageBatch, the default timestamp was the one given to the first message |
-| [close-still-commits-unhandled](close-still-commits-unhandled.md) | A listener's commit in `close()` could still pass messages that were not handled |
-| [core6-deleted-group-takes-its-old-fence](core6-deleted-group-takes-its-old-fence.md) | A deleted group took a commit under its old fence, if that was 0 |
-| [finished-member-keeps-keys](finished-member-keeps-keys.md) | A member that has finished and stays open was given keys that nobody then read |
-| [fix9-commit-after-trim-seek-stores-nothing](fix9-commit-after-trim-seek-stores-nothing.md) | Just after the seek that follows a trim, a commit of earlier work succeeded and stored nothing |
 | [clients-close-commits-unhandled](clients-close-commits-unhandled.md) | With the manual's listener, an exception in the loop committed past messages that were never handled |
 | [clients-example-dead-after-outage](clients-example-dead-after-outage.md) | The dispatch example took no event after an outage of a minute |
 | [clients-java-delete-erases-live-kafka-group](clients-java-delete-erases-live-kafka-group.md) | `weft.groups().delete` erased the offsets of a Kafka group that had running members |
@@ -190,6 +180,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [clients2-trim-of-02-forgotten](clients2-trim-of-02-forgotten.md) | What release 0.2 had trimmed was still forgotten after the upgrade |
 | [clients2-trim-untold-beyond-summaries](clients2-trim-untold-beyond-summaries.md) | Beyond the root's room for summaries, Kafka's consumers passed trimmed records untold |
 | [clients3-kafkajs-send-after-failed-send-dropped](clients3-kafkajs-send-after-failed-send-dropped.md) | A new send of an idempotent kafkajs was dropped, if its last one had failed and had equal records |
+| [clients3-routing-no-longer-gives-partition](clients3-routing-no-longer-gives-partition.md) | A copy with a Kafka record's routing number can land in another partition |
 | [clients4-empty-batch-ends-kafka-python](clients4-empty-batch-ends-kafka-python.md) | The listener's empty batch ends the consumers of kafka-python 2.0.2 |
 | [clients4-finished-workers-leave-messages-unread](clients4-finished-workers-leave-messages-unread.md) | All workers of a batch job finished, and some messages had been handed to none |
 | [clients4-first-latest-offset-too-high-sarama-replays](clients4-first-latest-offset-too-high-sarama-replays.md) | A topic's first latest offsets were too high, and then fell |
@@ -197,6 +188,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [clients4-python-clients-cannot-log-in](clients4-python-clients-cannot-log-in.md) | aiokafka and kafka-python 2.0.2 could not log in with a token |
 | [clients5-migrated-group-shown-empty](clients5-migrated-group-shown-empty.md) | Kafka's tools showed Weft's readers as an empty group, if its name had just been a Kafka group's |
 | [clients5-seek-to-last-commit-ignored](clients5-seek-to-last-commit-ignored.md) | A seek back to the last commit was ignored if `position()` had just returned that number |
+| [close-still-commits-unhandled](close-still-commits-unhandled.md) | A listener's commit in `close()` could still pass messages that were not handled |
 | [closed-sockets-counted-twice](closed-sockets-counted-twice.md) | A flood of refused clients let some more in than the node had files to spare for |
 | [cluster-up-before-voters-vote](cluster-up-before-voters-vote.md) | `weft cluster up` returned before the cluster could survive a failure |
 | [commit-with-epoch-0-skips-after-recovery](commit-with-epoch-0-skips-after-recovery.md) | After a recovery or a restore, a Kafka commit with the leader epoch 0 made its group skip |
@@ -221,6 +213,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [core5-leader-that-cannot-dial-fells-everyone](core5-leader-that-cannot-dial-fells-everyone.md) | A node that could not dial was elected, and declared all healthy nodes dead again and again |
 | [core5-oversized-line-loses-good-ones](core5-oversized-line-loses-good-ones.md) | A message that broke a limit was never refused on a thin link, and those behind it were lost |
 | [core5-two-nodes-on-a-machine-hide-no-new-connections](core5-two-nodes-on-a-machine-hide-no-new-connections.md) | A leader whose machine took no new connections kept the lead, if a second node ran there |
+| [core6-deleted-group-takes-its-old-fence](core6-deleted-group-takes-its-old-fence.md) | A deleted group took a commit under its old fence, if that was 0 |
 | [core6-first-question-taken-for-old-release](core6-first-question-taken-for-old-release.md) | A healthy cluster was taken for an old release, so a Kafka consumer passed trimmed records untold |
 | [crashing-voter-keeps-its-seat](crashing-voter-keeps-its-seat.md) | A voter that keeps crashing keeps its seat |
 | [deleted-root-folder-stops-voter](deleted-root-folder-stops-voter.md) | A voter whose folder was deleted sometimes stopped, and gave no cause |
@@ -231,6 +224,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [drain-hides-last-kafka-listener](drain-hides-last-kafka-listener.md) | A drain hides the last Kafka listener |
 | [far-client-starved](far-client-starved.md) | A client that was further away could never join a busy group, or make an admin's change |
 | [feed-heartbeats-pass-their-bound](feed-heartbeats-pass-their-bound.md) | A filtered reader on 256 relays got more frames than its test allows |
+| [finished-member-keeps-keys](finished-member-keeps-keys.md) | A member that has finished and stays open was given keys that nobody then read |
 | [fix10-failed-handover-fakes-rollback](fix10-failed-handover-fakes-rollback.md) | A leader whose hand-overs had failed reported a rollback that never happened, and the log stopped |
 | [fix10-latest-disks-of-later-era-destroyed](fix10-latest-disks-of-later-era-destroyed.md) | After a rollback to before a recovery, the voters' latest disks were overwritten |
 | [fix10-one-slow-name-starves-lookups](fix10-one-slow-name-starves-lookups.md) | One host name that got no answer held up the lookups of all others |
@@ -252,6 +246,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [fix15-removal-in-upgrade-still-lowers-retention](fix15-removal-in-upgrade-still-lowers-retention.md) | During an upgrade, a removal under an old leader or a dropped role still lowered retention |
 | [fix15-spare-seated-by-stopped-root-never-starts](fix15-spare-seated-by-stopped-root-never-starts.md) | A spare that the stopped root had seated stops at every start once the latest disks are back |
 | [fix16-java-2-0-producer-stuck-at-stand-in](fix16-java-2-0-producer-stuck-at-stand-in.md) | After node 1's restart, a producer of Java's client 2.0 stayed at the stand-in |
+| [fix16-kafkajs-sendbatch-stored-twice-at-move](fix16-kafkajs-sendbatch-stored-twice-at-move.md) | An idempotent kafkajs stores a `sendBatch()` twice if its home changes while it connects |
 | [fix16-kafkajs-sends-fail-at-stand-in](fix16-kafkajs-sends-fail-at-stand-in.md) | While node 1 had no listener, an idempotent kafkajs's first sends could fail |
 | [fix17-empty-log-fills-disks-for-good](fix17-empty-log-fills-disks-for-good.md) | Commits on a log with no message filled the disks for good |
 | [fix17-large-batches-stall-retention](fix17-large-batches-stall-retention.md) | Retention all but stopped if one batch took the leader a second to read |
@@ -272,6 +267,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [fix7-kafkajs-loses-after-upgrade](fix7-kafkajs-loses-after-upgrade.md) | kafkajs lost sent records until it had fetched metadata after an upgrade |
 | [fix7-kafkajs-sends-nothing-after-hang](fix7-kafkajs-sends-nothing-after-hang.md) | After a listener hung and died, kafkajs reported thousands of sends as done, and none was stored |
 | [fix7-neighbour-reorders-producer](fix7-neighbour-reorders-producer.md) | An innocent producer made another's records fail, come twice or come out of order |
+| [fix9-commit-after-trim-seek-stores-nothing](fix9-commit-after-trim-seek-stores-nothing.md) | Just after the seek that follows a trim, a commit of earlier work succeeded and stored nothing |
 | [fixes-without-tests](fixes-without-tests.md) | Three fixes had no test |
 | [foreign-roster-trusted](foreign-roster-trusted.md) | A spare's roster of another cluster was trusted |
 | [hung-voter-unseen-beside-a-dead-one](hung-voter-unseen-beside-a-dead-one.md) | A voter whose disk hung was not listed as absent while a second was down |
@@ -373,6 +369,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [ops4-kafka-topic-shrinks-after-recovery](ops4-kafka-topic-shrinks-after-recovery.md) | After a recovery, a Kafka topic was shown with the default number of partitions |
 | [ops4-untrimmed-log-loses-all-groups](ops4-untrimmed-log-loses-all-groups.md) | A recovery gives up every group and name if only checkpoints are lost, though the log was never trimmed |
 | [ops4-voter-plan-hides-loss-of-groups](ops4-voter-plan-hides-loss-of-groups.md) | The plan of a recovery of voters says "all up to there is kept", and every group and name is lost |
+| [ops5-old-log-name-goes-back-to-zero](ops5-old-log-name-goes-back-to-zero.md) | After going back to an old log, a name can fall to 0 though none of its messages was trimmed |
 | [ops5-status-hides-cause-behind-dead-server](ops5-status-hides-cause-behind-dead-server.md) | A command showed only that its first server was down, and not why the others refused |
 | [ops5-widened-user-new-group-skips](ops5-widened-user-new-group-skips.md) | A member that opened just after its rights were widened skipped a topic |
 | [ops6-plan-counts-trimmed-messages](ops6-plan-counts-trimmed-messages.md) | A recovery gave up messages that had been trimmed, and set their names back |
@@ -384,6 +381,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [order-only-voter-never-drains](order-only-voter-never-drains.md) | With f = 0, the drain of the only voter waited for ever |
 | [order-paused-broker-refuses-existing-topic](order-paused-broker-refuses-existing-topic.md) | A broker that missed a change of topics.max refused a topic that exists |
 | [order-retired-voters-fork-the-log](order-retired-voters-fork-the-log.md) | Voters that were replaced long ago started a root of their own after one outdated disk |
+| [overtaken-topic-passes-quota](overtaken-topic-passes-quota.md) | A topic beyond `topics.max` could take a message while others used up the quota |
 | [page-shows-unknown-as-healthy](page-shows-unknown-as-healthy.md) | The page said "healthy" with a failed or full disk, and when it could not ask |
 | [publishers-stay-on-a-crowded-broker](publishers-stay-on-a-crowded-broker.md) | Slow publishers stayed on a crowded broker for seconds |
 | [read-from-a-later-time](read-from-a-later-time.md) | `weft read --follow --from TIME` printed messages from before a time that was still to come |
@@ -420,6 +418,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [resume-matches-across-topics](resume-matches-across-topics.md) | A resume skipped lines for messages that the name had on another topic |
 | [resume-trusts-stale-note](resume-trusts-stale-note.md) | publish --resume skipped lines for messages that another program had published |
 | [retention-outrun-by-partitioned-load](retention-outrun-by-partitioned-load.md) | With a Kafka listener, a heavy load could outrun retention |
+| [review-kafkajs-third-try-stored-twice](review-kafkajs-third-try-stored-twice.md) | An idempotent kafkajs stored a send twice if it had not heard that a retry was refused |
 | [review-leader-dies-when-name-leads-to-other-voter](review-leader-dies-when-name-leads-to-other-voter.md) | The root's leader died when a running voter's name led to another voter |
 | [review-plan-lists-kept-groups](review-plan-lists-kept-groups.md) | A recovery's plan says that a group goes back, though it keeps its last commit |
 | [review-trim-of-stopped-log-refused](review-trim-of-stopped-log-refused.md) | A trim of a log whose brokers were all down was refused |
@@ -435,8 +434,10 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [rights-record-with-many-headers-stops-nodes](rights-record-with-many-headers-stops-nodes.md) | One Kafka record with millions of headers stopped node after node |
 | [rights-revoked-certificate-stops-kafka-node](rights-revoked-certificate-stops-kafka-node.md) | A revoked certificate could stop a node through its Kafka port |
 | [rights-subscribe-and-cancel-exhausts-heap](rights-subscribe-and-cancel-exhausts-heap.md) | Opening and cancelling standing pulls ran a node out of memory |
+| [rollback-of-last-second-unseen](rollback-of-last-second-unseen.md) | A rollback of the voters by less than a second is not found |
 | [rollback-untold-if-followers-answer-first](rollback-untold-if-followers-answer-first.md) | A voter or spare that found a rollback stopped without telling the root |
 | [root-log-takes-trimmed-room](root-log-takes-trimmed-room.md) | The root's log took the room that a trim had freed |
+| [sarama-never-recovers](sarama-never-recovers.md) | Idempotent producers of sarama up to 1.47 never recovered from a failure |
 | [scrub-skips-unopened-copy](scrub-skips-unopened-copy.md) | The scrub passed over a copy that it could not open |
 | [seating-waits-for-ticks](seating-waits-for-ticks.md) | With a long election timeout, a restarted voter was seated slowly |
 | [seen-view-lost-in-power-cut](seen-view-lost-in-power-cut.md) | A power cut takes back a broker's note of the last view, so a rollback can go unseen |
