@@ -36,6 +36,9 @@ The obvious choice is the next record's offset, which for a quiet partition of a
 would never get there without the empty batch, and tools would show a lag for ever. It is one past the last record instead. Offsets up to the next record's are in range,
 so a commit that 0.3 had moved far ahead still works. The cost is one jump of the lag in Kafka's tools, when the first new record comes.
 
+A tester then found that such a commit lay above the latest offset for good: librdkafka reported no end, so `kcat -e` hung, and tools showed a lag of -1,000.
+OffsetFetch now gives it as the latest offset, which stands for the same records. Raising the watermark for that one consumer would have ended the hang alone.
+
 ## During an upgrade
 
 The index answers only once every node runs 0.4 and the old messages are counted, which can take hours. A refusal proves that all earlier positions are their own

@@ -8,11 +8,14 @@ import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.Futures;
 import io.weft.kafka.common.LeaderEpochs;
 import io.weft.kafka.common.Software;
+import io.weft.kafka.offset.Extent;
 import io.weft.kafka.offset.Extents;
 import io.weft.kafka.offset.Extents.Fork;
+import io.weft.kafka.offset.Extents.Query;
 import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.net.Principal.Right;
+import io.weft.protocol.topic.Topic;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -149,7 +152,40 @@ public final class Offsets {
         return Coordinator.read(store, caller, request.groupId())
                 .handle((group, thrown) -> thrown == null
                         ? answer(caller, request, group.map(GroupInfo::offsets).orElse(Map.of()), epoch, Errors.NONE)
-                        : answer(caller, request, Map.of(), epoch, fetchError(thrown)));
+                        : answer(caller, request, Map.of(), epoch, fetchError(thrown)))
+                .thenCompose(response -> lowerToLatest(caller, response));
+    }
+
+    /**
+     * An earlier release gave the log's end as a latest offset, so a commit can lie in the gap after a partition's last record.
+     * Clients would never see the end from there, and tools a negative lag. The latest offset stands for the same records.
+     */
+    private CompletableFuture<OffsetFetchResponseData> lowerToLatest(Caller caller, OffsetFetchResponseData response) {
+        List<Query> queries = new ArrayList<>();
+        List<OffsetFetchResponsePartition> commits = new ArrayList<>();
+        for (OffsetFetchResponseTopic ofTopic : response.topics()) {
+            Topic topic = topics.topic(ofTopic.name());
+            for (OffsetFetchResponsePartition commit : ofTopic.partitions()) {
+                int index = commit.partitionIndex();
+                if (topic != null
+                        && topic.base() > 0
+                        && commit.committedOffset() > 0
+                        && topics.check(caller.principal(), Right.READ, topic.name(), index) == Errors.NONE) {
+                    queries.add(Query.of(new TopicPartition(topic.name(), index)));
+                    commits.add(commit);
+                }
+            }
+        }
+        return extents.find(caller.principal(), queries).handle((found, thrown) -> {
+            for (int i = 0; thrown == null && i < found.size(); i++) {
+                Extent extent = found.get(i);
+                long offset = commits.get(i).committedOffset();
+                if (extent.latest() != Extent.UNKNOWN && extent.latest() < offset && offset <= extent.highest()) {
+                    commits.get(i).setCommittedOffset(extent.latest());
+                }
+            }
+            return response;
+        });
     }
 
     /** The offsets of a topic to which a member subscribes stay. */

@@ -10,6 +10,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.weft.client.GroupInfo;
+import io.weft.client.Groups;
 import io.weft.client.KafkaGroups;
 import io.weft.client.Publisher;
 import io.weft.client.Weft;
@@ -37,6 +38,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -165,6 +167,32 @@ class KafkaOffsetsTest {
 
         assertThat(model.between(ORDERS, 0, before)).allMatch(entry -> entry.offset() == entry.position());
         assertThat(model.of(ORDERS)).last().matches(entry -> entry.offset() < entry.position());
+    }
+
+    /** Earlier releases gave the log's end as a quiet partition's latest offset. */
+    @Test
+    void aCommitBeyondTheLastOldRecordIsGivenAsTheLatestOffset() throws IOException {
+        StoredKafkaCluster stored = new StoredKafkaCluster();
+        SimCluster cluster = stored.load();
+        cluster.ids().forEach(cluster::start);
+        cluster.awaitHealthy();
+        cluster.world().run(ofSeconds(5));
+        SimFetching listener = new SimFetching(cluster, 1);
+        long latest = latest(listener.connect(), cluster, ORDERS);
+        long end = stored.messages().size();
+        assertThat(latest).isLessThan(end);
+        Groups groups = cluster.client("app").groups();
+        Map<Long, Long> given = new HashMap<>();
+
+        for (long offset : List.of(latest - 1, end, end + 1000)) {
+            String group = "at-" + offset;
+            long fence = cluster.await(groups.fenceAsync(group));
+            cluster.await(groups.commitOffsetsAsync(
+                    group, fence, Map.of(ORDERS.topic() + "/" + ORDERS.partition(), new GroupInfo.Offset(offset, ""))));
+            given.put(offset, cluster.await(listener.committed(group, ORDERS)));
+        }
+
+        assertThat(given).isEqualTo(Map.of(latest - 1, latest - 1, end, latest, end + 1000, end + 1000));
     }
 
     /** After a few seconds a client leaves its first node for any other. */

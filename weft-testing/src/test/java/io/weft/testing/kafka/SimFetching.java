@@ -11,12 +11,15 @@ import io.weft.kafka.common.Budget;
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.Futures;
 import io.weft.kafka.common.LeaderEpochs;
+import io.weft.kafka.common.Listeners;
 import io.weft.kafka.common.SharedSettings;
 import io.weft.kafka.common.Software;
 import io.weft.kafka.fetch.BlockCache;
 import io.weft.kafka.fetch.EpochEnds;
 import io.weft.kafka.fetch.Fetcher;
 import io.weft.kafka.fetch.OffsetFinder;
+import io.weft.kafka.group.Coordinator;
+import io.weft.kafka.group.Offsets;
 import io.weft.kafka.offset.Extents;
 import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.memory.MemoryShare;
@@ -44,6 +47,8 @@ import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
@@ -57,6 +62,7 @@ final class SimFetching {
 
     private final SimHost host;
     private final Fetcher.Context context;
+    private final Weft weft;
 
     /** A record as a consumer gets it. Its position is -1 unless the consumer has asked for that. */
     record Seen(long offset, long position, long timestampMs) {}
@@ -73,7 +79,7 @@ final class SimFetching {
         host = Objects.requireNonNull(cluster.machine(id).host());
         Loop loop = host.newLoop("kafka");
         String address = cluster.machine(id).address();
-        Weft weft = Weft.inNode(List.of(loop), address);
+        weft = Weft.inNode(List.of(loop), address);
         TopicTable topics = new TopicTable(loop, weft, id);
         Supplier<LeaderEpochs> epochs = () -> epochs(cluster.node(id).lineage());
         MemoryShare share = host.memory().share(MemoryUse.KAFKA_NOTES);
@@ -104,6 +110,27 @@ final class SimFetching {
 
     int epoch() {
         return context.epochs().get().current();
+    }
+
+    /** What OffsetFetch gives. */
+    CompletableFuture<Long> committed(String group, TopicPartition partition) {
+        Loop loop = context.loop();
+        Coordinator coordinator = new Coordinator(
+                loop,
+                weft.groups(),
+                new Listeners(loop, weft, 0),
+                host.historyGate(),
+                host.memory().share(MemoryUse.KAFKA_GROUPS));
+        Offsets offsets =
+                new Offsets(weft.groups(), coordinator, context.topics(), context.extents(), context.epochs());
+        OffsetFetchRequestData request = new OffsetFetchRequestData()
+                .setGroupId(group)
+                .setTopics(List.of(new OffsetFetchRequestTopic()
+                        .setName(partition.topic())
+                        .setPartitionIndexes(List.of(partition.partition()))));
+        return Futures.on(loop, () -> offsets.fetch(Caller.SELF, request))
+                .thenApply(
+                        response -> response.topics().get(0).partitions().get(0).committedOffset());
     }
 
     /** A consumer with every right, which asks for positions. */
