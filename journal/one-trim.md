@@ -48,7 +48,8 @@ members of a shared group commit at different positions, so the topic's last tri
 
 An indexer stores its counts in reserved space, but another program can take the last byte, and lost segments cannot be counted. A trim is the way out of both, so there it forces itself
 after a wait. It does not for brokers that are merely down: trimming would not help them, and offsets would jump for nothing. Release 0.3 deferred such a trim, with a second trim point.
-Now the request is noted, and the command says so.
+Now the request is noted, and the command says so. With full disks it first forced itself even if the indexers were only slow, and so reset consumers that had lost nothing.
+Now it asks them whether their writes are stuck.
 
 ## What could not be deleted
 

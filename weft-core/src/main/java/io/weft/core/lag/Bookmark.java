@@ -64,14 +64,24 @@ record Bookmark(String topic, int partition, Slots slots, long at, Kind kind, lo
         if (kind == Kind.HIDDEN || kind == Kind.MAYBE_HIDDEN) {
             return found.reader.messages();
         } else if (kind == Kind.POSITION) {
-            return at >= found.answer.start() ? found.reader.messages() : mayHaveLost(found) ? -1 : trimmed(found);
+            return at >= found.answer.start()
+                    ? found.reader.messages()
+                    : mayHaveLost(found) ? belowCounted(found) : trimmed(found);
         } else if (!mayHaveLost(found)) {
             return found.reader.messages();
         }
         Numbering numbering = found.answer.numbering();
         long last = found.firstKept.lastEnd() - 1;
         boolean consecutive = at >= found.uncountedEnd && !numbering.isByPosition(last) && at >= numbering.baseAt(last);
-        return consecutive ? trimmed(found) - (found.firstKept.offsetAfterLast() - at) : -1;
+        if (consecutive) {
+            return trimmed(found) - (found.firstKept.offsetAfterLast() - at);
+        }
+        return numbering.isByPosition(at) ? belowCounted(found) : -1;
+    }
+
+    /** No trim notes a commit that an earlier release had passed. But then all that was counted lies after it. */
+    private long belowCounted(Found found) {
+        return at < found.answer.countedFrom() ? 0 : -1;
     }
 
     /** {@code before} is {@link #countBefore}, as it was while the index knew it, or -1. */

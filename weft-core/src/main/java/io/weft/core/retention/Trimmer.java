@@ -40,6 +40,9 @@ final class Trimmer {
 
     private static final long PATIENCE_NS = 1_500 * TICK_NS;
 
+    /** With full disks, for indexers that can store and still do not get on. */
+    private static final long FULL_PATIENCE_NS = 4 * PATIENCE_NS;
+
     /** A busy log is trimmed many times a second, so one line tells of all that retention took in this long. */
     private static final long LOG_PERIOD_NS = 500 * TICK_NS;
 
@@ -125,7 +128,8 @@ final class Trimmer {
 
     private void pursue(long patienceNs) {
         boolean hasIndex = root.view().hasFormat(4);
-        if (trims.isPrepared(target)) {
+        boolean wouldBeUntold = !trims.index.hasOffsets() && trims.inUpgrade.commandFor(target, false) == null;
+        if (trims.isPrepared(target) && !wouldBeUntold) {
             trimOnceSurveyed();
         } else if (hasIndex && trims.index.wantedTrimPoint() != target) {
             submit(new PrepareTrim(target), done -> {});
@@ -147,18 +151,43 @@ final class Trimmer {
     }
 
     private void forceIfStopped(long position) {
-        if (trims.catalog.lostSegments() > 0 || Shortage.isIn(root.view())) {
+        if (trims.catalog.lostSegments() > 0) {
             trim(position, true);
             return;
         }
         waiting = true;
+        if (Shortage.isIn(root.view())) {
+            forceUnlessStoring(position);
+            return;
+        }
         BrokerRoom.findShortage(leadership.loop(), root.view().members().values(), root.faults() + 1, barred -> {
             if (barred.values().stream().anyMatch(cause -> cause.code() == Failure.Code.FULL)) {
-                trim(position, true);
+                forceUnlessStoring(position);
             } else {
-                leadership.loop().schedule(PERIOD_NS, () -> waiting = false);
+                pause();
             }
         });
+    }
+
+    /** Indexers have reserved space, so those that are only slow are worth waiting for. */
+    private void forceUnlessStoring(long position) {
+        if (!leadership.isActive()) {
+            return;
+        } else if (!trims.index.hasOffsets() || waitedNs() > FULL_PATIENCE_NS) {
+            trim(position, true);
+            return;
+        }
+        trims.index.checkStoring(storing -> {
+            if (storing) {
+                pause();
+            } else {
+                trim(position, true);
+            }
+        });
+    }
+
+    private void pause() {
+        leadership.loop().schedule(PERIOD_NS, () -> waiting = false);
     }
 
     private void trim(long position, boolean forced) {

@@ -9,6 +9,7 @@ import io.weft.core.root.Leadership;
 import io.weft.core.root.Requests;
 import io.weft.core.root.RootPart;
 import io.weft.core.root.RootState;
+import io.weft.core.topic.TopicRegistry;
 import io.weft.core.topicindex.TopicIndex;
 import io.weft.core.view.RequestedTrim;
 import io.weft.core.view.Upgrade;
@@ -146,6 +147,9 @@ public final class Trims implements RootPart {
     }
 
     private Trimmed trim(TrimLog command) {
+        if (command.forced && TopicRegistry.isAdopted(root.view())) {
+            index.beginOffsets();
+        }
         if (command.forced || isPrepared(command.position)) {
             catalog.retention().trim(command.position);
         }

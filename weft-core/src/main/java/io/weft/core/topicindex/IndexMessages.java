@@ -9,7 +9,7 @@ import io.weft.protocol.wire.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What indexers ask of the root. Sets of buckets are the words of a {@link java.util.BitSet}. */
+/** What indexers and the root ask of each other. Sets of buckets are the words of a {@link java.util.BitSet}. */
 final class IndexMessages {
     private IndexMessages() {}
 
@@ -51,6 +51,10 @@ final class IndexMessages {
     @Tag(0x37D9A561)
     record RecordTrimPoint(long generation, long start, long trimNumber, long[] buckets, List<Stored> samples)
             implements Request<Done>, Upgrade.Format4 {}
+
+    /** The leader's question to a node's indexer. It fails unless there is one whose samples the disks take. */
+    @Tag(0x2B7E51C9)
+    record CheckStoring() implements Request<Done> {}
 
     /** Ends the numbering by position that an upgrade began with. */
     @Tag(0x58E4B70C)

@@ -118,6 +118,10 @@ final class Indexer {
         return deltaBytes() + samples.memoryBytes();
     }
 
+    boolean canStore() {
+        return !sampler.isStuck();
+    }
+
     /** Someone waits for a position. */
     void hurry() {
         feed.hurry();

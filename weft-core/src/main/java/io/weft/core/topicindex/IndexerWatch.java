@@ -4,13 +4,16 @@ import io.weft.core.root.Leadership;
 import io.weft.core.root.RootState;
 import io.weft.core.topic.TopicRegistry;
 import io.weft.core.topicindex.IndexMessages.BeginOffsets;
+import io.weft.core.topicindex.IndexMessages.CheckStoring;
 import io.weft.core.view.Member;
 import io.weft.protocol.net.OneCall;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.topicindex.AskPlaces;
+import io.weft.protocol.wire.Request;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +49,14 @@ final class IndexerWatch {
         return failedChecks < 2 ? List.of() : late;
     }
 
+    void checkStoring(Consumer<Boolean> onChecked) {
+        List<Member> owners = owners();
+        ask(
+                owners,
+                new CheckStoring(),
+                answered -> onChecked.accept(!owners.isEmpty() && answered.size() == owners.size()));
+    }
+
     private void onTick() {
         boolean isDue = !plan.get().hasOffsets() || (++ticks >= PAUSE_TICKS && root.end() > confirmedEnd);
         if (checking || !isDue || !TopicRegistry.isAdopted(root.view())) {
@@ -54,18 +65,27 @@ final class IndexerWatch {
         checking = true;
         ticks = 0;
         long end = root.end();
-        List<Member> owners = root.view().shards().stream()
+        List<Member> owners = owners();
+        ask(owners, new AskPlaces(end, List.of()), answered -> onChecked(end, owners, answered));
+    }
+
+    private List<Member> owners() {
+        return root.view().shards().stream()
                 .map(shard -> root.view().members().get(shard.node()))
                 .filter(Objects::nonNull)
                 .distinct()
                 .toList();
+    }
+
+    /** {@code onAnswered} gets the addresses of those that have answered in time. */
+    private <R> void ask(List<Member> owners, Request<R> request, Consumer<Set<String>> onAnswered) {
         OneCall.sendToAll(
                 leadership.loop(),
                 owners.stream().map(Member::address).toList(),
                 Service.TOPIC_INDEX,
-                new AskPlaces(end, List.of()),
+                request,
                 Indexer.PATIENCE_NS,
-                answered -> onChecked(end, owners, answered.keySet()));
+                answers -> onAnswered.accept(answers.keySet()));
     }
 
     private void onChecked(long end, List<Member> owners, Set<String> answered) {

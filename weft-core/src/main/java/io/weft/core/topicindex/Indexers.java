@@ -8,6 +8,7 @@ import io.weft.core.host.Setting;
 import io.weft.core.index.LocalIndex;
 import io.weft.core.timeline.Lineage;
 import io.weft.core.topic.TopicRegistry;
+import io.weft.core.topicindex.IndexMessages.CheckStoring;
 import io.weft.core.topicindex.IndexMessages.IndexState;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.Member;
@@ -25,6 +26,7 @@ import io.weft.protocol.topicindex.AskIndexers.Owners;
 import io.weft.protocol.topicindex.AskPlaces;
 import io.weft.protocol.topicindex.AskPlaces.Answers;
 import io.weft.protocol.topicindex.TopicIndexClient;
+import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import java.util.BitSet;
 import java.util.List;
@@ -101,7 +103,8 @@ public final class Indexers {
                 .register(host.metrics());
         Routes routes = new Routes()
                 .limitRequests(Questions.MAX_REQUEST_BYTES, host.memory().share(MemoryUse.REQUESTS))
-                .onRequest(AskPlaces.class, this::onAsked);
+                .onRequest(AskPlaces.class, this::onAsked)
+                .onRequest(CheckStoring.class, this::onChecked);
         host.serve(Service.TOPIC_INDEX, List.of(new Host.Lane(cluster.loop(), routes)));
         cluster.onChange(this::onChange);
         onChange();
@@ -114,6 +117,14 @@ public final class Indexers {
             reply.fail(ELSEWHERE);
         } else {
             questions.add(request, reply, root);
+        }
+    }
+
+    private void onChecked(CheckStoring request, Reply<Done> reply) {
+        if (indexer != null && indexer.canStore()) {
+            reply.send(new Done());
+        } else {
+            reply.fail(Failure.Code.UNAVAILABLE, "the topic index cannot store its counts");
         }
     }
 

@@ -49,6 +49,7 @@ final class Sampler {
     private final Map<Long, CompletableFuture<RecordRef>> appended = new HashMap<>();
     private long nextToken;
     private long writtenBytes;
+    private long lastStoredNs;
     private boolean closed;
 
     /** With the number and the position of its {@link Link}. */
@@ -74,6 +75,11 @@ final class Sampler {
     /** Of all samples so far. */
     long writtenBytes() {
         return writtenBytes;
+    }
+
+    /** Whether samples have waited for the disks for far longer than a write takes. */
+    boolean isStuck() {
+        return !appended.isEmpty() && cluster.loop().nowNs() - lastStoredNs > Indexer.PATIENCE_NS * 3 / 4;
     }
 
     /** Takes each bucket out of the delta in the moment in which its new sample counts. After a failure, call it again. */
@@ -214,12 +220,14 @@ final class Sampler {
             return CompletableFuture.failedFuture(new Steps.Stopped(Indexer.STOPPED));
         }
         CompletableFuture<RecordRef> stored = new CompletableFuture<>();
+        lastStoredNs = appended.isEmpty() ? cluster.loop().nowNs() : lastStoredNs;
         appended.put(++nextToken, stored);
         ByteBuf encoded = next.sample.encode();
         writtenBytes += encoded.readableBytes();
         storedBytes.increment(encoded.readableBytes());
         writer.append(encoded, nextToken);
         return stored.thenApply(ref -> {
+            lastStoredNs = cluster.loop().nowNs();
             samples.put(ref, next.sample);
             return new Stored(next.bucket, new Link(next.number, next.position, ref));
         });

@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -79,6 +80,24 @@ public final class TopicIndex implements RootPart {
     /** For the leader: the nearest position up to this one at which all indexers probably have samples, so that a trim needs no replay. */
     public long sampledAtOrBelow(long position) {
         return position & -Arrays.stream(strides).reduce(1, Math::max);
+    }
+
+    /** For the leader: finds out whether every indexer runs, and the disks take what it stores. */
+    public void checkStoring(Consumer<Boolean> onChecked) {
+        Objects.requireNonNull(watch).checkStoring(onChecked);
+    }
+
+    /** Until then Kafka's listeners do not ask the index, and know only what an earlier release has trimmed. */
+    public boolean hasOffsets() {
+        return plan.hasOffsets();
+    }
+
+    /** From a command: ends an upgrade's numbering by position. Listeners then wait for the indexers, if those are still behind. */
+    public void beginOffsets() {
+        if (!plan.hasOffsets()) {
+            set(plan.withNumbering(Numbering.DENSE.plus(0, root.end())));
+            root.markEpoch();
+        }
     }
 
     /** The position that was last wanted. It means nothing unless it is above the log's start. */
@@ -138,10 +157,7 @@ public final class TopicIndex implements RootPart {
         requests.command(RecordSamples.class, this::record);
         requests.command(RecordTrimPoint.class, this::record);
         requests.command(BeginOffsets.class, command -> {
-            if (!plan.hasOffsets()) {
-                set(plan.withNumbering(Numbering.DENSE.plus(0, root.end())));
-                root.markEpoch();
-            }
+            beginOffsets();
             return new Done();
         });
     }

@@ -26,7 +26,6 @@ class RecreatedTopicTest {
 
     @BeforeEach
     void createTopic() {
-        cluster.await(cluster.await(client.publisher().openAsync()).publish("other", new byte[1]));
         create(5);
     }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.weft.client.GroupInfo;
 import io.weft.client.KafkaGroups;
 import io.weft.client.Lag;
+import io.weft.client.Publisher;
 import io.weft.client.TopicTotal;
 import io.weft.client.TrimmedException;
 import io.weft.client.Weft;
@@ -93,6 +94,32 @@ class TrimInAnUpgradeTest {
                         }
                     });
         }
+    }
+
+    @Test
+    void soIsTheLossOfOneWhoseCommitItHadPassed() {
+        start();
+        cluster.await(weft.log().topicTotalsAsync());
+        long offset = stored.messages().stream()
+                .filter(message -> message.topic().equals("gone"))
+                .mapToLong(message -> message.position() + 1)
+                .max()
+                .orElseThrow();
+        cluster.await(weft.groups()
+                .commitOffsetsAsync(
+                        "quiet",
+                        cluster.await(weft.groups().fenceAsync("quiet")),
+                        Map.of(
+                                KafkaGroups.IDLE,
+                                new GroupInfo.Offset(0, ""),
+                                "gone/0",
+                                new GroupInfo.Offset(offset, ""))));
+        Publisher publisher = cluster.await(weft.publisher().openAsync());
+        long last = cluster.await(publisher.publish("gone", 0, 0, null, List.of(), null));
+
+        cluster.await(weft.admin().trim(last + 1));
+
+        assertThat(lag("quiet")).isEqualTo(new Lag(0, true, Map.of("gone/0", 0L), 1, true));
     }
 
     @Test

@@ -153,9 +153,28 @@ class TrimTest {
         rig.assertLossesAreExact();
     }
 
+    @Test
+    void theTrimOfAFullLogWaitsForIndexersThatAreOnlySlow() {
+        rig.start().publish(3_000, 2_000);
+        rig.run(2_000);
+        rig.fillDisks(3 << 20);
+        cluster.world()
+                .network()
+                .intercept(frame ->
+                        frame.type() == FrameType.FETCH ? Verdict.delay(Duration.ofSeconds(20)) : Verdict.DELIVER);
+
+        CompletableFuture<Long> trim = rig.weft().admin().trim(2_002).exceptionally(accepted -> 0L);
+        rig.run(15_000);
+        cluster.world().network().intercept(frame -> Verdict.DELIVER);
+
+        cluster.await(trim);
+        cluster.awaitStatus("there is room", report -> report.ready() && report.start() == 2_002);
+        rig.assertLossesAreExact();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void soAreDisksWithoutAByteForTheIndex(boolean byAdmin) {
+    void disksWithoutAByteForTheIndexAreTrimmedToo(boolean byAdmin) {
         rig.start().publish(6_000, 2_000);
         rig.run(15_000);
         rig.fillDisks(0);

@@ -1,0 +1,139 @@
+package io.weft.testing.kafka;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.client.Admin;
+import io.weft.client.Publisher;
+import io.weft.protocol.net.Service;
+import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.formats.StoredKafkaCluster;
+import io.weft.testing.formats.StoredKafkaCluster.Stored;
+import io.weft.testing.kafka.SimFetching.Connection;
+import io.weft.testing.kafka.SimFetching.Fetched;
+import io.weft.testing.kafka.SimFetching.Seen;
+import io.weft.testing.sim.SimNetwork.Verdict;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Whichever way a record is trimmed, a consumer that had yet to read it is told. */
+class KafkaTrimsTest {
+    private static final TopicPartition WORK = new TopicPartition("work", 0);
+
+    private SimCluster cluster;
+    private Admin admin;
+    private Connection consumer;
+
+    @Test
+    void amongTensOfThousandsOfPartitionsTheEarliestOffsetIsExact() {
+        connect(new SimCluster(1, 1).start());
+        IntStream.range(0, 8).forEach(i -> cluster.await(admin.topics().create("wide-" + i, 4096, Map.of())));
+        cluster.await(admin.topics().create("work", 4096, Map.of()));
+        List<Long> positions = publishAmongOthers(200);
+
+        cluster.await(admin.trim(positions.get(103)));
+
+        assertThat(fetch(WORK, 102))
+                .extracting(Fetched::error, Fetched::earliest)
+                .containsExactly(Errors.OFFSET_OUT_OF_RANGE, 103L);
+        assertThat(fetch(WORK, 103).records().get(0).position()).isEqualTo(positions.get(103));
+    }
+
+    /** The offsets are those that consumers had before the forced trim made them jump. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 12, 30})
+    void afterAForcedTrimAndTheNextNoOffsetSkipsARecord(int trimmed) {
+        connect(new SimCluster(1, 1).start());
+        cluster.await(admin.topics().create("work", 1, Map.of()));
+        List<Long> positions = publishAmongOthers(40);
+
+        assertNoneSkips(positions, cluster.await(admin.forceTrim(positions.get(trimmed))));
+        assertNoneSkips(positions, cluster.await(admin.trim(positions.get(trimmed + 5))));
+    }
+
+    @Test
+    void everyRecordThatRelease3TrimmedIsOutOfRange() throws IOException {
+        StoredKafkaCluster stored = new StoredKafkaCluster();
+        connect(stored.load().start());
+        cluster.await(cluster.client("app").log().topicTotalsAsync());
+
+        assertThat(stored.messages().subList(0, (int) stored.start()))
+                .filteredOn(message -> StoredKafkaCluster.PARTITIONS.containsKey(message.topic()))
+                .isNotEmpty()
+                .allMatch(message -> fetch(message).error() == Errors.OFFSET_OUT_OF_RANGE);
+    }
+
+    /** The leader does not hear that they have, so listeners still know only what the earlier release trimmed. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soIsOneThatIsTrimmedBeforeTheIndexersHaveCaughtUpWithAnUpgrade(boolean forced) throws IOException {
+        StoredKafkaCluster stored = new StoredKafkaCluster();
+        cluster = stored.load();
+        cluster.world()
+                .network()
+                .intercept(frame -> frame.service() == Service.TOPIC_INDEX ? Verdict.DROP : Verdict.DELIVER);
+        connect(cluster.start());
+        cluster.world().run(ofSeconds(2));
+        long end = stored.messages().size();
+        Stored last = stored.messages().stream()
+                .filter(message -> message.topic().equals("orders"))
+                .reduce((earlier, later) -> later)
+                .orElseThrow();
+
+        (forced ? admin.forceTrim(end) : admin.trim(end)).exceptionally(waits -> 0L);
+        cluster.world().run(ofSeconds(20));
+
+        Fetched early = fetch(last);
+        assertThat(early.error() != Errors.NONE || !early.records().isEmpty())
+                .as("%s", early)
+                .isTrue();
+        cluster.world().network().intercept(frame -> Verdict.DELIVER);
+        cluster.awaitStatus("it is trimmed", report -> report.start() == end);
+        assertThat(fetch(last).error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+    }
+
+    private void assertNoneSkips(List<Long> positions, long start) {
+        for (int offset = 0; offset < positions.size(); offset++) {
+            Fetched fetched = fetch(WORK, offset);
+            if (positions.get(offset) < start || fetched.error() != Errors.NONE) {
+                assertThat(fetched.error()).as("offset %d", offset).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+                assertThat(fetch(WORK, fetched.earliest()).records().get(0).position())
+                        .isEqualTo(start);
+            } else {
+                assertThat(fetched.records()).extracting(Seen::position).contains(positions.get(offset));
+            }
+        }
+    }
+
+    private void connect(SimCluster started) {
+        cluster = started;
+        admin = cluster.client("operator").admin();
+        consumer = new SimFetching(cluster, 1).connect();
+    }
+
+    private List<Long> publishAmongOthers(int count) {
+        Publisher publisher = cluster.await(cluster.client("app").publisher().openAsync());
+        return IntStream.range(0, count)
+                .mapToObj(i -> {
+                    publisher.publish("others", new byte[1]);
+                    return cluster.await(publisher.publish(WORK.topic(), 0, 0, null, List.of(), new byte[1]));
+                })
+                .toList();
+    }
+
+    private Fetched fetch(Stored message) {
+        return fetch(new TopicPartition(message.topic(), message.partition()), message.position());
+    }
+
+    private Fetched fetch(TopicPartition partition, long offset) {
+        return cluster.await(consumer.fetch(Map.of(partition, offset), 1 << 20, 2000))
+                .get(0);
+    }
+}
