@@ -90,8 +90,23 @@ the collapse above ran by itself. Twelve uneven brokers show the same shape in t
 We had guessed that a client could tell a dead broker from a full link in time. In a flood it cannot: a ping took seconds, and there were thousands of false alarms
 in each run, as there still are. What helps is that an alarm costs nothing. The resend needs another broker's word, and the first broker keeps the batch if it speaks before that.
 
+## On real processes
+
+The pause of 4 s that never ended now drains at 43,000 to 48,000 messages a second, with none lost. 128 messages of 8 MB pass a link that needs 8.2 s in 8.7 s.
+[Performance](../docs/performance.md#overload-on-thin-links) has the other cases. Where links are no limit, on five nodes of one 32-core machine with `bench/point --rates 6400,0`, in turn:
+
+| Commit | Ack p50 at 6,400/s, ms | Peak, thousand/s |
+| --- | --- | --- |
+| 0.3 | 2.8, 2.8, 6.0 | 797, 765, 468 |
+| `7071faa9`, with credit and the topic index | 3.0, 3.4, 9.0 | 653, 721, 411 |
+| `c6d819f1`, just before credit, on another host | 3.1, 3.6, 3.7 | 314, 208, 515 |
+| `47218adb`, credit, on that host | 3.6, 3.5 | 653, 516 |
+
+The first host was short of processors in its third pair, and the first run of the last row passed its limit of 45 s. So the median is higher than in 0.3, and these few runs show no part of that to be credit's.
+
 ## What it costs
 
+- A Kafka listener is one connection, so beside Weft's clients all of its producers together get one share. Twenty beside twenty got a quarter of their due.
 - A crowd with large batches pays a round trip at any load: with a pool of 2 MB, more than 128 connections that send 64 KiB.
 - In overload a quiet publisher's p99 is 45 to 53 ms in `FlowControlTest`, where it was 45, and the cluster carries 0.94 of its links where it carried 0.96.
 - A client of release 0.3 uploads unasked. If it has waited nearly all of its timeout by then, it gives up a batch that lies unread, and those bytes are wasted.
