@@ -44,6 +44,7 @@ final class Replays {
     private final DigestFeeds feeds;
     private final Counter replayed;
     private final OncePerTurn startNext;
+    private final ReadPatience patience = new ReadPatience();
     private final List<Job> waiting = new ArrayList<>();
     private @Nullable Pass running;
     private boolean closed;
@@ -234,6 +235,8 @@ final class Replays {
 
         private final DigestFeed feed;
         private final Loop.Timer watch;
+        private final long begunNs = loop.nowNs();
+        private final long allowedNs = patience.ns();
         private long watchedPosition;
 
         /** The jobs are in the order of their beginnings. */
@@ -248,7 +251,7 @@ final class Replays {
             }
             this.watchedPosition = jobs.get(0).from;
             this.feed = feeds.open(watchedPosition, buckets::get, this::needsRows, this::pull);
-            this.watch = loop.every(Indexer.PATIENCE_NS, () -> {
+            this.watch = loop.every(allowedNs, () -> {
                 if (feed.position() == watchedPosition) {
                     end(UNREADABLE);
                 }
@@ -327,6 +330,7 @@ final class Replays {
             running = null;
             feed.close();
             watch.cancel();
+            patience.onEnded(allowedNs, loop.nowNs() - begunNs, cause.equals(UNREADABLE));
             jobs.stream()
                     .filter(job -> !job.result.isDone())
                     .forEach(job -> Steps.failing(job.result).accept(cause));

@@ -30,6 +30,7 @@ final class Samples {
 
     private final Loop loop;
     private final Fetcher fetcher;
+    private final ReadPatience patience = new ReadPatience();
     private final long mostBytes;
     private final Map<RecordRef, Sample> cached = new LinkedHashMap<>(16, 0.75f, true);
     private final Map<RecordRef, CompletableFuture<Sample>> awaited = new HashMap<>();
@@ -105,7 +106,13 @@ final class Samples {
         while (!closed && !queued.isEmpty() && fetchingBytes * EXPANSION < mostBytes) {
             RecordRef ref = queued.remove();
             fetchingBytes += ref.length();
-            Steps.fetch(loop, fetcher, ref, ref.length(), Indexer.PATIENCE_NS)
+            long begunNs = loop.nowNs();
+            long allowedNs = patience.ns();
+            Steps.fetch(loop, fetcher, ref, ref.length(), allowedNs)
+                    .whenComplete((record, thrown) -> {
+                        long tookNs = loop.nowNs() - begunNs;
+                        patience.onEnded(allowedNs, tookNs, tookNs >= allowedNs);
+                    })
                     .thenApply(record -> Sample.decode(record.skipBytes(Records.HEADER_BYTES)))
                     .whenComplete((sample, thrown) -> onFetched(ref, sample, thrown));
         }
