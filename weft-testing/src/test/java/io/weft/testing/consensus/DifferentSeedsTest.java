@@ -8,9 +8,11 @@ import io.weft.client.Publisher;
 import io.weft.client.Weft;
 import io.weft.testing.cluster.SimCluster;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -89,6 +91,10 @@ class DifferentSeedsTest {
         List.of(1, 2, 3).forEach(cluster::start);
 
         assertThat(publishAt(cluster, 1, 4)).doesNotHaveDuplicates();
+        assertThat(Stream.of(1, 2, 4, 5)
+                        .map(node -> cluster.machine(node).host().haltReason())
+                        .filter(Objects::nonNull))
+                .allMatch(reason -> reason.contains("give this node another node.id"));
     }
 
     @Test

@@ -132,18 +132,21 @@ public final class StoredCluster {
     }
 
     /** Nodes that have these files and are not running. */
-    public static SimCluster load(SortedMap<String, byte[]> files) throws IOException {
+    public static SimCluster load(Map<String, byte[]> files) throws IOException {
         SimCluster cluster = newCluster();
         for (Map.Entry<String, byte[]> stored : files.entrySet()) {
             String[] nodeAndPath = stored.getKey().split("/", 2);
-            SimDisk disk = cluster.machine(Integer.parseInt(nodeAndPath[0])).disk();
-            try (Disk.File file = open(disk, nodeAndPath[1])) {
-                file.write(0, Unpooled.wrappedBuffer(stored.getValue()));
-                file.sync();
-            }
-            folderOf(disk, nodeAndPath[1]).syncFolder();
+            put(cluster.machine(Integer.parseInt(nodeAndPath[0])).disk(), nodeAndPath[1], stored.getValue());
         }
         return cluster;
+    }
+
+    public static void put(SimDisk disk, String path, byte[] bytes) throws IOException {
+        try (Disk.File file = open(disk, path)) {
+            file.write(0, Unpooled.wrappedBuffer(bytes));
+            file.sync();
+        }
+        folderOf(disk, path).syncFolder();
     }
 
     /** Checks that everything is there, and that the log goes on. */

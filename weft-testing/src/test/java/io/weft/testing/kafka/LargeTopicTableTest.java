@@ -10,6 +10,9 @@ import io.weft.kafka.topic.TopicRequests;
 import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.topic.Topic;
+import io.weft.protocol.topicindex.AskPlaces;
+import io.weft.protocol.topicindex.AskPlaces.Question;
+import io.weft.protocol.topicindex.Lookup;
 import io.weft.testing.cluster.SimCluster;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +54,22 @@ class LargeTopicTableTest {
         TopicTable another = startListener();
         cluster.await(another.refresh());
         assertThat(another.all()).extracting(Topic::name).isEqualTo(names(0, MOST));
+    }
+
+    @Test
+    void aQuestionAboutManyLongNamesIsAnswered() {
+        start();
+        Weft client = cluster.client("operator");
+        cluster.await(client.admin().topics().create(name(0), 2, Map.of()));
+        List<Question> questions = names(0, 20_000).stream()
+                .map(name -> new Question(name, List.of(Lookup.end(0))))
+                .toList();
+
+        assertThat(cluster.await(client.log().placesAsync(AskPlaces.FRESH, questions))
+                        .orElseThrow())
+                .hasSize(20_000)
+                .filteredOn(answer -> answer.topicVersion() >= 0)
+                .hasSize(1);
     }
 
     private void start() {

@@ -20,6 +20,7 @@ import io.weft.protocol.admin.AdminMessages.MoveShard;
 import io.weft.protocol.admin.AdminMessages.Remove;
 import io.weft.protocol.admin.AdminMessages.Reshard;
 import io.weft.protocol.admin.AdminMessages.Trim;
+import io.weft.protocol.admin.DeleteTopics;
 import io.weft.protocol.admin.SettingsMessages.ChangeSettings;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.group.GroupMessages;
@@ -93,10 +94,9 @@ class LateCopiesTest {
 
     /**
      * The first only wraps others. A recovery ends the history, and with it every client: see {@code LossRecoveryTest}. Consent to a
-     * cold start is in {@link LateConsentTest}. {@code UseTopics} does what a late message would, and {@code DeleteTopics} is in {@code TopicDeletionTest}.
+     * cold start is in {@link LateConsentTest}. {@code UseTopics} does what a late message would.
      */
-    private static final Set<String> WITHOUT_A_CASE =
-            Set.of("ChangeCluster", "UseTopics", "DeleteTopics", "PlanRecovery", "RecoverAt");
+    private static final Set<String> WITHOUT_A_CASE = Set.of("ChangeCluster", "UseTopics", "PlanRecovery", "RecoverAt");
 
     /** {@code call} sends the requests, and {@code later} does what they must not undo. */
     record Case(String name, List<Class<?>> requests, Consumer<Operator> call, Consumer<Operator> later) {
@@ -162,6 +162,16 @@ class LateCopiesTest {
                         o -> {
                             createKafkaTopic(o, 4);
                             assertThat(o.await(o.admin.deleteEmptyTopics(List.of("clicks"))))
+                                    .containsExactly("clicks");
+                        },
+                        o -> createKafkaTopic(o, 8)),
+                new Case(
+                        "the same deletion by a client of release 0.3",
+                        List.of(DeleteTopics.class),
+                        o -> {
+                            createKafkaTopic(o, 4);
+                            assertThat(o.await(o.admin.change(new DeleteTopics(List.of("clicks"), 7, false)))
+                                            .deleted())
                                     .containsExactly("clicks");
                         },
                         o -> createKafkaTopic(o, 8)));

@@ -122,13 +122,24 @@ class MemberModelTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void orderlyMembersSeeEachMessageOnce(long seed) {
+        driveOrderlyMembers(seed, OrderlyMember.Style.EACH_RECEIPT.ordinal());
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void alsoIfSomeCommitEachReceipt(long seed) {
+        driveOrderlyMembers(seed, OrderlyMember.Style.values().length);
+    }
+
+    /** They use the first so many styles. */
+    private void driveOrderlyMembers(long seed, int styles) {
         start(seed);
         List<Long> seen = new ArrayList<>();
         List<OrderlyMember> all = new ArrayList<>();
         List<OrderlyMember> members = new ArrayList<>();
         for (int step = 0; step < 40; step++) {
             if (members.size() < 2 || (members.size() < 5 && random.nextBoolean())) {
-                OrderlyMember.Style style = OrderlyMember.Style.values()[random.nextInt(6)];
+                OrderlyMember.Style style = OrderlyMember.Style.values()[random.nextInt(styles)];
                 int longestMs = random.nextBoolean() ? 20 : 900;
                 members.add(new OrderlyMember(scene, "m-" + step, style, () -> 1 + random.nextInt(longestMs), seen));
                 all.add(members.get(members.size() - 1));

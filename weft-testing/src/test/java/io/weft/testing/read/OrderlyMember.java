@@ -17,8 +17,8 @@ final class OrderlyMember implements GroupListener {
         EACH_MESSAGE,
         LAST_OF_EACH_POLL,
         IN_THE_HANDLER,
-        EACH_RECEIPT,
-        WHEN_REVOKED
+        WHEN_REVOKED,
+        EACH_RECEIPT
     }
 
     final Reader reader;

@@ -33,6 +33,36 @@ class CountsAfterFaultsTest {
     }
 
     @Test
+    void aTopicsTotalTakesInWhatKilledBrokersHadNotReported() {
+        publishAndKillBrokers();
+        cluster.await(weft.log().topicTotalsAsync());
+        cluster.world().run(ofSeconds(10));
+
+        assertThat(cluster.await(weft.log().topicTotalsAsync())).containsEntry("orders", 1000L);
+    }
+
+    @Test
+    void aTopicsTotalKeepsWhatWasTrimmedBeforeAnybodyAsked() {
+        publishAndKillBrokers();
+        cluster.await(weft.admin().trim(1000));
+        cluster.await(weft.log().topicTotalsAsync());
+        cluster.world().run(ofSeconds(10));
+
+        assertThat(cluster.await(weft.log().topicTotalsAsync())).containsEntry("orders", 1000L);
+    }
+
+    @Test
+    void aTopicsTotalKeepsWhatALoweredLimitTook() {
+        cluster.await(weft.admin().changeSettings(Map.of("retention.time", "100s")));
+        publishAndKillBrokers();
+        cluster.world().run(ofSeconds(40));
+        cluster.await(weft.admin().changeSettings(Map.of("retention.time", "1s")));
+        cluster.world().run(ofSeconds(5));
+
+        assertThat(cluster.await(weft.log().topicTotalsAsync())).containsEntry("orders", 1000L);
+    }
+
+    @Test
     void aTopicsTotalKeepsWhatRetentionTookBeforeAnybodyAsked() {
         publishAndKillBrokers();
         cluster.await(weft.admin().changeSettings(Map.of("retention.time", "1s")));

@@ -200,7 +200,7 @@ class KeepingTest {
             rig.run(97);
             for (int node : rig.ids()) {
                 sums.merge(node, rig.machine(node).disk().usedBytes(), Long::sum);
-                assertThat(rig.machine(node).disk().usedBytes()).isBetween(400L << 10, 832L << 10);
+                assertThat(rig.machine(node).disk().usedBytes()).isBetween(400L << 10, 800L << 10);
             }
         }
         assertThat(sums.values()).allSatisfy(sum -> assertThat(sum / 40).isLessThan(768L << 10));
