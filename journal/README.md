@@ -291,6 +291,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its test an
 | [kafkajs-and-sarama-share-a-writer](kafkajs-and-sarama-share-a-writer.md) | kafkajs and sarama with one client id fenced each other |
 | [kafkajs-large-send-fails-unclearly](kafkajs-large-send-fails-unclearly.md) | A send of kafkajs above 32 MiB failed late, with a connection error |
 | [kafkajs-overtaken-retry-stored-twice](kafkajs-overtaken-retry-stored-twice.md) | An idempotent kafkajs stored a retry twice if another send had overtaken it |
+| [kafkajs-stuck-at-starting-listener](kafkajs-stuck-at-starting-listener.md) | kafkajs never recovered from a listener that had yet to reach its cluster |
 | [kleads-deleted-topic-skips-untold](kleads-deleted-topic-skips-untold.md) | After a topic is deleted and made again, a Kafka consumer passes its unread, trimmed records untold |
 | [kleads-describe-configs-stops-nodes](kleads-describe-configs-stops-nodes.md) | One Kafka request of legal size stopped the node that got it |
 | [kleads-header-name-changed](kleads-header-name-changed.md) | A header's name that was not UTF-8 was acknowledged and stored changed |

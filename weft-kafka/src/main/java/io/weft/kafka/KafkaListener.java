@@ -25,7 +25,9 @@ import io.weft.protocol.net.netty.Tls;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
@@ -45,6 +47,10 @@ import org.slf4j.LoggerFactory;
 public final class KafkaListener {
     private static final Logger LOG = LoggerFactory.getLogger(KafkaListener.class);
     private static final long ACCEPT_PAUSE_NS = 200_000_000;
+    private static final long EARLY_WAIT_NS = 1_500_000_000L;
+
+    /** Beyond so many, a connection that comes before the cluster has answered is closed at once. */
+    private static final int MAX_EARLY = 128;
 
     private final Options options;
     private final NettyLoop controlLoop;
@@ -54,6 +60,7 @@ public final class KafkaListener {
     private final Channel socket = Sockets.newServerSocket();
     private final AtomicInteger connections = new AtomicInteger();
     private final Lobby lobby;
+    private final Set<Channel> early = new LinkedHashSet<>();
     private int nextLane;
 
     /**
@@ -102,8 +109,6 @@ public final class KafkaListener {
         MemoryShare producers = options.memory().share(MemoryUse.KAFKA_PRODUCERS);
         writers = new PartitionWriters(lanes.stream().map(Lane::producing).toList(), producers);
         socket.pipeline().addLast(new Acceptor());
-        // A connection's age is told by the log's end, so the first ones wait in the backlog until that is known.
-        socket.config().setAutoRead(false);
         controlLoop.eventLoop().register(socket).syncUninterruptibly();
         ChannelFuture bound = socket.bind(options.bind()).awaitUninterruptibly();
         if (!bound.isSuccess()) {
@@ -114,11 +119,42 @@ public final class KafkaListener {
                             + ". Stop what uses it, or set another kafka.port",
                     bound.cause());
         }
-        control.contact.first().thenRun(() -> socket.config().setAutoRead(true));
+        control.contact.first().thenRunAsync(() -> List.copyOf(early).forEach(this::endWait), controlLoop);
     }
 
     public int connections() {
         return connections.get();
+    }
+
+    /**
+     * A connection's age is told by the log's end, so the first ones wait until that is known. They are turned away before a
+     * client would time out, since kafkajs never uses a broker again whose first request has.
+     */
+    private void admit(Channel channel) {
+        if (control.contact.first().isDone() || early.size() == MAX_EARLY) {
+            acceptOrClose(channel);
+        } else {
+            early.add(channel);
+            controlLoop.schedule(EARLY_WAIT_NS, () -> endWait(channel));
+        }
+    }
+
+    private void endWait(Channel channel) {
+        if (early.remove(channel)) {
+            acceptOrClose(channel);
+        }
+    }
+
+    private void acceptOrClose(Channel channel) {
+        try {
+            if (control.contact.first().isDone()) {
+                accept(channel);
+                return;
+            }
+        } catch (RuntimeException e) {
+            LOG.info("Cannot set up a Kafka connection: {}", e.toString());
+        }
+        controlLoop.eventLoop().register(channel).addListener(ChannelFutureListener.CLOSE);
     }
 
     private void accept(Channel channel) {
@@ -148,13 +184,7 @@ public final class KafkaListener {
     private final class Acceptor extends ChannelInboundHandlerAdapter {
         @Override
         public void channelRead(ChannelHandlerContext context, Object message) {
-            Channel channel = (Channel) message;
-            try {
-                accept(channel);
-            } catch (RuntimeException e) {
-                LOG.info("Cannot set up a Kafka connection: {}", e.toString());
-                controlLoop.eventLoop().register(channel).addListener(ChannelFutureListener.CLOSE);
-            }
+            admit((Channel) message);
         }
 
         @Override

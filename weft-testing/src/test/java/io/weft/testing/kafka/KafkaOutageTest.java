@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.weft.cli.local.Layout;
 import io.weft.client.GroupInfo.Offset;
 import io.weft.protocol.front.Buckets;
+import java.net.ConnectException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -78,6 +79,25 @@ class KafkaOutageTest extends OnThreeListeners {
             }
         }
         assertThat(cluster.values("healed")).hasSize(3);
+    }
+
+    /** kafkajs never uses a broker again whose first request has timed out. */
+    @Test
+    void soDoesOneThatHasYetToReachItsCluster(@TempDir Path folder) throws Exception {
+        try (KafkaCluster stopped = new KafkaCluster(folder, 3, false)) {
+            stopped.nodes.down();
+            stopped.nodes.node(1).start();
+
+            for (int tenths = 0; ; tenths++) {
+                try (Line early = new Line(stopped.port(1))) {
+                    assertThat(early.isClosedByListener()).isTrue();
+                    return;
+                } catch (ConnectException e) {
+                    assertThat(tenths).as("it listens").isLessThan(600);
+                    Thread.sleep(100);
+                }
+            }
+        }
     }
 
     /** The root answers, so the listener keeps its clients, but no shard does. */
