@@ -53,7 +53,7 @@ final class Framer {
     private final RequestQueue queue;
     private final Client client;
     private final ArrayDeque<ByteBuf> unread = new ArrayDeque<>();
-    private final RequestQueue.Place place = new RequestQueue.Place(this::onAdmitted);
+    private final RequestQueue.Place place;
     private final Pace pace = new Pace();
     private long head;
     private int headBytes;
@@ -78,6 +78,7 @@ final class Framer {
         this.lane = lane;
         this.queue = lane.requests();
         this.client = client;
+        this.place = new RequestQueue.Place(lane.loop(), this::onAdmitted);
         channel.config().setRecvByteBufAllocator(new Reads().maxMessagesPerRead(READS_PER_TURN));
     }
 
@@ -216,6 +217,7 @@ final class Framer {
     }
 
     private void handOver(ByteBuf bytes, boolean tooLarge) {
+        queue.onArrived(place);
         setInService(isProduce());
         Request request = new Request(bytes, inService, waitedNs);
         inService = false;
@@ -244,8 +246,7 @@ final class Framer {
         }
         tickedFrame = request;
         stillTicks = request == null || pace.hasMoved(receivedBytes) ? 0 : stillTicks + 1;
-        boolean isWanted = queue.memory().freeBytes() <= 0 && queue.isAwaited();
-        if (pace.isTooSlow(receivedBytes, request == null ? 0 : request.capacity(), isWanted)
+        if (pace.isTooSlow(receivedBytes, request == null ? 0 : request.capacity(), queue.isMemoryAwaited())
                 || stillTicks > MOST_STILL_TICKS) {
             client.abort(new IOException("a request stood still half sent, or came too slowly"));
         }

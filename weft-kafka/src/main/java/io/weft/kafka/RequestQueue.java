@@ -1,6 +1,10 @@
 package io.weft.kafka;
 
 import io.weft.kafka.common.Budget;
+import io.weft.protocol.memory.PeerSpeed;
+import io.weft.protocol.memory.Reservation;
+import io.weft.protocol.memory.Turns;
+import io.weft.protocol.net.FlowControl;
 import io.weft.protocol.net.Loop;
 import java.util.Comparator;
 import java.util.TreeSet;
@@ -12,6 +16,9 @@ import java.util.TreeSet;
  * <p>A request is read once it has room in memory, and the cluster has less to store than it gets done in two seconds. A longer
  * queue would only make quiet clients wait behind busy ones. Connections that wait get equal numbers of bytes, by start-time
  * fair queueing, so one that sends little goes next.
+ *
+ * <p>A request holds its memory for as long as its client's link needs. So the one that is next also needs one of the {@link Turns}, which keep
+ * slow clients to a part of the memory. It steps aside until it has that.
  */
 final class RequestQueue {
     private static final long SECOND_NS = 1_000_000_000;
@@ -23,6 +30,7 @@ final class RequestQueue {
 
     private final Loop loop;
     private final Budget memory;
+    private final Turns turns;
     private final Runnable serve = this::serve;
     private final TreeSet<Place> waiting = new TreeSet<>(
             Comparator.<Place>comparingLong(place -> place.startTag).thenComparingLong(place -> place.number));
@@ -38,12 +46,15 @@ final class RequestQueue {
     /** One connection's place. It has at most one request waiting. */
     static final class Place {
         private final Runnable onAdmitted;
+        private final PeerSpeed speed;
+        private Reservation turn = Reservation.NONE;
         private long startTag;
         private long finishTag;
         private long number;
         private int bytes;
 
-        Place(Runnable onAdmitted) {
+        Place(Loop loop, Runnable onAdmitted) {
+            this.speed = new PeerSpeed(loop, loop::nowNs);
             this.onAdmitted = onAdmitted;
         }
     }
@@ -51,6 +62,7 @@ final class RequestQueue {
     RequestQueue(Loop loop, Budget memory) {
         this.loop = loop;
         this.memory = memory;
+        this.turns = memory.newTurns();
         this.secondEndNs = loop.nowNs();
     }
 
@@ -65,20 +77,39 @@ final class RequestQueue {
         place.number = arrivals++;
         place.bytes = bytes;
         if (waiting.isEmpty() && hasRoom()) {
-            take(place);
-            return true;
+            return take(place);
         }
-        waiting.add(place);
-        waitingBytes += bytes;
+        enqueue(place);
         return false;
     }
 
-    void leave(Place place) {
-        waitingBytes -= waiting.remove(place) ? place.bytes : 0;
+    /** The place's request is whole. */
+    void onArrived(Place place) {
+        place.turn.release();
+        place.turn = Reservation.NONE;
     }
 
-    boolean isAwaited() {
+    void leave(Place place) {
+        dequeue(place);
+        place.turn.cancel();
+    }
+
+    /** Whether others wait for the memory of requests that are arriving. */
+    boolean isMemoryAwaited() {
+        return turns.isAwaited() || (isAwaited() && memory.freeBytes() <= 0);
+    }
+
+    private boolean isAwaited() {
         return !waiting.isEmpty();
+    }
+
+    private void enqueue(Place place) {
+        waiting.add(place);
+        waitingBytes += place.bytes;
+    }
+
+    private void dequeue(Place place) {
+        waitingBytes -= waiting.remove(place) ? place.bytes : 0;
     }
 
     /** Counts the bytes of produce requests that are arriving quickly or being stored. It may be negative. */
@@ -118,18 +149,31 @@ final class RequestQueue {
         return inServiceBytes < WINDOW_SECONDS * bytesPerS() && memory.hasRoomOrElse(serve);
     }
 
-    private void take(Place place) {
-        virtualBytes = place.startTag;
+    /** Returns false if it must first wait for a turn. */
+    private boolean take(Place place) {
+        virtualBytes = Math.max(virtualBytes, place.startTag);
+        if (place.turn == Reservation.NONE && place.bytes > FlowControl.FREE_BYTES) {
+            Runnable onTurn = () -> {
+                enqueue(place);
+                serve();
+            };
+            place.turn = new Reservation(turns, place.speed, place.bytes, onTurn, ended -> {});
+            if (!place.turn.request()) {
+                return false;
+            }
+        }
         memory.take(place.bytes);
+        return true;
     }
 
     private void serve() {
         serving = false;
         while (isAwaited() && hasRoom()) {
             Place next = waiting.first();
-            leave(next);
-            take(next);
-            next.onAdmitted.run();
+            dequeue(next);
+            if (take(next)) {
+                next.onAdmitted.run();
+            }
         }
     }
 }

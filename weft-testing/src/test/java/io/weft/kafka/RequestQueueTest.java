@@ -52,10 +52,25 @@ class RequestQueueTest {
         assertThat(queue.throttleMs(Duration.ofMinutes(1).toNanos())).isBetween(2_500, 10_000);
     }
 
+    @Test
+    void aCrowdOnAThinLinkLeavesMemoryToAQuickClient() {
+        List<Sender> slow = IntStream.range(0, 400).mapToObj(i -> new Sender(900_000)).toList();
+        slow.forEach(sender -> sender.uploadNs = Duration.ofSeconds(50).toNanos());
+        slow.forEach(sender -> loop.execute(sender::send));
+        world.run(Duration.ofSeconds(1));
+        Sender quick = new Sender(200_000);
+        loop.execute(quick::send);
+        world.run(Duration.ofSeconds(20));
+
+        assertThat(quick.storedBytes).isGreaterThan(19_000_000);
+        world.runUntil("each slow one has had a turn", Duration.ofHours(1), () -> slow.stream().allMatch(sender -> sender.storedBytes > 0));
+    }
+
     private final class Sender {
         private final int bytes;
-        private final RequestQueue.Place place = new RequestQueue.Place(this::onAdmitted);
+        private final RequestQueue.Place place = new RequestQueue.Place(loop, this::onAdmitted);
         private long storedBytes;
+        private long uploadNs;
 
         Sender(int bytes) {
             this.bytes = bytes;
@@ -68,6 +83,15 @@ class RequestQueueTest {
         }
 
         private void onAdmitted() {
+            if (uploadNs == 0) {
+                onArrived();
+            } else {
+                loop.schedule(uploadNs, this::onArrived);
+            }
+        }
+
+        private void onArrived() {
+            queue.onArrived(place);
             queue.addInService(bytes);
             busyUntilNs = Math.max(busyUntilNs, loop.nowNs()) + bytes * NS_A_BYTE;
             loop.schedule(busyUntilNs - loop.nowNs(), () -> {

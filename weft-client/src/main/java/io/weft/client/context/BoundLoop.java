@@ -100,6 +100,11 @@ final class BoundLoop implements Loop {
         }
 
         @Override
+        public boolean mayBegin(FrameType type, int bodyBytes) {
+            return receiver.mayBegin(type, bodyBytes);
+        }
+
+        @Override
         public void onArriving() {
             receiver.onArriving();
         }

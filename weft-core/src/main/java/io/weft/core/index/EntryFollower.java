@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * reader gets its entries from a {@link TagScan}, and holes for the rest.
  */
 final class EntryFollower {
+    private static final int MOST_FRAME_BYTES = 32 << 10;
+
     private final Cluster cluster;
     private final Epochs epochs;
     private final LongSupplier firstKept;
@@ -38,6 +40,10 @@ final class EntryFollower {
     private long sentPosition;
     private long creditBytes;
     private @Nullable ByteBuf selected;
+
+    /** Where the frame that is being filled is cut. */
+    private long frameBytes;
+
     private boolean inPass;
     private boolean yielding;
     private boolean ended;
@@ -115,24 +121,26 @@ final class EntryFollower {
     /** Returns whether it takes part in a scan from a position. */
     boolean beginPass(long from) {
         inPass = position == from && canSend();
+        measureRoom();
         return inPass;
     }
 
-    /** Takes the entry at an index if it is in the pass, and returns whether that used up its credit. */
+    /** Takes the entry at an index if it is in the pass, and returns whether that used up its credit or filled its frame. */
     boolean offer(long first, ByteBuf bytes, int at) {
         if (!inPass) {
             return false;
         }
         int messages = Entries.messages(bytes, at);
+        ByteBuf frame = holesUpTo(first);
         writeSelected(
-                holesUpTo(first),
+                frame,
                 Entries.segment(bytes, at),
                 Entries.offset(bytes, at),
                 Entries.length(bytes, at),
                 messages);
         position = first + messages;
         sentPosition = position;
-        inPass = creditBytes > 0;
+        inPass = hasRoom(frame);
         return !inPass;
     }
 
@@ -144,11 +152,20 @@ final class EntryFollower {
         }
     }
 
+    /** One pass fills many readers' frames before any is counted, so none takes all that there is. */
+    private void measureRoom() {
+        frameBytes = Math.min(MOST_FRAME_BYTES, session.connection().sendableBytes());
+    }
+
     private boolean canSend() {
         return !ended
                 && creditBytes > 0
                 && session.isOpen()
                 && session.connection().isWritable();
+    }
+
+    private boolean hasRoom(ByteBuf frame) {
+        return creditBytes > 0 && frame.readableBytes() < frameBytes;
     }
 
     /** Skipping uses next to no credit, so it lets the loop's other work go between steps. */
@@ -189,9 +206,10 @@ final class EntryFollower {
 
     private void send(List<Epoch> run) {
         ByteBuf frame = frame();
-        for (int i = 0; i < run.size(); i++) {
+        measureRoom();
+        for (int i = 0; i < run.size() && hasRoom(frame); i++) {
             slice.start(run.get(i));
-            while (creditBytes > 0 && slice.next()) {
+            while (hasRoom(frame) && slice.next()) {
                 if (slice.endPosition() > position && slice.messages() > 0) {
                     write(frame);
                 }
@@ -200,7 +218,7 @@ final class EntryFollower {
         session.connection().send(frame);
     }
 
-    /** Writes the slice's entries from the one that holds the reader's position. */
+    /** Writes the slice's entries from the one that holds the reader's position, as far as the frame has room. */
     private void write(ByteBuf frame) {
         epochs.open(slice);
         ByteBuf bytes = slice.body();
@@ -213,9 +231,13 @@ final class EntryFollower {
         if (frame.readableBytes() == Connection.HEADER_BYTES) {
             frame.writeLong(first);
         }
-        creditBytes -= end - at;
-        frame.writeBytes(bytes, at, end - at);
+        int cut = Math.min(end, at + (int) ((frameBytes - frame.readableBytes()) / Entries.BYTES + 1) * Entries.BYTES);
+        creditBytes -= cut - at;
+        frame.writeBytes(bytes, at, cut - at);
         position = slice.endPosition();
+        for (int left = cut; left < end; left += Entries.BYTES) {
+            position -= Entries.messages(bytes, left);
+        }
         sentPosition = position;
     }
 

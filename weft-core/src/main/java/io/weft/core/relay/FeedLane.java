@@ -228,7 +228,7 @@ final class FeedLane {
         }
 
         private void releaseRoom() {
-            room.release();
+            room.cancel();
             room = Reservation.NONE;
         }
 

@@ -2,6 +2,7 @@ package io.weft.kafka.common;
 
 import io.weft.protocol.batch.Batches;
 import io.weft.protocol.memory.MemoryShare;
+import io.weft.protocol.memory.Turns;
 import io.weft.protocol.net.Loop;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -33,6 +34,11 @@ public final class Budget {
         this.share = share;
         this.limitBytes = Math.min(MOST_BYTES, share.limitBytes() / parts);
         this.freeBytes = limitBytes;
+    }
+
+    /** New turns of this size, for frames that are counted here too. */
+    public Turns newTurns() {
+        return share.turnsFor(limitBytes);
     }
 
     public long freeBytes() {

@@ -24,6 +24,7 @@ public final class MemoryShare {
     private final AtomicLong usedBytes = new AtomicLong();
     private final AtomicLong shortages = new AtomicLong();
     private final Queue<Waiter> waiters = new ArrayDeque<>();
+    private final Turns turns;
     private volatile boolean awaited;
     private volatile long nextWarningNs = System.nanoTime();
 
@@ -32,6 +33,17 @@ public final class MemoryShare {
     MemoryShare(MemoryUse use, long limitBytes) {
         this.use = use;
         this.limitBytes = limitBytes;
+        this.turns = new Turns(this);
+    }
+
+    /** For a share of frames, which is then taken from in no other way. */
+    public Turns turns() {
+        return turns;
+    }
+
+    /** Turns for a part that its user counts in this share by itself. */
+    public Turns turnsFor(long partBytes) {
+        return new MemoryShare(use, partBytes).turns;
     }
 
     public long limitBytes() {
@@ -86,14 +98,6 @@ public final class MemoryShare {
         }
         serveWaiters();
         return false;
-    }
-
-    /** Takes a waiter out of the queue. If it has been served already, its task still runs. */
-    public void stopWaiting(Runnable onTaken) {
-        synchronized (waiters) {
-            waiters.removeIf(waiter -> waiter.onTaken == onTaken);
-        }
-        serveWaiters();
     }
 
     /** Counts bytes that are in memory already, and returns whether the share is still within its limit, or is all theirs. */

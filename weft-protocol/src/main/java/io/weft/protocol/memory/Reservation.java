@@ -1,13 +1,13 @@
 package io.weft.protocol.memory;
 
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Bytes of a {@link MemoryShare} that are set aside for one frame, or waited for in order. It is used from one loop. */
+/** Room that is set aside for one frame, or waited for in {@link Turns}. It is used from one loop. */
 public final class Reservation {
     /** For a frame that needs none. */
-    public static final Reservation NONE = new Reservation(null, 0, () -> {}, ended -> {});
+    public static final Reservation NONE =
+            new Reservation(null, new PeerSpeed(Runnable::run, () -> 0), 0, () -> {}, ended -> {});
 
     private enum State {
         NEW,
@@ -16,32 +16,40 @@ public final class Reservation {
         RELEASED
     }
 
-    private final @Nullable MemoryShare share;
+    private final @Nullable Turns turns;
+    private final PeerSpeed peer;
     private final int bytes;
     private final Runnable onGranted;
     private final Consumer<Reservation> onReleased;
-    private final Runnable onTaken = this::onTaken;
+    private Turns.@Nullable Ticket ticket;
     private State state = State.NEW;
+    private long grantedNs;
 
     /** {@code onGranted} runs only if {@link #request} has returned false. */
-    public Reservation(@Nullable MemoryShare share, int bytes, Runnable onGranted, Consumer<Reservation> onReleased) {
-        this.share = share;
+    public Reservation(
+            @Nullable Turns turns, PeerSpeed peer, int bytes, Runnable onGranted, Consumer<Reservation> onReleased) {
+        this.turns = turns;
+        this.peer = peer;
         this.bytes = bytes;
         this.onGranted = onGranted;
         this.onReleased = onReleased;
     }
 
-    /** Takes the bytes and returns true, or joins the share's queue. */
-    public boolean request(Executor loop) {
-        state = share == null || share.takeOrWait(bytes, loop, onTaken) ? State.GRANTED : State.WAITING;
+    /** Takes the bytes and returns true, or waits for its turn. */
+    public boolean request() {
+        if (turns != null) {
+            grantedNs = peer.clockNs.getAsLong();
+            ticket = new Turns.Ticket(bytes, peer.laneFor(bytes), grantedNs, this::grantSoon);
+            state = turns.request(ticket) ? State.GRANTED : State.WAITING;
+        }
         return isGranted();
     }
 
     /** The same for a caller that has already been told to wait. */
-    public void requestLater(Executor loop) {
-        if (request(loop)) {
+    public void requestLater() {
+        if (request()) {
             state = State.WAITING;
-            loop.execute(onTaken);
+            grantSoon();
         }
     }
 
@@ -50,30 +58,36 @@ public final class Reservation {
     }
 
     public boolean isGranted() {
-        return share == null || state == State.GRANTED;
+        return turns == null || state == State.GRANTED;
     }
 
-    /** Gives the bytes back, or leaves the queue. A second call does nothing. */
+    /** The frame is through. A second call does nothing. */
     public void release() {
-        State before = state;
-        if (share == null || before == State.RELEASED) {
+        if (state == State.GRANTED) {
+            peer.onThrough(bytes, grantedNs);
+        }
+        cancel();
+    }
+
+    /** Gives the room back unused, or leaves the queue. A second call does nothing. */
+    public void cancel() {
+        if (turns == null || state == State.RELEASED) {
             return;
         }
         state = State.RELEASED;
-        if (before == State.GRANTED) {
-            share.giveBack(bytes);
-        } else if (before == State.WAITING) {
-            share.stopWaiting(onTaken);
+        if (ticket != null) {
+            turns.leave(ticket, peer.clockNs.getAsLong());
         }
         onReleased.accept(this);
     }
 
-    private void onTaken() {
-        if (state == State.WAITING) {
-            state = State.GRANTED;
-            onGranted.run();
-        } else if (share != null) {
-            share.giveBack(bytes);
-        }
+    private void grantSoon() {
+        peer.loop.execute(() -> {
+            if (state == State.WAITING) {
+                state = State.GRANTED;
+                grantedNs = peer.clockNs.getAsLong();
+                onGranted.run();
+            }
+        });
     }
 }

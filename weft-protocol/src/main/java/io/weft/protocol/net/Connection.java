@@ -37,6 +37,11 @@ public interface Connection {
     /** False while more than a few MiB wait to be sent. {@link Receiver#onWritable} follows. */
     boolean isWritable();
 
+    /** How large a frame may be now without a reservation. It is never less than {@link FlowControl#FREE_BYTES}. */
+    default long sendableBytes() {
+        return MAX_FRAME_BYTES;
+    }
+
     /**
      * Sets memory aside for a large frame that is yet to be built, so that it can be sent to its end however slowly the
      * client reads. If that is not granted at once, {@code onGranted} runs when it is, and the client is told to wait. Closing

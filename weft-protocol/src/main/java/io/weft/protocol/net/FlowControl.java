@@ -4,7 +4,9 @@ import io.weft.protocol.memory.MemoryBudget;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.memory.Pace;
+import io.weft.protocol.memory.PeerSpeed;
 import io.weft.protocol.memory.Reservation;
+import io.weft.protocol.memory.Turns;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The memory that one client's frames take on a node, in both directions. Closing a connection for room throws away what
  * has crossed the link, and its client begins again at once. So when memory is short, frames wait their turn instead, and
- * each that has begun runs to its end.
+ * each that has begun runs to its end. Slow peers get only a part of the {@link Turns}.
  *
  * <ul>
  *   <li>An arriving frame reserves its whole length, or the socket is not read until it can. Small frames have a queue of
@@ -34,6 +36,9 @@ public final class FlowControl {
 
     /** A smaller answer needs no reservation while the share for unsent frames is ample. */
     private static final int SMALL_ANSWER_BYTES = 64 << 10;
+
+    /** What a backlog may grow by while its share is spent. Streams pause before that. */
+    private static final int PAUSING_BYTES = 64 << 10;
 
     /** Streams pause far below this. Only a client that asks and asks without reading the answers gets here. */
     private static final long MAX_UNSENT_BYTES = 2L * Connection.MAX_FRAME_BYTES;
@@ -66,6 +71,8 @@ public final class FlowControl {
     private final MemoryShare largeFrames;
     private final MemoryShare reads;
     private final MemoryShare unsent;
+    private final PeerSpeed arrivalSpeed;
+    private final PeerSpeed sendSpeed;
     private final Pace arrivalPace = new Pace();
     private final Pace sendPace = new Pace();
 
@@ -75,6 +82,10 @@ public final class FlowControl {
     private final List<Reservation> deferred = new ArrayList<>(0);
     private @Nullable Reservation arriving;
     private long chargedBytes;
+
+    /** How much of that it had before the share was spent. */
+    private long fittedBytes;
+
     private boolean paused;
     private boolean hasSpoken;
     private boolean ticking;
@@ -83,6 +94,8 @@ public final class FlowControl {
     public FlowControl(Loop loop, MemoryBudget memory, Socket socket) {
         this.loop = loop;
         this.socket = socket;
+        this.arrivalSpeed = new PeerSpeed(loop, loop::nowNs);
+        this.sendSpeed = new PeerSpeed(loop, loop::nowNs);
         this.smallFrames = memory.share(MemoryUse.UNFINISHED_SMALL_FRAMES);
         this.largeFrames = memory.share(MemoryUse.UNFINISHED_FRAMES);
         this.reads = memory.share(MemoryUse.UNSENT_READS);
@@ -92,8 +105,8 @@ public final class FlowControl {
     /** Whether an unfinished frame may have a buffer of its whole length. If it has to wait, reading stops. */
     public boolean hasRoomFor(int frameBytes, int arrivedBytes) {
         if (arriving == null && frameBytes > FREE_BYTES && arrivedBytes >= BEGUN_BYTES && !closed) {
-            arriving = new Reservation(shareFor(frameBytes), frameBytes, socket::updateReading, ended -> {});
-            if (!arriving.request(loop)) {
+            arriving = new Reservation(shareFor(frameBytes).turns(), arrivalSpeed, frameBytes, socket::updateReading, ended -> {});
+            if (!arriving.request()) {
                 socket.updateReading();
             }
             keepTicking();
@@ -116,7 +129,7 @@ public final class FlowControl {
 
     /** Whether some client's frame waits. Sockets are then read in small steps, since the next frame may have to wait too. */
     public boolean isCrowded() {
-        return smallFrames.isAwaited() || largeFrames.isAwaited();
+        return smallFrames.turns().isAwaited() || largeFrames.turns().isAwaited();
     }
 
     public boolean wantsToRead() {
@@ -134,10 +147,10 @@ public final class FlowControl {
         if (closed || bytes <= (isBacklogged() ? FREE_BYTES : SMALL_ANSWER_BYTES)) {
             return Reservation.NONE;
         }
-        Reservation room = new Reservation(reads, bytes, onGranted, this::onReleased);
+        Reservation room = new Reservation(reads.turns(), sendSpeed, bytes, onGranted, this::onReleased);
         if (deferred.isEmpty() && mayRequest(room)) {
             requested.add(room);
-            room.request(loop);
+            room.request();
         } else {
             deferred.add(room);
         }
@@ -154,6 +167,11 @@ public final class FlowControl {
         return unsent.isHalfSpent();
     }
 
+    /** See {@link Connection#sendableBytes}. */
+    public long sendableBytes() {
+        return unsent.usedBytes() == 0 ? Connection.MAX_FRAME_BYTES : Math.max(FREE_BYTES, unsent.spareBytes());
+    }
+
     /** Counts what waits to be sent without a reservation, and returns false if that has grown and does not fit. */
     public boolean chargeUnsent() {
         long bytes = closed ? 0 : socket.unsentBytes();
@@ -165,10 +183,13 @@ public final class FlowControl {
             unsent.take(growth);
             keepTicking();
         }
+        if (chargedBytes < fittedBytes || unsent.usedBytes() <= Math.max(chargedBytes, unsent.limitBytes())) {
+            fittedBytes = chargedBytes;
+        }
         return growth <= 0 || unsentFits();
     }
 
-    /** Ends the connection if its backlog still does not fit, now that the network has taken what it will. */
+    /** Ends the connection if its backlog still does not fit, now that the network has taken what it will. No service that heeds the limits gets here. */
     public void enforceUnsent() {
         chargeUnsent();
         if (!unsentFits()) {
@@ -179,8 +200,8 @@ public final class FlowControl {
     public void close() {
         closed = true;
         onFrame();
-        List.copyOf(deferred).forEach(Reservation::release);
-        List.copyOf(requested).forEach(Reservation::release);
+        List.copyOf(deferred).forEach(Reservation::cancel);
+        List.copyOf(requested).forEach(Reservation::cancel);
         chargeUnsent();
     }
 
@@ -189,14 +210,12 @@ public final class FlowControl {
     }
 
     private boolean unsentFits() {
-        return chargedBytes == 0
-                || (chargedBytes <= MAX_UNSENT_BYTES
-                        && unsent.usedBytes() <= Math.max(chargedBytes, unsent.limitBytes()));
+        return chargedBytes <= Math.min(MAX_UNSENT_BYTES, fittedBytes + PAUSING_BYTES);
     }
 
     /** A slow reader with many turns would keep the room from quick ones. */
     private boolean mayRequest(Reservation room) {
-        return requested.isEmpty() || (!reads.isAwaited() && room.bytes() <= reads.spareBytes());
+        return requested.isEmpty() || (!reads.turns().isAwaited() && room.bytes() <= reads.spareBytes());
     }
 
     private void onReleased(Reservation room) {
@@ -206,7 +225,7 @@ public final class FlowControl {
         while (!closed && !deferred.isEmpty() && mayRequest(deferred.get(0))) {
             Reservation next = deferred.remove(0);
             requested.add(next);
-            next.requestLater(loop);
+            next.requestLater();
         }
     }
 
@@ -241,7 +260,7 @@ public final class FlowControl {
 
     /** From half on, one that stands still goes even before anybody has to wait. */
     private static boolean isWanted(MemoryShare share, boolean hasMoved) {
-        return share.isAwaited() || (!hasMoved && share.isHalfSpent());
+        return share.turns().isAwaited() || (!hasMoved && share.isHalfSpent());
     }
 
     private void judgeArrival() {

@@ -1,6 +1,7 @@
 package io.weft.protocol.net;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.protocol.memory.Reservation;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Wire;
 
@@ -31,14 +32,26 @@ public record Reply<R>(Session session, int id, Class<R> type, Runnable onUsed) 
     }
 
     private <T> void write(FrameType frameType, Class<T> valueType, T value) {
-        ByteBuf frame = session.connection().frame(frameType, Session.USUAL_BYTES);
+        Connection connection = session.connection();
+        ByteBuf frame = connection.frame(frameType, Session.USUAL_BYTES);
         Wire.write(frame.writeInt(id), valueType, value);
         if (frame.readableBytes() > Connection.MAX_FRAME_BYTES) {
             frame.release();
             fail(Failure.Code.FULL, "the answer is too large to send: delete some of what it lists");
-        } else {
-            session.connection().send(frame);
+            return;
+        }
+        Reservation room = frameType == FrameType.REPLY && frame.readableBytes() > connection.sendableBytes()
+                ? connection.reserve(frame.readableBytes(), () -> {})
+                : Reservation.NONE;
+        if (room.isGranted()) {
+            connection.send(frame);
+            connection.releaseWhenSent(room);
             onUsed.run();
+        } else {
+            // While it waited it would hold the memory that is lacking. The request may have had its effect, as when a reply is lost.
+            room.cancel();
+            frame.release();
+            fail(Failure.Code.UNREACHABLE, "this node has no memory for so large an answer just now: ask again");
         }
     }
 }

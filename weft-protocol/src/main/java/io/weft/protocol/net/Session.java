@@ -1,6 +1,7 @@
 package io.weft.protocol.net;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.protocol.memory.Pace;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
 import io.weft.protocol.wire.Request;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Every call ends in exactly one of its two callbacks, on the loop, and never from within {@link #call}.
  *
+ * <p>A call does not time out while its reply may be the one that is arriving, if that keeps a {@link Pace}.
+ *
  * <p>A connection can go silent without closing, as when a firewall forgets it, and TCP takes a quarter of an hour to give it
  * up. So a session closes itself if nothing has arrived during a call that timed out, nor for a while after.
  */
@@ -34,6 +37,12 @@ public final class Session implements Receiver {
     private int nextId;
     private long arrivals;
     private long doubtedAtArrivals = -1;
+
+    /** The size of the reply that has begun to arrive, or 0. */
+    private int arrivingReplyBytes;
+
+    private long arrivingNs;
+    private int lastAnsweredId = -1;
     private @Nullable Failure closedBy;
     private @Nullable Object attachment;
     private History peerHistory = History.NONE;
@@ -89,15 +98,7 @@ public final class Session implements Receiver {
             return;
         }
         int id = nextId++;
-        long arrivalsBefore = arrivals;
-        Loop.Timer timer = loop.schedule(timeoutNs, () -> {
-            if (calls.remove(id) != null) {
-                String name = request.getClass().getSimpleName();
-                onFailure.accept(new Failure(Failure.Code.UNREACHABLE, "no answer to " + name + " in time"));
-                closeIfNothingArrives(arrivalsBefore);
-            }
-        });
-        calls.put(id, new Call<>(Wire.replyType(request), timer, onReply, onFailure));
+        calls.put(id, new Call<>(id, request, timeoutNs, onReply, onFailure));
         ByteBuf frame = connection.frame(FrameType.REQUEST, USUAL_BYTES);
         Wire.write(frame.writeInt(Wire.tag(request.getClass())).writeInt(id), request.getClass(), request);
         connection.send(frame);
@@ -134,12 +135,14 @@ public final class Session implements Receiver {
     @Override
     public void onFrame(FrameType type, ByteBuf body) {
         arrivals++;
+        arrivingReplyBytes = 0;
         if (type != FrameType.REPLY && type != FrameType.FAILURE) {
             routes.dispatch(this, type, body);
             return;
         }
         MalformedException.require(body.readableBytes() >= Integer.BYTES, "truncated reply");
         int id = body.readInt();
+        lastAnsweredId = id;
         Call<?> call = calls.get(id);
         if (call != null) {
             Runnable outcome = call.decode(type, body);
@@ -151,6 +154,7 @@ public final class Session implements Receiver {
 
     @Override
     public boolean mayBegin(FrameType type, int bodyBytes) {
+        arrivingReplyBytes = type == FrameType.REPLY ? bodyBytes : 0;
         return routes.mayBegin(this, type, bodyBytes);
     }
 
@@ -163,6 +167,7 @@ public final class Session implements Receiver {
     @Override
     public void onArriving() {
         arrivals++;
+        arrivingNs = loop.nowNs();
         routes.arriving(this);
     }
 
@@ -188,7 +193,49 @@ public final class Session implements Receiver {
         }
     }
 
-    private record Call<R>(Class<R> type, Loop.Timer timer, Consumer<R> onReply, Consumer<Failure> onFailure) {
+    private final class Call<R> {
+        private final int id;
+        private final Class<?> requestType;
+        private final Class<R> type;
+        private final Consumer<R> onReply;
+        private final Consumer<Failure> onFailure;
+        private final long arrivalsBefore = arrivals;
+        private Loop.Timer timer;
+        private @Nullable Pace overtime;
+        private int answeredAtTimeout;
+
+        Call(int id, Request<R> request, long timeoutNs, Consumer<R> onReply, Consumer<Failure> onFailure) {
+            this.id = id;
+            this.requestType = request.getClass();
+            this.type = Wire.replyType(request);
+            this.onReply = onReply;
+            this.onFailure = onFailure;
+            this.timer = loop.schedule(timeoutNs, this::onTimeout);
+        }
+
+        private void onTimeout() {
+            if (mayBeArriving()) {
+                timer = loop.schedule(Pace.TICK_NS, this::onTimeout);
+            } else if (calls.remove(id) != null) {
+                String name = requestType.getSimpleName();
+                onFailure.accept(new Failure(Failure.Code.UNREACHABLE, "no answer to " + name + " in time"));
+                closeIfNothingArrives(arrivalsBefore);
+            }
+        }
+
+        /** Replies to earlier calls may lie before its own. One to a later call ends its overtime, or those could go on for ever. */
+        private boolean mayBeArriving() {
+            if (arrivingReplyBytes == 0 || loop.nowNs() - arrivingNs > Connection.WAITING_NS) {
+                return false;
+            }
+            if (overtime == null) {
+                overtime = new Pace();
+                answeredAtTimeout = lastAnsweredId;
+            }
+            return (lastAnsweredId == answeredAtTimeout || lastAnsweredId - id < 0)
+                    && !overtime.isTooSlow(connection.receivedBytes(), arrivingReplyBytes, true);
+        }
+
         Runnable decode(FrameType frameType, ByteBuf body) {
             if (frameType == FrameType.FAILURE) {
                 Failure failure = Wire.read(body, Failure.class);

@@ -138,6 +138,11 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     }
 
     @Override
+    public long sendableBytes() {
+        return flow == null ? MAX_FRAME_BYTES : flow.sendableBytes();
+    }
+
+    @Override
     public Reservation reserve(int bytes, Runnable onGranted) {
         return flow == null ? Reservation.NONE : flow.reserve(bytes, onGranted);
     }

@@ -124,6 +124,9 @@ final class SocketWriter {
     }
 
     private void pass(Object message) {
+        if (flow != null && flow.isBacklogged()) {
+            channel.config().setWriteBufferWaterMark(LOW_MARK);
+        }
         backlog.write(message, channel.voidPromise());
         if (flow != null && !flow.chargeUnsent()) {
             channel.flush();
