@@ -251,6 +251,13 @@ public final class Assembler implements ChunkSource {
         return workers.get(worker).fetchingBytes().get();
     }
 
+    private void onProgress() {
+        stalledTicks = 0;
+        if (!closed) {
+            listener.onProgress();
+        }
+    }
+
     private void deliver() {
         for (Pending head = pending.peek(); head != null && head.isDone(); head = pending.peek()) {
             pending.remove();
@@ -327,7 +334,7 @@ public final class Assembler implements ChunkSource {
         void excuseIfProgressing() {
             onWorker(() -> {
                 if (window.isProgressing()) {
-                    onAssembler(() -> stalledTicks = 0);
+                    onAssembler(Assembler.this::onProgress);
                 }
             });
         }

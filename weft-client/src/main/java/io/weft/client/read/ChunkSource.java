@@ -21,7 +21,7 @@ public interface ChunkSource {
         /** Takes over a chunk. */
         void onChunk(Chunk chunk);
 
-        /** A tick has brought no chunk, but bytes of one, or word that its turn will come. Only a pull tells this. */
+        /** A tick has brought no chunk, but bytes of one, or word that its turn will come. */
         default void onProgress() {}
 
         /** The source has closed itself, after delivering all that lay before the failure. */

@@ -101,6 +101,11 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
     }
 
     @Override
+    public void onProgress() {
+        listener.onProgress();
+    }
+
+    @Override
     public void close() {
         closed = true;
         watcher.cancel();

@@ -199,6 +199,7 @@ final class ChunkCache {
         private long limit;
         private long askedBeat = beats;
         private long builtBeat = beats;
+        private boolean progressed;
 
         Fill(long from, long limit) {
             this.position = from;
@@ -231,6 +232,11 @@ final class ChunkCache {
         }
 
         @Override
+        public void onProgress() {
+            progressed = true;
+        }
+
+        @Override
         public void onFailure(Failure failure) {
             if (failure.isPassing()) {
                 source = openSource();
@@ -251,6 +257,10 @@ final class ChunkCache {
         }
 
         void beat() {
+            if (progressed && beats - builtBeat >= Demand.SLOW_BEATS) {
+                waiting.forEach(demand -> demand.onProgress().run());
+            }
+            progressed = false;
             if (source.stalledTicks() > STALLED_TICKS) {
                 Failure failure = new Failure(Failure.Code.UNAVAILABLE, "this node cannot read the log just now");
                 drain(waiting).forEach(demand -> demand.onFailure().accept(failure));

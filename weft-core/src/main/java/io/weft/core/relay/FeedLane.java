@@ -164,6 +164,7 @@ final class FeedLane {
         /** Any chunk shows that the server lives, so a heartbeat is due only that long after the last one. */
         long spokenBeat;
 
+        long waitingBeat;
         boolean beating;
     }
 
@@ -211,7 +212,7 @@ final class FeedLane {
                 return;
             }
             demanding = true;
-            source.read(new Demand(position, open.to(), this::onPieces, this::fail));
+            source.read(new Demand(position, open.to(), this::onPieces, this::fail, this::onProgress));
         }
 
         void fail(Failure failure) {
@@ -247,6 +248,15 @@ final class FeedLane {
 
         private boolean isOpen() {
             return peer(session).pulls.get(open.pull()) == this;
+        }
+
+        /** Otherwise the reader would take this server's thin link for a stall. */
+        private void onProgress() {
+            Peer peer = peer(session);
+            if (peer.waitingBeat != peer.beats) {
+                peer.waitingBeat = peer.beats;
+                session.connection().sayWaiting();
+            }
         }
 
         private void onPieces(List<Piece> pieces) {

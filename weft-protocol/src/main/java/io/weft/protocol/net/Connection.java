@@ -74,6 +74,9 @@ public interface Connection {
     /** How many bytes have come so far, of whole frames or not. While that grows the peer is not silent, though the link may be thin. */
     long receivedBytes();
 
+    /** Sends {@link FrameType#WAITING}, if the peer knows it and has nothing else to read. */
+    default void sayWaiting() {}
+
     /** Whether the node has just said that this client must wait for its turn, to be read or to be answered. */
     default boolean isKeptWaiting() {
         return false;

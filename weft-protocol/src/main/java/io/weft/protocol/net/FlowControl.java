@@ -59,7 +59,7 @@ public final class FlowControl {
         /** Tells the receiver that a frame is on its way, though none of it is being read. */
         void tellArriving();
 
-        /** Sends {@link FrameType#WAITING}, if the peer knows it and has nothing else to read. */
+        /** See {@link Connection#sayWaiting}. */
         void sayWaiting();
 
         void cutOff(Failure why);

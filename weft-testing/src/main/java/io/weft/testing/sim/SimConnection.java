@@ -242,6 +242,13 @@ final class SimConnection implements Connection {
     }
 
     @Override
+    public void sayWaiting() {
+        if (peerRelease() >= FrameType.WAITING_RELEASE && unsentBytes() == 0) {
+            send(frame(FrameType.WAITING, 0));
+        }
+    }
+
+    @Override
     public boolean isKeptWaiting() {
         return inbox.isKeptWaiting();
     }
@@ -381,9 +388,7 @@ final class SimConnection implements Connection {
 
         @Override
         public void sayWaiting() {
-            if (peerRelease() >= FrameType.WAITING_RELEASE && unsentBytes() == 0) {
-                send(frame(FrameType.WAITING, 0));
-            }
+            SimConnection.this.sayWaiting();
         }
 
         @Override

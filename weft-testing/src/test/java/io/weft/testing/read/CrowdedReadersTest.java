@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weft.client.ReaderBuilder;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.testing.sim.SimMachine;
-import java.time.Duration;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -37,7 +36,6 @@ class CrowdedReadersTest {
     }
 
     private Scene scene;
-    private Duration stallTimeout = ofSeconds(2);
 
     @ParameterizedTest
     @EnumSource
@@ -59,8 +57,6 @@ class CrowdedReadersTest {
     @ParameterizedTest
     @EnumSource
     void soItDoesIfTheNodesLinksAreThin(Way way) {
-        // A reader does not see how far a feed server has got with its own fetch, and trusts it only after 3 s.
-        stallTimeout = way == Way.RELAYED || way == Way.SUBSCRIBED ? ofSeconds(4) : stallTimeout;
         start(way);
         scene.cluster.machines().forEach(node -> scene.cluster.world().network().shape(node, 4 * THIN_BYTES_PER_S));
 
@@ -125,7 +121,7 @@ class CrowdedReadersTest {
         }
         return scene.app(
                 "app-" + number,
-                reader -> way.settings.apply(reader).fromStart().stallTimeout(stallTimeout));
+                reader -> way.settings.apply(reader).fromStart().stallTimeout(ofSeconds(2)));
     }
 
     private void pauseReadersInAFrame(Way way) {

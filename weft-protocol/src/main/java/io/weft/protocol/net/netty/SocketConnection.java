@@ -207,6 +207,13 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     }
 
     @Override
+    public void sayWaiting() {
+        if (peerRelease >= FrameType.WAITING_RELEASE && writer.backlog().memoryBytes() == 0) {
+            send(frame(FrameType.WAITING, 0));
+        }
+    }
+
+    @Override
     public boolean isKeptWaiting() {
         return waitsUntilNs - loop.nowNs() > 0;
     }
@@ -438,9 +445,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
 
         @Override
         public void sayWaiting() {
-            if (peerRelease >= FrameType.WAITING_RELEASE && writer.backlog().memoryBytes() == 0) {
-                send(frame(FrameType.WAITING, 0));
-            }
+            SocketConnection.this.sayWaiting();
         }
 
         @Override
