@@ -3,7 +3,7 @@ package io.weft.kafka;
 import io.weft.kafka.common.Budget;
 import io.weft.protocol.memory.PeerSpeed;
 import io.weft.protocol.memory.Reservation;
-import io.weft.protocol.memory.Turns;
+import io.weft.protocol.memory.FrameQueue;
 import io.weft.protocol.net.FlowControl;
 import io.weft.protocol.net.Loop;
 import java.util.Comparator;
@@ -17,7 +17,7 @@ import java.util.TreeSet;
  * queue would only make quiet clients wait behind busy ones. Connections that wait get equal numbers of bytes, by start-time
  * fair queueing, so one that sends little goes next.
  *
- * <p>A request holds its memory for as long as its client's link needs. So the one that is next also needs one of the {@link Turns}, which keep
+ * <p>A request holds its memory for as long as its client's link needs. So the one that is next also needs a turn in a {@link FrameQueue}, which keeps
  * slow clients to a part of the memory. It steps aside until it has that.
  */
 final class RequestQueue {
@@ -30,7 +30,7 @@ final class RequestQueue {
 
     private final Loop loop;
     private final Budget memory;
-    private final Turns turns;
+    private final FrameQueue turns;
     private final Runnable serve = this::serve;
     private final TreeSet<Place> waiting = new TreeSet<>(
             Comparator.<Place>comparingLong(place -> place.startTag).thenComparingLong(place -> place.number));
@@ -62,7 +62,7 @@ final class RequestQueue {
     RequestQueue(Loop loop, Budget memory) {
         this.loop = loop;
         this.memory = memory;
-        this.turns = memory.newTurns();
+        this.turns = memory.newFrameQueue();
         this.secondEndNs = loop.nowNs();
     }
 

@@ -2,7 +2,7 @@ package io.weft.kafka.common;
 
 import io.weft.protocol.batch.Batches;
 import io.weft.protocol.memory.MemoryShare;
-import io.weft.protocol.memory.Turns;
+import io.weft.protocol.memory.FrameQueue;
 import io.weft.protocol.net.Loop;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -36,9 +36,9 @@ public final class Budget {
         this.freeBytes = limitBytes;
     }
 
-    /** New turns of this size, for frames that are counted here too. */
-    public Turns newTurns() {
-        return share.turnsFor(limitBytes);
+    /** A new queue of this size, for frames that are counted here too. */
+    public FrameQueue newFrameQueue() {
+        return share.frameQueueFor(limitBytes);
     }
 
     public long freeBytes() {

@@ -24,7 +24,7 @@ public final class MemoryShare {
     private final AtomicLong usedBytes = new AtomicLong();
     private final AtomicLong shortages = new AtomicLong();
     private final Queue<Waiter> waiters = new ArrayDeque<>();
-    private final Turns turns;
+    private final FrameQueue queue;
     private volatile boolean awaited;
     private volatile long nextWarningNs = System.nanoTime();
 
@@ -33,17 +33,17 @@ public final class MemoryShare {
     MemoryShare(MemoryUse use, long limitBytes) {
         this.use = use;
         this.limitBytes = limitBytes;
-        this.turns = new Turns(this);
+        this.queue = new FrameQueue(this);
     }
 
     /** For a share of frames, which is then taken from in no other way. */
-    public Turns turns() {
-        return turns;
+    public FrameQueue frameQueue() {
+        return queue;
     }
 
-    /** Turns for a part that its user counts in this share by itself. */
-    public Turns turnsFor(long partBytes) {
-        return new MemoryShare(use, partBytes).turns;
+    /** A queue for a part that its user counts in this share by itself. */
+    public FrameQueue frameQueueFor(long partBytes) {
+        return new MemoryShare(use, partBytes).queue;
     }
 
     public long limitBytes() {

@@ -3,7 +3,7 @@ package io.weft.protocol.memory;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 
-/** How long one connection's last frame in one direction held its room. That decides the next one's lane in the {@link Turns}. */
+/** How long one connection's last frame in one direction held its room. That decides the next one's lane in the {@link FrameQueue}. */
 public final class PeerSpeed {
     private static final long QUICK_NS = 8 * Pace.TICK_NS;
 
@@ -22,11 +22,11 @@ public final class PeerSpeed {
         this.lastEndNs = clockNs.getAsLong();
     }
 
-    Turns.Lane laneFor(int bytes) {
+    FrameQueue.Lane laneFor(int bytes) {
         if (Double.isNaN(nsPerByte)) {
-            return bytes <= SMALL_BYTES ? Turns.Lane.QUICK : Turns.Lane.NEWCOMERS;
+            return bytes <= SMALL_BYTES ? FrameQueue.Lane.QUICK : FrameQueue.Lane.NEWCOMERS;
         }
-        return bytes * nsPerByte <= QUICK_NS ? Turns.Lane.QUICK : Turns.Lane.IN_ORDER;
+        return bytes * nsPerByte <= QUICK_NS ? FrameQueue.Lane.QUICK : FrameQueue.Lane.IN_ORDER;
     }
 
     /** A frame is not charged for the time that it lay behind its connection's last. A small one's time is mostly round trips. */
@@ -34,7 +34,7 @@ public final class PeerSpeed {
         long nowNs = clockNs.getAsLong();
         long heldNs = Math.min(nowNs - grantedNs, nowNs - lastEndNs);
         lastEndNs = nowNs;
-        if (bytes > SMALL_BYTES || heldNs > QUICK_NS || laneFor(bytes) != Turns.Lane.QUICK) {
+        if (bytes > SMALL_BYTES || heldNs > QUICK_NS || laneFor(bytes) != FrameQueue.Lane.QUICK) {
             nsPerByte = (double) heldNs / bytes;
         }
     }

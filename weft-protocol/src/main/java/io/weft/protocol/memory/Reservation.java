@@ -3,7 +3,7 @@ package io.weft.protocol.memory;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Room that is set aside for one frame, or waited for in {@link Turns}. It is used from one loop. */
+/** Room that is set aside for one frame, or waited for in a {@link FrameQueue}. It is used from one loop. */
 public final class Reservation {
     /** For a frame that needs none. */
     public static final Reservation NONE =
@@ -16,19 +16,19 @@ public final class Reservation {
         RELEASED
     }
 
-    private final @Nullable Turns turns;
+    private final @Nullable FrameQueue queue;
     private final PeerSpeed peer;
     private final int bytes;
     private final Runnable onGranted;
     private final Consumer<Reservation> onReleased;
-    private Turns.@Nullable Ticket ticket;
+    private FrameQueue.@Nullable Ticket ticket;
     private State state = State.NEW;
     private long grantedNs;
 
     /** {@code onGranted} runs only if {@link #request} has returned false. */
     public Reservation(
-            @Nullable Turns turns, PeerSpeed peer, int bytes, Runnable onGranted, Consumer<Reservation> onReleased) {
-        this.turns = turns;
+            @Nullable FrameQueue queue, PeerSpeed peer, int bytes, Runnable onGranted, Consumer<Reservation> onReleased) {
+        this.queue = queue;
         this.peer = peer;
         this.bytes = bytes;
         this.onGranted = onGranted;
@@ -37,10 +37,10 @@ public final class Reservation {
 
     /** Takes the bytes and returns true, or waits for its turn. */
     public boolean request() {
-        if (turns != null) {
+        if (queue != null) {
             grantedNs = peer.clockNs.getAsLong();
-            ticket = new Turns.Ticket(bytes, peer.laneFor(bytes), grantedNs, this::grantSoon);
-            state = turns.request(ticket) ? State.GRANTED : State.WAITING;
+            ticket = new FrameQueue.Ticket(bytes, peer.laneFor(bytes), grantedNs, this::grantSoon);
+            state = queue.request(ticket) ? State.GRANTED : State.WAITING;
         }
         return isGranted();
     }
@@ -58,7 +58,7 @@ public final class Reservation {
     }
 
     public boolean isGranted() {
-        return turns == null || state == State.GRANTED;
+        return queue == null || state == State.GRANTED;
     }
 
     /** The frame is through. A second call does nothing. */
@@ -71,12 +71,12 @@ public final class Reservation {
 
     /** Gives the room back unused, or leaves the queue. A second call does nothing. */
     public void cancel() {
-        if (turns == null || state == State.RELEASED) {
+        if (queue == null || state == State.RELEASED) {
             return;
         }
         state = State.RELEASED;
         if (ticket != null) {
-            turns.leave(ticket, peer.clockNs.getAsLong());
+            queue.leave(ticket, peer.clockNs.getAsLong());
         }
         onReleased.accept(this);
     }

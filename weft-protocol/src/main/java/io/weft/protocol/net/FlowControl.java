@@ -6,7 +6,7 @@ import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.memory.Pace;
 import io.weft.protocol.memory.PeerSpeed;
 import io.weft.protocol.memory.Reservation;
-import io.weft.protocol.memory.Turns;
+import io.weft.protocol.memory.FrameQueue;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The memory that one client's frames take on a node, in both directions. Closing a connection for room throws away what
  * has crossed the link, and its client begins again at once. So when memory is short, frames wait their turn instead, and
- * each that has begun runs to its end. Slow peers get only a part of the {@link Turns}.
+ * each that has begun runs to its end. Slow peers get only a part of each {@link FrameQueue}.
  *
  * <ul>
  *   <li>An arriving frame reserves its whole length, or the socket is not read until it can. Small frames have a queue of
@@ -105,7 +105,7 @@ public final class FlowControl {
     /** Whether an unfinished frame may have a buffer of its whole length. If it has to wait, reading stops. */
     public boolean hasRoomFor(int frameBytes, int arrivedBytes) {
         if (arriving == null && frameBytes > FREE_BYTES && arrivedBytes >= BEGUN_BYTES && !closed) {
-            arriving = new Reservation(shareFor(frameBytes).turns(), arrivalSpeed, frameBytes, socket::updateReading, ended -> {});
+            arriving = new Reservation(shareFor(frameBytes).frameQueue(), arrivalSpeed, frameBytes, socket::updateReading, ended -> {});
             if (!arriving.request()) {
                 socket.updateReading();
             }
@@ -129,7 +129,7 @@ public final class FlowControl {
 
     /** Whether some client's frame waits. Sockets are then read in small steps, since the next frame may have to wait too. */
     public boolean isCrowded() {
-        return smallFrames.turns().isAwaited() || largeFrames.turns().isAwaited();
+        return smallFrames.frameQueue().isAwaited() || largeFrames.frameQueue().isAwaited();
     }
 
     public boolean wantsToRead() {
@@ -147,7 +147,7 @@ public final class FlowControl {
         if (closed || bytes <= (isBacklogged() ? FREE_BYTES : SMALL_ANSWER_BYTES)) {
             return Reservation.NONE;
         }
-        Reservation room = new Reservation(reads.turns(), sendSpeed, bytes, onGranted, this::onReleased);
+        Reservation room = new Reservation(reads.frameQueue(), sendSpeed, bytes, onGranted, this::onReleased);
         if (deferred.isEmpty() && mayRequest(room)) {
             requested.add(room);
             room.request();
@@ -215,7 +215,7 @@ public final class FlowControl {
 
     /** A slow reader with many turns would keep the room from quick ones. */
     private boolean mayRequest(Reservation room) {
-        return requested.isEmpty() || (!reads.turns().isAwaited() && room.bytes() <= reads.spareBytes());
+        return requested.isEmpty() || (!reads.frameQueue().isAwaited() && room.bytes() <= reads.spareBytes());
     }
 
     private void onReleased(Reservation room) {
@@ -260,7 +260,7 @@ public final class FlowControl {
 
     /** From half on, one that stands still goes even before anybody has to wait. */
     private static boolean isWanted(MemoryShare share, boolean hasMoved) {
-        return share.turns().isAwaited() || (!hasMoved && share.isHalfSpent());
+        return share.frameQueue().isAwaited() || (!hasMoved && share.isHalfSpent());
     }
 
     private void judgeArrival() {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * The last two serve the newest first, since those who have waited long may be a crowd that has stopped. Any thread may use it.
  */
-public final class Turns {
+public final class FrameQueue {
     /** After so long a wait, it says nothing that a peer once was quick. */
     private static final long QUICK_WAIT_NS = 16 * Pace.TICK_NS;
 
@@ -27,7 +27,7 @@ public final class Turns {
         NEWCOMERS(3),
         QUICK(4);
 
-        /** What it and the lanes before it may hold together. */
+        /** It takes no further frame once it and the lanes before it hold more than this. */
         final int quarters;
 
         Lane(int quarters) {
@@ -46,7 +46,7 @@ public final class Turns {
     private long arrivals;
     private volatile boolean awaited;
 
-    /** One frame's claim. Its other fields are guarded by the {@link Turns}. */
+    /** One frame's claim. Its other fields are guarded by the {@link FrameQueue}. */
     static final class Ticket {
         final int bytes;
         final Lane best;
@@ -67,7 +67,7 @@ public final class Turns {
     }
 
     /** Nothing else may take from the share. */
-    Turns(MemoryShare share) {
+    FrameQueue(MemoryShare share) {
         this.share = share;
         for (Lane unused : LANES) {
             waiting.add(new TreeSet<>(Comparator.comparingLong(ticket -> ticket.number)));
@@ -126,7 +126,7 @@ public final class Turns {
         while (!quick.isEmpty() && nowNs - quick.first().sinceNs > QUICK_WAIT_NS) {
             quick.pollFirst();
         }
-        if (!waiting(Lane.IN_ORDER).isEmpty() && laneFits(head(Lane.IN_ORDER), Lane.IN_ORDER)) {
+        if (!waiting(Lane.IN_ORDER).isEmpty() && isOpen(Lane.IN_ORDER)) {
             return Lane.IN_ORDER;
         } else if (!quick.isEmpty()) {
             return Lane.QUICK;
@@ -139,7 +139,7 @@ public final class Turns {
     }
 
     private boolean tryTake(Ticket ticket, Lane lane) {
-        if (!laneFits(ticket, lane) || !share.tryTake(ticket.bytes)) {
+        if (!isOpen(lane) || !share.tryTake(ticket.bytes)) {
             return false;
         }
         ticket.held = lane;
@@ -147,12 +147,12 @@ public final class Turns {
         return true;
     }
 
-    private boolean laneFits(Ticket ticket, Lane lane) {
+    private boolean isOpen(Lane lane) {
         long bytes = 0;
         for (int before = 0; before <= lane.ordinal(); before++) {
             bytes += heldBytes[before];
         }
-        return bytes == 0 || bytes + ticket.bytes <= share.limitBytes() * lane.quarters / Lane.QUICK.quarters;
+        return bytes <= share.limitBytes() * lane.quarters / Lane.QUICK.quarters;
     }
 
     private void stopWaiting(Ticket ticket) {
