@@ -43,12 +43,15 @@ final class Subscriptions {
     /** With the half second before a source counts as stalled, a reader is sent to another server after one to two seconds. */
     private static final long STALL_NS = 400_000_000;
 
+    /** A pull that is cancelled at once must not have begun to read, since replicas would keep its filter for a minute. */
+    private static final long SETTLE_NS = FeedMessages.HEARTBEAT_NS / 50;
+
     private final Loop loop;
     private final ReadLoop home;
     private final MemoryShare memory;
     private final Set<Source> reading = new LinkedHashSet<>();
 
-    /** Those that may be able to answer. One that is closed in the turn in which it was opened has cost nothing. */
+    /** Those that may be able to answer. */
     private final Set<Source> due = new LinkedHashSet<>();
 
     private final OncePerTurn answering;
@@ -98,6 +101,8 @@ final class Subscriptions {
         /** Since the last demand. */
         private int beats;
 
+        private final Loop.Timer settling = loop.schedule(SETTLE_NS, this::onSettled);
+        private boolean settled;
         private boolean hasRead;
 
         Source(Filter filter) {
@@ -111,14 +116,20 @@ final class Subscriptions {
             while (!taken.isEmpty() && taken.get(0).endPosition() <= demand.from()) {
                 taken.remove(0).release();
             }
-            if (subscription == null || signalled || !taken.isEmpty()) {
+            if (settled && (subscription == null || signalled || !taken.isEmpty())) {
                 answerSoon();
             }
+        }
+
+        private void onSettled() {
+            settled = true;
+            answerSoon();
         }
 
         /** A reader that is stopped leaves timers and questions behind for a moment. */
         @Override
         public void close(Runnable onFreed) {
+            settling.cancel();
             stop();
             if (hasRead) {
                 loop.schedule(FeedMessages.HEARTBEAT_NS, onFreed);

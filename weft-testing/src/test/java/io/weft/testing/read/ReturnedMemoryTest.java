@@ -76,10 +76,6 @@ class ReturnedMemoryTest {
         scene.run(2_000);
 
         assertThat(questions[0]).isLessThan(500);
-        // One whose cancellation falls into the next turn has begun to fetch, and a replica keeps a filter for a
-        // minute.
-        assertThat(shares(MemoryUse.FILTERS)).allMatch(share -> share.usedBytes() <= ONE_TOPIC.memoryBytes());
-        scene.run(65_000);
         assertThat(shares(MemoryUse.FILTERS)).allMatch(share -> share.usedBytes() == 0);
     }
 
