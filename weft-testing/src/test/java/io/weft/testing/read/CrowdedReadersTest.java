@@ -41,15 +41,7 @@ class CrowdedReadersTest {
     @EnumSource
     void eachFrameCrossesAReadersThinLinkOnceAndNoReaderCallsItAStall(Way way) {
         start(way);
-        List<App> apps = IntStream.range(0, READERS)
-                .mapToObj(number -> {
-                    scene.cluster
-                            .world()
-                            .network()
-                            .shape(scene.cluster.clientMachine("app-" + number), THIN_BYTES_PER_S);
-                    return app(way, number);
-                })
-                .toList();
+        List<App> apps = appsOnThinLinks(way);
 
         assertAllReadWithin(apps, 1.05);
     }
@@ -74,6 +66,18 @@ class CrowdedReadersTest {
 
         App healthy = app(way, READERS);
         scene.assertReadAll(healthy);
+    }
+
+    @Test
+    void readersWhoseEntriesFillTheShareAreNotCutOff() {
+        scene = new Scene(1, 0).valueBytes(20).batchMessages(1);
+        scene.cluster.machines().forEach(node -> node.limitMemory(MemoryUse.UNSENT_FRAMES, 64 << 10));
+        scene.start().publish(20_000);
+        List<App> apps = appsOnThinLinks(Way.DIRECT);
+
+        apps.forEach(scene::assertReadAll);
+        assertThat(scene.cluster.machines())
+                .allMatch(node -> node.host().memory().share(MemoryUse.UNSENT_FRAMES).shortages() == 0);
     }
 
     @Test
@@ -124,8 +128,8 @@ class CrowdedReadersTest {
                 reader -> way.settings.apply(reader).fromStart().stallTimeout(ofSeconds(2)));
     }
 
-    private void pauseReadersInAFrame(Way way) {
-        List<App> apps = IntStream.range(0, READERS)
+    private List<App> appsOnThinLinks(Way way) {
+        return IntStream.range(0, READERS)
                 .mapToObj(number -> {
                     scene.cluster
                             .world()
@@ -134,6 +138,10 @@ class CrowdedReadersTest {
                     return app(way, number);
                 })
                 .toList();
+    }
+
+    private void pauseReadersInAFrame(Way way) {
+        List<App> apps = appsOnThinLinks(way);
         scene.run(500);
         apps.forEach(app -> app.machine.pause());
     }
