@@ -440,9 +440,15 @@ final class Client extends ChannelInboundHandlerAdapter {
 
     private void send() {
         while (!exchanges.isEmpty() && exchanges.element().response != null) {
-            ByteBuf response = Objects.requireNonNull(exchanges.remove().response);
+            Exchange exchange = exchanges.remove();
+            ByteBuf response = Objects.requireNonNull(exchange.response);
+            int bytes = response.readableBytes();
+            long sinceNs = lane.loop().nowNs();
             producer.onAnswer();
             responses.write(response, written -> {
+                if (exchange.header.apiKey() == ApiKeys.FETCH) {
+                    fetcher.onSent(bytes, lane.loop().nowNs() - sinceNs);
+                }
                 if (responses.isEmpty() && framer.hasUnread()) {
                     lane.loop().execute(framer::resume);
                 }

@@ -45,6 +45,10 @@ public final class Budget {
         return freeBytes;
     }
 
+    public boolean isHalfSpent() {
+        return freeBytes < limitBytes / 2;
+    }
+
     /** Whether there is room for something small that should not wait behind large things. They may take as much again. */
     public boolean hasRoomForSmall() {
         return freeBytes > -limitBytes - Batches.MAX_BYTES;

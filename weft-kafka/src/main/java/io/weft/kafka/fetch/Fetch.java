@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * waits for more. Those lie beyond what the index has said, and the topic may have changed in between, so it asks again before it answers.
  */
 final class Fetch {
-    private static final int MAX_FETCH_BYTES = 16 << 20;
+    static final int MAX_FETCH_BYTES = 16 << 20;
     private static final int MAX_WAIT_MS = 30_000;
 
     /** What is in the log already is worth waiting for, however impatient the client is. */
@@ -68,7 +68,7 @@ final class Fetch {
     private boolean hasErrors;
     private boolean isCutShort;
 
-    Fetch(Fetcher.Context context, Caller caller, FetchRequestData request, int leaderEpoch, Bookmarks bookmarks) {
+    Fetch(Fetcher.Context context, Caller caller, FetchRequestData request, int leaderEpoch, Bookmarks bookmarks, int quickBytes) {
         this.context = context;
         this.principal = caller.principal();
         this.request = request;
@@ -77,6 +77,7 @@ final class Fetch {
         this.room = new Gathering.Room(
                 context.loop().allocator(),
                 Math.max(0, Math.min(MAX_FETCH_BYTES, request.maxBytes())),
+                quickBytes,
                 context.unsent(),
                 leaderEpoch,
                 caller.clientId().contains(Gathering.POSITION_HEADER));

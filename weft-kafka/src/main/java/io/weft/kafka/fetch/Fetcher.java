@@ -9,6 +9,7 @@ import io.weft.kafka.common.LeaderEpochs;
 import io.weft.kafka.common.SharedSettings;
 import io.weft.kafka.offset.Extents;
 import io.weft.kafka.topic.TopicTable;
+import io.weft.protocol.memory.Pace;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal.Right;
 import java.util.Map;
@@ -32,9 +33,15 @@ public final class Fetcher {
     /** How long a listener may be behind the others in hearing of a new history. */
     private static final long LAG_NS = 3_000_000_000L;
 
+    private static final int LEAST_QUICK_BYTES = 64 << 10;
+
     private final Context context;
     private final Bookmarks bookmarks;
     private @Nullable Fetch current;
+
+    /** How much its client has shown that it takes within a tick. */
+    private int quickBytes = LEAST_QUICK_BYTES;
+
     private boolean closed;
 
     /** When the client first named an epoch above {@code aheadOf}. */
@@ -89,6 +96,16 @@ public final class Fetcher {
         return context.withMemory(partitions, () -> fetchNow(caller, request, encode));
     }
 
+    /**
+     * A response has left, after so long. It holds memory for as long as the client's link needs, so slow clients would leave none to
+     * quick ones. While memory is short, responses therefore start small, and double only if they leave quickly.
+     */
+    public void onSent(int bytes, long heldNs) {
+        double perTick = (double) bytes * Pace.TICK_NS / Math.max(1, heldNs);
+        double shown = heldNs > Pace.TICK_NS ? perTick : Math.max(quickBytes, Math.min(perTick, 2.0 * bytes));
+        quickBytes = (int) Math.max(LEAST_QUICK_BYTES, Math.min(Fetch.MAX_FETCH_BYTES, shown));
+    }
+
     public void close() {
         closed = true;
         bookmarks.replace(Map.of());
@@ -100,7 +117,7 @@ public final class Fetcher {
     private <T> CompletableFuture<T> fetchNow(Caller caller, FetchRequestData request, Function<ApiMessage, T> encode) {
         LeaderEpochs epochs = context.epochs().get();
         FetchResponseData response = new FetchResponseData();
-        Fetch fetch = new Fetch(context, caller, request, epochs.current(), bookmarks);
+        Fetch fetch = new Fetch(context, caller, request, epochs.current(), bookmarks, quickBytes);
         for (FetchTopic topic : request.topics()) {
             FetchableTopicResponse ofTopic = new FetchableTopicResponse().setTopic(topic.topic());
             response.responses().add(ofTopic);

@@ -52,6 +52,10 @@ final class Gathering extends Partition {
     static final class Room {
         final ByteBufAllocator allocator;
         final int maxBytes;
+
+        /** Its limit once half of the budget is spent. */
+        final int quickBytes;
+
         final Budget budget;
         final int leaderEpoch;
         final boolean withPositions;
@@ -60,12 +64,18 @@ final class Gathering extends Partition {
         /** Whether it has no record only because the lane had no memory for one. */
         boolean starved;
 
-        Room(ByteBufAllocator allocator, int maxBytes, Budget budget, int leaderEpoch, boolean withPositions) {
+        Room(ByteBufAllocator allocator, int maxBytes, int quickBytes, Budget budget, int leaderEpoch, boolean withPositions) {
             this.withPositions = withPositions;
             this.leaderEpoch = leaderEpoch;
             this.allocator = allocator;
             this.maxBytes = maxBytes;
+            this.quickBytes = quickBytes;
             this.budget = budget;
+        }
+
+        boolean isFull(int nextBytes) {
+            int mostBytes = budget.isHalfSpent() ? Math.min(quickBytes, maxBytes) : maxBytes;
+            return takenBytes > mostBytes - nextBytes || budget.freeBytes() <= 0;
         }
     }
 
@@ -90,8 +100,7 @@ final class Gathering extends Partition {
         }
         int start = block.start(row);
         int length = block.end(row) - start;
-        boolean fetchIsFull = room.takenBytes > room.maxBytes - length || room.budget.freeBytes() <= 0;
-        if (room.takenBytes > 0 && (fetchIsFull || (!isEmpty() && out.writerIndex() + length > maxBytes))) {
+        if (room.takenBytes > 0 && (room.isFull(length) || (!isEmpty() && out.writerIndex() + length > maxBytes))) {
             return false;
         }
         if (room.budget.freeBytes() <= 0 && (length > SMALL_RECORD_BYTES || !room.budget.hasRoomForSmall())) {

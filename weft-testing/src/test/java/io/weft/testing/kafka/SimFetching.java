@@ -28,6 +28,7 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimHost;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -108,6 +109,11 @@ final class SimFetching {
         return host.isAlive();
     }
 
+    /** As if slow clients had not read so much of the memory for responses. */
+    void leaveUnsent(double part) {
+        context.unsent().take((long) (part * context.unsent().freeBytes()));
+    }
+
     int epoch() {
         return context.epochs().get().current();
     }
@@ -172,6 +178,10 @@ final class SimFetching {
                                             .partitions()
                                             .get(0)))
                             .toList()));
+        }
+
+        void onSent(int bytes, Duration held) {
+            fetcher.onSent(bytes, held.toNanos());
         }
 
         /** Takes a time, or one of the negative numbers of {@link ListOffsetsRequest}. */
