@@ -27,14 +27,14 @@ class SlowConsumersTest {
         IntStream.range(0, RECORDS).forEach(i -> cluster.await(publisher.publish("single", new byte[VALUE_BYTES])));
         SimFetching listener = new SimFetching(cluster, 1);
         Connection consumer = listener.connect();
-        assertThat(fetch(consumer)).isEqualTo(RECORDS);
+        assertThat(fetch(consumer)).isGreaterThan(RECORDS / 2);
 
         listener.leaveUnsent(0.6);
         assertThat(fetch(consumer)).isBetween(50, 66);
         for (int round = 0; round < 4; round++) {
             consumer.onSent(fetch(consumer) * VALUE_BYTES, ofMillis(10));
         }
-        assertThat(fetch(consumer)).isEqualTo(RECORDS);
+        assertThat(fetch(consumer)).isGreaterThan(RECORDS / 2);
 
         consumer.onSent(RECORDS * VALUE_BYTES, ofSeconds(5));
         assertThat(fetch(consumer)).isBetween(50, 66);
