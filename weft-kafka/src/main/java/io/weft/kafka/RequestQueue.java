@@ -1,9 +1,9 @@
 package io.weft.kafka;
 
 import io.weft.kafka.common.Budget;
+import io.weft.protocol.memory.FrameQueue;
 import io.weft.protocol.memory.PeerSpeed;
 import io.weft.protocol.memory.Reservation;
-import io.weft.protocol.memory.FrameQueue;
 import io.weft.protocol.net.FlowControl;
 import io.weft.protocol.net.Loop;
 import java.util.Comparator;

@@ -54,7 +54,8 @@ class RequestQueueTest {
 
     @Test
     void aCrowdOnAThinLinkLeavesMemoryToAQuickClient() {
-        List<Sender> slow = IntStream.range(0, 400).mapToObj(i -> new Sender(900_000)).toList();
+        List<Sender> slow =
+                IntStream.range(0, 400).mapToObj(i -> new Sender(900_000)).toList();
         slow.forEach(sender -> sender.uploadNs = Duration.ofSeconds(50).toNanos());
         slow.forEach(sender -> loop.execute(sender::send));
         world.run(Duration.ofSeconds(1));
@@ -63,7 +64,10 @@ class RequestQueueTest {
         world.run(Duration.ofSeconds(20));
 
         assertThat(quick.storedBytes).isGreaterThan(19_000_000);
-        world.runUntil("each slow one has had a turn", Duration.ofHours(1), () -> slow.stream().allMatch(sender -> sender.storedBytes > 0));
+        world.runUntil(
+                "each slow one has had a turn",
+                Duration.ofHours(1),
+                () -> slow.stream().allMatch(sender -> sender.storedBytes > 0));
     }
 
     private final class Sender {

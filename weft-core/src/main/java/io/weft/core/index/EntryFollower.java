@@ -133,11 +133,7 @@ final class EntryFollower {
         int messages = Entries.messages(bytes, at);
         ByteBuf frame = holesUpTo(first);
         writeSelected(
-                frame,
-                Entries.segment(bytes, at),
-                Entries.offset(bytes, at),
-                Entries.length(bytes, at),
-                messages);
+                frame, Entries.segment(bytes, at), Entries.offset(bytes, at), Entries.length(bytes, at), messages);
         position = first + messages;
         sentPosition = position;
         inPass = hasRoom(frame);

@@ -18,7 +18,12 @@ final class CachedPieces implements PieceSource {
     @Override
     public void read(Demand demand) {
         demanding = true;
-        caches.accept(new Demand(demand.from(), demand.to(), here(demand.onPieces()), here(demand.onFailure()), () -> loop.execute(demand.onProgress())));
+        caches.accept(new Demand(
+                demand.from(),
+                demand.to(),
+                here(demand.onPieces()),
+                here(demand.onFailure()),
+                () -> loop.execute(demand.onProgress())));
     }
 
     @Override

@@ -170,7 +170,10 @@ final class Subscriptions {
             }
             onSignal();
             Demand unanswered = waiting;
-            if (unanswered != null && beats >= Demand.SLOW_BEATS && subscription != null && subscription.takeProgress()) {
+            if (unanswered != null
+                    && beats >= Demand.SLOW_BEATS
+                    && subscription != null
+                    && subscription.takeProgress()) {
                 unanswered.onProgress().run();
             }
             if (unanswered != null && beats >= Demand.MOST_BEATS) {

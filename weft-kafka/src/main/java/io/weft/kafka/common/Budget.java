@@ -1,8 +1,8 @@
 package io.weft.kafka.common;
 
 import io.weft.protocol.batch.Batches;
-import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.FrameQueue;
+import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.net.Loop;
 import java.util.LinkedHashSet;
 import java.util.Set;

@@ -68,7 +68,13 @@ final class Fetch {
     private boolean hasErrors;
     private boolean isCutShort;
 
-    Fetch(Fetcher.Context context, Caller caller, FetchRequestData request, int leaderEpoch, Bookmarks bookmarks, int quickBytes) {
+    Fetch(
+            Fetcher.Context context,
+            Caller caller,
+            FetchRequestData request,
+            int leaderEpoch,
+            Bookmarks bookmarks,
+            int quickBytes) {
         this.context = context;
         this.principal = caller.principal();
         this.request = request;

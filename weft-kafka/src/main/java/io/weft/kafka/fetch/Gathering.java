@@ -64,7 +64,13 @@ final class Gathering extends Partition {
         /** Whether it has no record only because the lane had no memory for one. */
         boolean starved;
 
-        Room(ByteBufAllocator allocator, int maxBytes, int quickBytes, Budget budget, int leaderEpoch, boolean withPositions) {
+        Room(
+                ByteBufAllocator allocator,
+                int maxBytes,
+                int quickBytes,
+                Budget budget,
+                int leaderEpoch,
+                boolean withPositions) {
             this.withPositions = withPositions;
             this.leaderEpoch = leaderEpoch;
             this.allocator = allocator;

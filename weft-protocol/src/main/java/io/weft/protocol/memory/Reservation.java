@@ -27,7 +27,11 @@ public final class Reservation {
 
     /** {@code onGranted} runs only if {@link #request} has returned false. */
     public Reservation(
-            @Nullable FrameQueue queue, PeerSpeed peer, int bytes, Runnable onGranted, Consumer<Reservation> onReleased) {
+            @Nullable FrameQueue queue,
+            PeerSpeed peer,
+            int bytes,
+            Runnable onGranted,
+            Consumer<Reservation> onReleased) {
         this.queue = queue;
         this.peer = peer;
         this.bytes = bytes;

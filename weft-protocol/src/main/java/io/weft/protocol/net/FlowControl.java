@@ -1,12 +1,12 @@
 package io.weft.protocol.net;
 
+import io.weft.protocol.memory.FrameQueue;
 import io.weft.protocol.memory.MemoryBudget;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.memory.Pace;
 import io.weft.protocol.memory.PeerSpeed;
 import io.weft.protocol.memory.Reservation;
-import io.weft.protocol.memory.FrameQueue;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
 import java.util.List;
@@ -105,7 +105,8 @@ public final class FlowControl {
     /** Whether an unfinished frame may have a buffer of its whole length. If it has to wait, reading stops. */
     public boolean hasRoomFor(int frameBytes, int arrivedBytes) {
         if (arriving == null && frameBytes > FREE_BYTES && arrivedBytes >= BEGUN_BYTES && !closed) {
-            arriving = new Reservation(shareFor(frameBytes).frameQueue(), arrivalSpeed, frameBytes, socket::updateReading, ended -> {});
+            arriving = new Reservation(
+                    shareFor(frameBytes).frameQueue(), arrivalSpeed, frameBytes, socket::updateReading, ended -> {});
             if (!arriving.request()) {
                 socket.updateReading();
             }

@@ -48,7 +48,8 @@ public record Reply<R>(Session session, int id, Class<R> type, Runnable onUsed) 
             connection.releaseWhenSent(room);
             onUsed.run();
         } else {
-            // While it waited it would hold the memory that is lacking. The request may have had its effect, as when a reply is lost.
+            // While it waited it would hold the memory that is lacking. The request may have had its effect, as when a
+            // reply is lost.
             room.cancel();
             frame.release();
             fail(Failure.Code.UNREACHABLE, "this node has no memory for so large an answer just now: ask again");

@@ -17,6 +17,8 @@ import io.weft.cli.keys.Authority;
 import io.weft.protocol.memory.MemoryBudget;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
+import io.weft.protocol.memory.PeerSpeed;
+import io.weft.protocol.memory.Reservation;
 import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.FrameType;
@@ -131,12 +133,20 @@ class TlsTransportTest {
         for (int round = 0; round < 20; round++) {
             byte[] body = new byte[(300 << 10) + random.nextInt(1 << 20)];
             random.nextBytes(body);
-            shares.forEach(share -> share.take(share.limitBytes()));
-            loop.execute(() -> send(body));
-            while (!shares.get(0).isAwaited()) {
+            PeerSpeed other = new PeerSpeed(Runnable::run, System::nanoTime);
+            List<Reservation> all = shares.stream()
+                    .map(share ->
+                            new Reservation(share.frameQueue(), other, (int) share.limitBytes(), () -> {}, ended -> {}))
+                    .toList();
+            while (shares.stream().anyMatch(share -> share.usedBytes() > 0)) {
                 Thread.sleep(1);
             }
-            shares.forEach(share -> share.giveBack(share.limitBytes()));
+            assertThat(all).allMatch(Reservation::request);
+            loop.execute(() -> send(body));
+            while (!shares.get(0).frameQueue().isAwaited()) {
+                Thread.sleep(1);
+            }
+            all.forEach(Reservation::cancel);
             assertThat(Arrays.mismatch(echoes.take(), body)).isEqualTo(-1);
         }
     }

@@ -77,7 +77,8 @@ class CrowdedReadersTest {
 
         apps.forEach(scene::assertReadAll);
         assertThat(scene.cluster.machines())
-                .allMatch(node -> node.host().memory().share(MemoryUse.UNSENT_FRAMES).shortages() == 0);
+                .allMatch(node ->
+                        node.host().memory().share(MemoryUse.UNSENT_FRAMES).shortages() == 0);
     }
 
     @Test
