@@ -69,7 +69,7 @@ public final class FrameQueue {
     /** Nothing else may take from the share. */
     FrameQueue(MemoryShare share) {
         this.share = share;
-        for (Lane unused : LANES) {
+        while (waiting.size() < LANES.length) {
             waiting.add(new TreeSet<>(Comparator.comparingLong(ticket -> ticket.number)));
         }
     }
