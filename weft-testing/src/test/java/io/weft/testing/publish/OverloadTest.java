@@ -160,10 +160,14 @@ class OverloadTest {
         assertThat(ofLarge / large.size() / (ofMany / many.size())).isBetween(0.8, 1.25);
     }
 
+    static Stream<Arguments> clientsThatDieWhileTheyWaitHoldNobodyUp() {
+        return seeded(List.of(100, BATCH_BYTES), List.of(200, 1_000_000));
+    }
+
     @ParameterizedTest
-    @CsvSource({"100, 16384", "200, 1000000"})
-    void clientsThatDieWhileTheyWaitHoldNobodyUp(int publishers, int bytes) {
-        ThinCluster thin = new ThinCluster(1, 1, 0);
+    @MethodSource
+    void clientsThatDieWhileTheyWaitHoldNobodyUp(int publishers, int bytes, long seed) {
+        ThinCluster thin = new ThinCluster(seed, 1, 0);
         double peak = thin.measurePeak();
         thin.open(publishers)
                 .forEach(sender ->

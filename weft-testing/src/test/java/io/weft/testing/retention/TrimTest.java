@@ -268,7 +268,6 @@ class TrimTest {
         stopBrokers();
         cluster.await(rig.weft().admin().forceTrim(130));
         rig.loseBrokersDisks();
-        rig.run(10_000);
 
         PlannedRecovery recovery = cluster.await(rig.weft().admin().planRecovery(work -> {}));
         cluster.await(recovery.accept());
