@@ -77,3 +77,55 @@ These were checked by a third.
 **Test.** `BusyServersTest`, and those in the table.
 
 **Cost.** A subscriber leaves a slow server about half a second later, and up to 10 s later if two others have just been as slow. It sends up to two more echoes at each probe meanwhile.
+
+## Release 0.4
+
+An independent review read every test that changed or went since release 0.3. "Tried" again means that the earlier form was run on the present code.
+
+**Four faults had been hidden by easier replacements.**
+
+| Earlier test | What its replacement left out | What it showed | Now |
+| --- | --- | --- | --- |
+| `LargeBatchesTest.retentionGetsOnHoweverLongOneBatchTakes` | Fetches of 6 s. The slowest left took 300 ms | Retention never trimmed. An indexer gave up a read after 4 s, and began again from nothing | Its patience doubles, up to 64 s, and the trim comes within 20 s. The cost: a stretch that cannot be read holds up other replays for that long. `SlowTrimTest` |
+| `DeferredTrimTest.theTrimOfAFullLogIsNotRefused` | Slow fetches beside full disks | The trim forced itself after 4 s, so offsets jumped and consumers that had lost nothing were reset | It waits while the disks take the index's counts. `TrimTest`, which **asks less** in one thing: the command may fail as "accepted" meanwhile |
+| `DeletionFenceTest`, the retries | A deletion on an empty log. The new form first published a message | A retry was acknowledged in a partition that did not hold it | Fixed, and restored in `RecreatedTopicTest` |
+| `RetentionPaceTest.aLoadThatOutrunsTheLeader` | Fetches of 1 s | Two of its three cases fail | See below |
+
+**These still ask less.**
+
+| Test | Verdict |
+| --- | --- |
+| `RetentionPaceTest.aLoadThatOutrunsTheLeader` | Tried. It kept under 12,000 messages, by slowing publishers, which is gone. Retention by size still does. By time the log reached 70,000 before it caught up, and 27,000 on a slightly earlier build without the doubling patience. Which change made that difference is not known. In the first, the target was no sample, and a replay read about 1,000 messages a round trip against a load of 2,000 a second, so each next replay was longer. With the leader also restarted each second, 110,000 of 120,000 were kept, since each restart ends an indexer's work |
+| `RetentionPaceTest`, the cases in which nothing can be read | The promise went with the slowing of publishers. Only full disks bound such a log now |
+| `CrowdedReadersTest.soItDoesIfTheNodesLinksAreThin` | New, and loosened after it failed. Tried with 2 s, and relayed and subscribed readers still fail. [The cause](frames-take-turns.md) is known |
+| `LateCopiesTest` | `UseTopics` has no case, and no guard. A late copy creates a deleted topic again, as a late message does |
+| `ReturnedMemoryTest.subscriptionsThatAreCancelledAtOnceStartNothing` | The earlier form was wrong: it fails 4 of 20 seeds on release 0.3. One filter may now stay for a minute, where 5,000 subscriptions are cancelled |
+| `KeepingTest.retentionBySizeKeepsDisksLevel` | Tried, and it fails with 773 KiB against 768. That bound was inside the noise: release 0.3 passes it at some moment in 7 of 12 seeds, with peaks up to 784. The mean has risen from 744 to 756 KiB, for a cause that is not traced, and peaks reach 792. The replacement's bound for peaks is lowered from 832 to 800 |
+| `Simulation` | A random trim no longer passes the reader that checks the index, which must see every message |
+
+**These ask less because the promise changed,** as the changelog says.
+
+| Tests | Change |
+| --- | --- |
+| `KafkaJsTest`, `KafkaJsPauseTest`, `KafkaJsRetryTest` | A send that may be a repeat is refused for good. That includes three cases in which release 0.3 stored it at once |
+| `KafkaJsUpgradeTest`, `StaleLeadersTest`, `RemovalInAnUpgradeTest`, `RepairInAnUpgradeTest`, `StatusInAnUpgradeTest`, and cases with clients of 0.1 or 0.2 | Those releases no longer run beside this one |
+| `KafkaBoundsTest.anOffsetPastThePartitionsLastRecordStillWorks`, `KafkaAdminTest.lookingAtATopic`, the audit's `routing` | Offsets count records, a topic has its partitions from its first message on, and a Kafka record's routing number is not its key's hash |
+| `UntoldLossTest.aTrimOfAStoppedLogIsMadeAtOnce`, most of `DeferredTrimTest` | Such a trim waits, or is forced |
+| `ReadingManualTest`, `ChosenCommitTest`, `RebalanceTest`, `GroupTest`, `OwnOffsetsTest` | A commit that is in doubt is refused, and so is a fence from before a deletion |
+| `ClusterSettingsTest`, `EarlyDeletionTest` | Files only seed the settings |
+
+**These were restored, and pass.**
+
+| Test | What had gone |
+| --- | --- |
+| `TrimmedBeforeAnUpgradeTest`, `RestoreOfFormat2Test` | Data and a backup of formats 1 and 2. Their files were written by the earlier tests on release 0.3's code, which held a cluster in those formats |
+| `DrainInAnUpgradeTest`, `MembersInAnUpgradeTest`, `RollbackInAnUpgradeTest` | They now run in the upgrade from 0.3. The last no longer asks for an era, which only format 2 needed |
+| `SlowTrimTest` | Thin links, brokers that come back empty, and other segments that are lost |
+| `CountsAfterFaultsTest` | Three cases on totals after kills, which needed nothing that was deleted |
+| `LateCopiesTest`, `LargeTopicTableTest` | A late deletion by a client of 0.3, and a question about 20,000 long names |
+| `MemberModelTest`, `OverloadTest.clientsThatDie`, `TrimTest.aRecoveryGivesUpNothing` | The earlier mix of members, the choice of seeds, and a recovery without a wait of 10 s |
+| `DifferentSeedsTest` | Any node had been allowed to stop for any cause. Now only for an id that is taken |
+| `KafkaBoundsTest`, `deleted` in the interop check | A consumer that has lost nothing reads on in a topic that comes back |
+
+The rest is as strict or stricter, by reading. `UnequalRightsTest`, `HiddenFromUsersTest`, `RollbackBeforeAnUpgradeTest` and `KafkaOutageTest`
+stage their cases differently, and ask the same of them.
