@@ -51,6 +51,11 @@ after a wait. It does not for brokers that are merely down: trimming would not h
 Now the request is noted, and the command says so. With full disks it first forced itself even if the indexers were only slow, and so reset consumers that had lost nothing.
 Now it asks them whether their writes are stuck.
 
+**Where it falls behind.** A trim to a position without a sample replays the log up to there, one block of the archive for each round trip. With every fetch delayed by a second, that is
+half the pace of a load of 2,000 messages a second. `retention.time=1s` then kept up to 70,000 messages, where 0.3 kept under 12,000, and with a leader restarted each second besides the log went on growing.
+[Reading eight blocks ahead](alternatives/replay-read-ahead.patch) gave 23,400, and 49,000 after 40 s of restarts. That still misses, and would add reads to every short replay, so it was left out.
+The likely cure is for all indexers to sample at a position that the leader names before they reach it.
+
 ## What could not be deleted
 
 The plan was one small class for old entries. But 0.3's `TrimIfKnown` does nothing if any partition's loss is in doubt, which depends on every run of every track, and on how they were thinned.
@@ -59,6 +64,11 @@ The replicated table therefore stays as it was, with none of the leader's work. 
 
 During an upgrade this release's brokers keep no tallies. A leader of 0.3 takes that for holes and reads them, which worked on real nodes with kcat and both releases' commands.
 A leader of this release cannot write down what partitions lose, so with listeners it waits for the upgrade's end.
+
+The wait first ended with the upgrade. But listeners ask the index only once it has caught up, and a trim in between let a consumer pass over its loss with no error. The wait now lasts until then.
+
+An early rolling upgrade with 15 s of retention once cost a Kafka consumer 6,900 records, with resets. Five more on real nodes lost none of 457,785, for a group and for an assigned consumer, with no reset:
+in three orders, with 0 to 20 s between restarts, and once with kills. The cause was not found. A consumer that stalls for longer than the retention would show just that, and was told.
 
 ## Wrong guesses
 
