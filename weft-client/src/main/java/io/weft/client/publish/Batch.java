@@ -130,6 +130,10 @@ final class Batch {
     int units;
     /** What its link had to carry when it was sent: itself, and the unanswered batches before it. */
     int uploadBytes;
+    /** What it takes of its broker's {@link UploadWindow}, until it is known to have arrived. */
+    int windowBytes;
+    /** All that was in that window when it was sent. */
+    long onTheWayBytes;
 
     Batch(BatchBuilder builder, Compression compression, long createdNs, Receipt receipt) {
         this.bytes = builder.finish(compression);

@@ -10,13 +10,14 @@ import io.weft.protocol.wire.Failure;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a loop's links to one broker share: its health, and a connection that carries only pings. A link's own ping waits
+ * What a loop's links to one broker share: its health, its window, and a connection that carries only pings. A link's own ping waits
  * behind its batches, so on a full link only that connection can show that the broker is there.
  */
 final class Broker implements Receiver {
     private static final long PROBE_IDLE_NS = 10_000_000_000L;
 
     final BrokerHealth health;
+    final UploadWindow window;
     /** When anything last came from it, on any connection. */
     long heardNs = Long.MIN_VALUE;
 
@@ -37,6 +38,7 @@ final class Broker implements Receiver {
         this.latency = latency;
         this.endpoint = endpoint;
         this.health = health;
+        this.window = new UploadWindow(loop);
         this.idle = new DeadlineTimer(timers, this::closeProbe);
     }
 

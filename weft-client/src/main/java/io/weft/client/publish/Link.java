@@ -102,7 +102,7 @@ final class Link implements Receiver, Batch.Carrier {
         this.dispatcher = dispatcher;
         this.stranded = stranded;
         this.endpoint = endpoint;
-        this.turns = new Turns(brokers.latency, unanswered);
+        this.turns = new Turns(brokers.latency, unanswered, broker.window, this::serveWaiters);
         this.waiters = turns.waiters;
         this.alarm = new DeadlineTimer(brokers.timers, this::onAlarm);
         this.flush = new OncePerTurn(loop, this::flush);
@@ -215,6 +215,8 @@ final class Link implements Receiver, Batch.Carrier {
         } else {
             uplink().batch(owner, batch);
             turns.onSent();
+            batch.windowBytes = batch.payloadBytes();
+            batch.onTheWayBytes = broker.window.add(batch.windowBytes);
         }
         keep(owner, batch, nowNs);
     }
@@ -254,6 +256,7 @@ final class Link implements Receiver, Batch.Carrier {
 
     @Override
     public void discount(Batch batch) {
+        leaveWindow(batch);
         if (unanswered.discount(batch)) {
             health.onSettled();
         }
@@ -273,7 +276,9 @@ final class Link implements Receiver, Batch.Carrier {
     /** A shard's answer has come for a batch that was sent here. The first of each frame is a sample of the way. */
     void observe(Batch batch, boolean ordered, long nowNs) {
         if (residenceNs >= 0) {
-            health.onPath(Math.max(0, nowNs - batch.sentNs - residenceNs), nowNs);
+            long pathNs = Math.max(0, nowNs - batch.sentNs - residenceNs);
+            health.onPath(pathNs, nowNs);
+            broker.window.onCrossed(pathNs, batch.onTheWayBytes);
             if (ordered) {
                 brokers.latency.onOutcome(nowNs - batch.sentNs, health.delayNs(nowNs), nowNs);
             }
@@ -311,6 +316,7 @@ final class Link implements Receiver, Batch.Carrier {
         copies = Copies.NONE;
         reconnect.reset();
         quietSinceNs = nowNs;
+        turns.endReservation();
         broker.onHeard(nowNs);
         brokers.heardNs = nowNs;
         onLoad(BrokerOutcomes.delayUs(body), BrokerOutcomes.residenceUs(body), BrokerOutcomes.weight(body), nowNs);
@@ -338,12 +344,28 @@ final class Link implements Receiver, Batch.Carrier {
         health.onHeard(Math.max(0, delayUs) * 1000L);
         if (residenceUs == BrokerOutcomes.PONG && pingedNs != DeadlineTimer.NEVER) {
             health.onPath(nowNs - pingedNs, nowNs);
+            onPong(nowNs);
         }
         upload.onHeard(residenceUs == BrokerOutcomes.ARRIVING, nowNs);
         pingedNs = DeadlineTimer.NEVER;
         residenceNs = residenceUs * 1000L;
         weight = newWeight;
         brokers.underused = weight > 0;
+    }
+
+    /** What went before the ping has arrived, however long its outcome takes. */
+    private void onPong(long nowNs) {
+        broker.window.onPong(nowNs - pingedNs);
+        for (Batch batch = unanswered.newest; batch != null; batch = batch.previous) {
+            if (batch.sentNs <= pingedNs) {
+                leaveWindow(batch);
+            }
+        }
+    }
+
+    private void leaveWindow(Batch batch) {
+        broker.window.remove(batch.windowBytes);
+        batch.windowBytes = 0;
     }
 
     private void serveWaiters() {
@@ -364,6 +386,7 @@ final class Link implements Receiver, Batch.Carrier {
     }
 
     private void disconnect() {
+        turns.endReservation();
         if (uplink != null) {
             uplink.close();
             uplink = null;
@@ -375,6 +398,7 @@ final class Link implements Receiver, Batch.Carrier {
         state = State.DOWN;
         pingedNs = DeadlineTimer.NEVER;
         health.onDown();
+        turns.endReservation();
         brokers.onLinkDown(endpoint.address(), cause);
         for (Batch newest = unanswered.newest; newest != null; newest = unanswered.newest) {
             if (uplink != null && newest.state == Batch.State.SENT && newest.givenUpFor == null) {

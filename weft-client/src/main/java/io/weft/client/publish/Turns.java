@@ -10,12 +10,24 @@ final class Turns {
 
     private final Latency latency;
     private final Unanswered unanswered;
+    private final UploadWindow window;
+    private final Runnable onAdmitted;
+    /** Whether its next batch has had its turn at the window. */
+    private boolean admitted;
+    /** What it keeps of the window until the broker answers its request for a call, or every link would ask at once. */
+    private int reservedBytes;
     /** Whether the last batch went in a waiter's turn. */
     private boolean hasHadTurn;
 
     private boolean repeatsWant;
 
-    Turns(Latency latency, Unanswered unanswered) {
+    /** @param serve has {@link #serve} called at once */
+    Turns(Latency latency, Unanswered unanswered, UploadWindow window, Runnable serve) {
+        this.window = window;
+        this.onAdmitted = () -> {
+            admitted = true;
+            serve.run();
+        };
         this.latency = latency;
         this.unanswered = unanswered;
     }
@@ -23,15 +35,22 @@ final class Turns {
     /** Whether a batch may go now. One that is sent again, or given up, holds up all after it, so it need not wait its turn. */
     boolean isFree(Uplink out, Batch batch, long nowNs) {
         boolean isFirst = waiters.isEmpty() || batch.sends > 0 || batch.givenUpFor != null;
-        return out.connection.isWritable() && ((isFirst && hasCredit(out, batch, nowNs)) || mayOverdraw(batch));
+        return out.connection.isWritable() && ((isFirst && fitsWindow(batch) && hasCredit(out, batch, nowNs)) || mayOverdraw(batch));
     }
 
     boolean hasSpare(Uplink out, long nowNs) {
-        return waiters.isEmpty() && out.connection.isWritable() && out.credit.covers(0, unanswered.units, nowNs);
+        return waiters.isEmpty() && window.hasRoom() && out.connection.isWritable() && out.credit.covers(0, unanswered.units, nowNs);
     }
 
     void onSent() {
         hasHadTurn = false;
+        admitted = false;
+    }
+
+    /** The broker has spoken, or will not. */
+    void endReservation() {
+        window.remove(reservedBytes);
+        reservedBytes = 0;
     }
 
     /** Has it say again what it wants, since the broker forgets a call that was not used. */
@@ -48,6 +67,9 @@ final class Turns {
             if (batch == null) {
                 waiters.remove(first);
                 first.wake();
+            } else if (!fitsWindow(batch)) {
+                window.await(onAdmitted);
+                return false;
             } else if (hasCredit(out, batch, nowNs)) {
                 waiters.remove(first);
                 first.onTurn(batch, link, nowNs);
@@ -56,7 +78,12 @@ final class Turns {
                 blocked = batch;
             }
         }
+        admitted = blocked != null;
         return link.isUp() && out.connection.isWritable() && askForCall(out, blocked);
+    }
+
+    private boolean fitsWindow(Batch batch) {
+        return admitted || batch.givenUpFor != null || window.hasRoom();
     }
 
     private boolean askForCall(Uplink out, @Nullable Batch blocked) {
@@ -66,6 +93,10 @@ final class Turns {
         boolean asks = credit.knowsCalls() && (credit.isOutdated(first, all) || (blocked != null && repeatsWant));
         if (asks) {
             out.want(first, all);
+            if (blocked != null && reservedBytes == 0 && !repeatsWant) {
+                reservedBytes = blocked.payloadBytes();
+                window.add(reservedBytes);
+            }
         }
         repeatsWant = false;
         return asks && blocked != null;

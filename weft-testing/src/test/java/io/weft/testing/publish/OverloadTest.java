@@ -37,6 +37,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Stalls, bursts and lasting overload on a {@link ThinCluster}. Times are simulated. */
 class OverloadTest {
     private static final int CROWD = 1500;
+    private static final int UPLINK_BYTES_PER_S = 500_000;
 
     enum Stall {
         ALL_NODES,
@@ -104,6 +105,47 @@ class OverloadTest {
         // A client of release 0.3 uploads unasked, so later batches wait for one that lies unread, and some go twice.
         assertThat(carried).isGreaterThan(release < 4 ? 0.8 : 0.9);
         assertThat(leastShare).isGreaterThan(0.5);
+        assertThat(crowd.stream().flatMap(sender -> sender.failures.stream()))
+                .allMatch(LostException.class::isInstance);
+    }
+
+    /** The cluster is idle, so every publisher has credit. */
+    @ParameterizedTest
+    @CsvSource({"100, 10000, true", "30, 200000, true", "100, 10000, false"})
+    void aBacklogDrainsOnTheClientsOwnThinLink(int publishers, int bytes, boolean ownConnections) {
+        ThinCluster thin = new ThinCluster(1, 1, 0);
+        List<Sender> crowd = thin.openBehind(UPLINK_BYTES_PER_S, publishers, ownConnections);
+        crowd.forEach(sender -> sender.sendFor(ofSeconds(40), 0.75 * UPLINK_BYTES_PER_S / bytes / publishers, bytes));
+        thin.world.run(ofSeconds(5));
+
+        stall(thin, Stall.CLIENTS_CUT_OFF, ofSeconds(10));
+        thin.world.run(ofSeconds(2));
+        double drained = thin.carried(crowd, ofSeconds(20)) / BATCH_BYTES * bytes / UPLINK_BYTES_PER_S;
+
+        System.out.printf(
+                "%d x %d bytes: drained at %.2f of the uplink, %d resent (simulated)%n",
+                publishers, bytes, drained, thin.resends());
+        assertThat(drained).isGreaterThan(0.9);
+        thin.world.run(ofSeconds(20));
+        Sender.assertAllOrdered(thin.cluster, crowd);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 2000, true", "30, 50000, true", "10, 500000, true", "1, 500000, false"})
+    void lastingOverloadFillsTheClientsOwnThinLink(int publishers, int bytes, boolean ownConnections) {
+        ThinCluster thin = new ThinCluster(1, 1, 0);
+        List<Sender> crowd = thin.openBehind(UPLINK_BYTES_PER_S, publishers, ownConnections);
+        crowd.forEach(sender -> sender.sendFor(ofSeconds(120), 1.5 * UPLINK_BYTES_PER_S / bytes / publishers, bytes));
+
+        double carried = thin.carried(crowd, ofSeconds(120)) / BATCH_BYTES * bytes / UPLINK_BYTES_PER_S;
+        thin.world.run(ofSeconds(60));
+
+        System.out.printf(
+                "%d x %d bytes: %.2f of the uplink, %d resent (simulated)%n",
+                publishers, bytes, carried, thin.resends());
+        assertThat(carried).isGreaterThan(0.9);
+        assertThat(outstanding(crowd)).isZero();
+        assertThat(crowd).allMatch(sender -> sender.positions.size() > acknowledged(crowd) / publishers / 2);
         assertThat(crowd.stream().flatMap(sender -> sender.failures.stream()))
                 .allMatch(LostException.class::isInstance);
     }

@@ -52,6 +52,18 @@ final class ThinCluster {
         return open(publishers, machine -> {}, builder -> builder);
     }
 
+    /** The publishers of one client, whose own link is the limit. */
+    List<Sender> openBehind(long bytesPerS, int publishers, boolean ownConnections) {
+        clientMachines.add(cluster.clientMachine("far"));
+        Weft client = cluster.client("far");
+        clients.add(client);
+        List<Sender> opened = Sender.open(cluster, client.publisher().ownConnections(ownConnections), publishers);
+        world.run(ofSeconds(1));
+        world.network().shape(cluster.clientMachine("far"), bytesPerS);
+        senders.addAll(opened);
+        return opened;
+    }
+
     List<Sender> open(int publishers, Consumer<SimMachine> setUp, UnaryOperator<PublisherBuilder> options) {
         List<Sender> opened = new ArrayList<>();
         while (opened.size() < publishers) {
