@@ -25,6 +25,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntSupplier;
 import java.util.function.ToLongFunction;
 
 /**
@@ -252,6 +253,15 @@ public final class Weft implements AutoCloseable {
 
     ClientContext nextContext() {
         return contexts().get(Math.floorMod(nextContext.getAndIncrement(), contexts.size()));
+    }
+
+    /**
+     * For a gateway, such as a Kafka listener: under overload, each of its connections gets the share of so many clients of its user.
+     *
+     * @param clients how many have messages waiting now. It is called on this client's threads
+     */
+    public void publishFor(IntSupplier clients) {
+        publishLoops.forEach(loop -> loop.publishFor(clients));
     }
 
     PublishLoop nextPublishLoop() {

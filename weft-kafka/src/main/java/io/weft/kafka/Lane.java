@@ -6,6 +6,7 @@ import io.weft.kafka.common.Budget;
 import io.weft.kafka.fetch.BlockCache;
 import io.weft.kafka.fetch.Fetcher;
 import io.weft.kafka.offset.Extents;
+import io.weft.kafka.produce.BusyProducers;
 import io.weft.kafka.produce.IssuedIds;
 import io.weft.kafka.produce.OpenQueues;
 import io.weft.kafka.produce.Producer;
@@ -49,6 +50,7 @@ record Lane(
                         control.topics,
                         new Unpacker(options.format()),
                         new Budget(loop, requests, 2 * options.threads()),
+                        new BusyProducers(weft),
                         new OpenQueues(producers, producers.limitBytes() / 16 * 11 / options.threads()),
                         options.shared()),
                 new Fetcher.Context(

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +34,8 @@ final class Brokers {
     final HedgeBudget hedges;
     final BandwidthProbe bandwidth;
     final Counts counts = new Counts();
+    /** How many clients its publishers speak for now. */
+    volatile IntSupplier clients = () -> 1;
     /** How many links owe answers. */
     int busyLinks;
     /** Whether the broker that was heard last has room to spare, so that fewer brokers might do. */

@@ -102,7 +102,7 @@ final class Link implements Receiver, Batch.Carrier {
         this.dispatcher = dispatcher;
         this.stranded = stranded;
         this.endpoint = endpoint;
-        this.turns = new Turns(brokers.latency, unanswered, broker.window, this::serveWaiters);
+        this.turns = new Turns(brokers, unanswered, broker.window, this::serveWaiters);
         this.waiters = turns.waiters;
         this.alarm = new DeadlineTimer(brokers.timers, this::onAlarm);
         this.flush = new OncePerTurn(loop, this::flush);

@@ -16,6 +16,7 @@ final class LinkCredit {
     private int limit;
     private int wantedUpTo;
     private int wantedFirst;
+    private int wantedFor;
     private long heardNs;
 
     void onHeader(ByteBuf frame, int brokersRelease, long nowNs) {
@@ -54,14 +55,16 @@ final class LinkCredit {
         sent += units;
     }
 
-    /** Whether the broker would call for too little, or for what is no longer there. */
-    boolean isOutdated(int first, int all) {
+    /** Whether the broker would call for too little, too seldom or too often, or for what is no longer there. */
+    boolean isOutdated(int first, int all, int clients) {
         int wanted = wantedUpTo - sent;
-        return all == 0 ? wanted > 0 : first > wantedFirst || wanted < Math.max(first, all / 2);
+        boolean otherShare = 4 * Math.abs(clients - wantedFor) > wantedFor;
+        return all == 0 ? wanted > 0 : otherShare || first > wantedFirst || wanted < Math.max(first, all / 2);
     }
 
-    void writeWant(ByteBuf out, int first, int all) {
-        Submissions.writeWant(out, sent, first, all);
+    void writeWant(ByteBuf out, int first, int all, int clients) {
+        Submissions.writeWant(out, sent, first, all, clients);
+        wantedFor = clients;
         wantedFirst = first;
         wantedUpTo = sent + all;
         // The broker takes back what it has called for and is not wanted. Its answer says what is left.

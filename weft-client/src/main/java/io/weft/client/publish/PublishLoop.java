@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +65,11 @@ public final class PublishLoop implements PipelineHome {
 
     public Counts counts() {
         return brokers.counts;
+    }
+
+    /** From any thread. The count is read on the loop. */
+    public void publishFor(IntSupplier clients) {
+        brokers.clients = clients;
     }
 
     /** On the loop: opens a publisher. */

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 final class Turns {
     final Waiters waiters = new Waiters();
 
-    private final Latency latency;
+    private final Brokers brokers;
     private final Unanswered unanswered;
     private final UploadWindow window;
     private final Runnable onAdmitted;
@@ -22,13 +22,13 @@ final class Turns {
     private boolean repeatsWant;
 
     /** @param serve has {@link #serve} called at once */
-    Turns(Latency latency, Unanswered unanswered, UploadWindow window, Runnable serve) {
+    Turns(Brokers brokers, Unanswered unanswered, UploadWindow window, Runnable serve) {
         this.window = window;
         this.onAdmitted = () -> {
             admitted = true;
             serve.run();
         };
-        this.latency = latency;
+        this.brokers = brokers;
         this.unanswered = unanswered;
     }
 
@@ -90,9 +90,10 @@ final class Turns {
         LinkCredit credit = out.credit;
         int first = blocked == null ? 0 : credit.units(blocked.payloadBytes());
         int all = (int) Math.max(first, Math.min(waiters.units(), credit.units(Submissions.MOST_WANTED_BYTES)));
-        boolean asks = credit.knowsCalls() && (credit.isOutdated(first, all) || (blocked != null && repeatsWant));
+        int clients = Math.max(1, brokers.clients.getAsInt());
+        boolean asks = credit.knowsCalls() && (credit.isOutdated(first, all, clients) || (blocked != null && repeatsWant));
         if (asks) {
-            out.want(first, all);
+            out.want(first, all, clients);
             if (blocked != null && reservedBytes == 0 && !repeatsWant) {
                 reservedBytes = blocked.payloadBytes();
                 window.add(reservedBytes);
@@ -105,7 +106,7 @@ final class Turns {
     /** Credit that was given before a stall says nothing of who is alive now, so a resend needs a fresh word. */
     private boolean hasCredit(Uplink out, Batch batch, long nowNs) {
         LinkCredit credit = out.credit;
-        boolean stale = batch.leftOn != null && credit.knowsCalls() && nowNs - credit.heardNs() > latency.pingNs();
+        boolean stale = batch.leftOn != null && credit.knowsCalls() && nowNs - credit.heardNs() > brokers.latency.pingNs();
         return batch.givenUpFor != null || (!stale && credit.covers(batch.payloadBytes(), unanswered.units, nowNs));
     }
 

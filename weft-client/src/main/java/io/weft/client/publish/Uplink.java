@@ -47,8 +47,8 @@ final class Uplink {
         Submissions.writeQuestion(frame(), kind, owner.confirmed(), owner.id(), batch.sequence, batch.messages);
     }
 
-    void want(int firstUnits, int allUnits) {
-        credit.writeWant(frame(), firstUnits, allUnits);
+    void want(int firstUnits, int allUnits, int clients) {
+        credit.writeWant(frame(), firstUnits, allUnits, clients);
     }
 
     void flush() {

@@ -89,6 +89,7 @@ final class Admission {
         int all = Submissions.wantAll(frame, at);
         require(first >= 0 && first <= all, "a client wants less than its first batch");
         int most = units(Submissions.MOST_WANTED_BYTES);
+        client.credit.clients = Submissions.wantClients(frame, at);
         pool.onWant(client.credit, Submissions.wantSent(frame, at), Math.min(first, most), Math.min(all, most));
         return all > 0;
     }

@@ -55,7 +55,7 @@ final class CallQueue {
     /** Adds a connection, or notes that its next batch has another size. */
     void add(Credit credit) {
         size += credit.place.waits() ? 0 : 1;
-        credit.user.waiting.add(credit.place, credit.neededUnits());
+        credit.user.waiting.add(credit.place, credit.neededUnits(), credit.clients);
         update(credit.user);
     }
 
@@ -79,7 +79,7 @@ final class CallQueue {
         if (user.waiting.isEmpty()) {
             users.remove(user.place);
         } else {
-            users.add(user.place, user.waiting.first().neededUnits());
+            users.add(user.place, user.waiting.first().neededUnits(), 1);
         }
     }
 }

@@ -19,6 +19,8 @@ final class Credit {
     int wanted;
 
     int wantedFirst;
+    /** How many clients it says that it speaks for, and so how many of its user's shares it gets. */
+    int clients = 1;
     /** What it has been called for. */
     int called;
     /** The frame that waits unread, or 0. */

@@ -4,7 +4,7 @@ import java.util.Comparator;
 import java.util.TreeSet;
 
 /**
- * A weighted fair queue. Those who keep coming back get equal amounts, whatever the size of their requests, and a small request
+ * A weighted fair queue. Those who keep coming back get amounts in proportion to their weights, whatever the size of their requests, and a small request
  * from one who has had little goes to the front.
  *
  * <p>Its clock counts what each would have had if all were served at once, bit by bit. Requests go in the order in which that
@@ -16,6 +16,7 @@ final class FairQueue<T> {
         private final T owner;
         private double start;
         private double end;
+        private int weight = 1;
         private long arrival;
         private boolean waits;
 
@@ -29,7 +30,7 @@ final class FairQueue<T> {
 
         /** They did not use this much of what they were served. */
         void refund(int units) {
-            start -= waits ? 0 : units;
+            start -= waits ? 0 : (double) units / weight;
         }
     }
 
@@ -40,6 +41,8 @@ final class FairQueue<T> {
     private double lag;
 
     private long arrivals;
+    /** Of all who wait. */
+    private long weights;
 
     boolean isEmpty() {
         return waiting.isEmpty();
@@ -49,31 +52,35 @@ final class FairQueue<T> {
         return waiting.first().owner;
     }
 
-    /** Adds a request, or changes the size of one that waits. */
-    void add(Place<T> place, int units) {
+    /** Adds a request, or changes one that waits. */
+    void add(Place<T> place, int units, int weight) {
         if (place.waits) {
             waiting.remove(place);
+            weights -= place.weight;
         } else {
             place.start = Math.max(place.start, clock - lag);
             place.arrival = arrivals++;
             place.waits = true;
         }
-        place.end = place.start + units;
+        place.weight = weight;
+        weights += weight;
+        place.end = place.start + (double) units / weight;
         waiting.add(place);
     }
 
     void remove(Place<T> place) {
         if (place.waits) {
             waiting.remove(place);
+            weights -= place.weight;
             place.waits = false;
         }
     }
 
     /** Removes one who waits, and counts what they got. */
     void serve(Place<T> place, int units) {
-        clock = Math.max(clock + (double) units / waiting.size(), place.start);
-        lag = Math.max(units, lag - lag / 64);
+        clock = Math.max(clock + (double) units / weights, place.start);
+        lag = Math.max((double) units / place.weight, lag - lag / 64);
         remove(place);
-        place.start += units;
+        place.start += (double) units / place.weight;
     }
 }

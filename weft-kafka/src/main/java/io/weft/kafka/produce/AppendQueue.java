@@ -129,6 +129,7 @@ abstract class AppendQueue {
         next += append.count();
         inFlight++;
         context.unanswered().take(flight.bytes);
+        context.busy().onPublished(append.origin);
         current.publish(batch, flight);
         return true;
     }
@@ -216,6 +217,7 @@ abstract class AppendQueue {
 
         private void land() {
             inFlight--;
+            context.busy().onOutcome(append.origin);
             context.unanswered().giveBack(bytes);
         }
 

@@ -64,6 +64,7 @@ public final class Producer {
             TopicTable topics,
             Unpacker unpacker,
             Budget unanswered,
+            BusyProducers busy,
             OpenQueues open,
             Supplier<SharedSettings> shared) {}
 

@@ -31,12 +31,12 @@ public final class Submissions {
     private static final byte PADDING = 3;
 
     /**
-     * Call me. After the kind come the units that the connection has sent in all (4), those of its next batch (4), and those of all
-     * that waits (4). It takes the place of the last one, and counts as a ping unless nothing waits.
+     * Call me. After the kind come the units that the connection has sent in all (4), those of its next batch (4), those of all
+     * that waits (4), and how many clients it speaks for (2). It takes the place of the last one, and counts as a ping unless nothing waits.
      */
     public static final byte WANT = 4;
 
-    private static final int WANT_BYTES = 13;
+    private static final int WANT_BYTES = 15;
 
     private Submissions() {}
 
@@ -65,8 +65,9 @@ public final class Submissions {
                 .writeInt(messages);
     }
 
-    public static void writeWant(ByteBuf out, int sentUnits, int firstUnits, int allUnits) {
+    public static void writeWant(ByteBuf out, int sentUnits, int firstUnits, int allUnits, int clients) {
         out.writeByte(WANT).writeInt(sentUnits).writeInt(firstUnits).writeInt(allUnits);
+        out.writeShort(Math.min(clients, Character.MAX_VALUE));
     }
 
     /** The length of the submission at an index, which is checked to be of a known kind and to lie within the frame. */
@@ -108,6 +109,10 @@ public final class Submissions {
 
     public static int wantAll(ByteBuf bytes, int index) {
         return bytes.getInt(index + 9);
+    }
+
+    public static int wantClients(ByteBuf bytes, int index) {
+        return Math.max(1, bytes.getUnsignedShort(index + 13));
     }
 
     public static long questionPublisher(ByteBuf bytes, int index) {

@@ -171,7 +171,7 @@ final class RequestsTarget implements Target {
             long asked = mostly(sequence - 3 * choices.below(3));
             byte kind = (byte) choices.below(5);
             if (kind == Submissions.WANT) {
-                Submissions.writeWant(frame, (int) mostly(0), (int) mostly(1), (int) mostly(100));
+                Submissions.writeWant(frame, (int) mostly(0), (int) mostly(1), (int) mostly(100), (int) mostly(1));
             } else {
                 Submissions.writeQuestion(frame, kind, mostly(0), mostly(publisher), asked, (int) mostly(3));
             }

@@ -11,6 +11,7 @@ import io.weft.kafka.common.Futures;
 import io.weft.kafka.common.Listeners;
 import io.weft.kafka.common.SharedSettings;
 import io.weft.kafka.common.Software;
+import io.weft.kafka.produce.BusyProducers;
 import io.weft.kafka.produce.IssuedIds;
 import io.weft.kafka.produce.OpenQueues;
 import io.weft.kafka.produce.Origin;
@@ -62,6 +63,7 @@ final class SimListener {
                 new TopicTable(loop, weft, node),
                 new Unpacker(cluster.node(node)::format),
                 new Budget(loop, share, 1),
+                new BusyProducers(weft),
                 new OpenQueues(share, 1 << 20),
                 () -> settings);
         writers = new PartitionWriters(List.of(context), share);

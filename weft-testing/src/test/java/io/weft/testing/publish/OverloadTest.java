@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.client.LostException;
+import io.weft.client.Weft;
 import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.FrameType;
@@ -200,6 +201,27 @@ class OverloadTest {
         System.out.printf("seed %d: shares of %.0f, %.0f and %.0f (simulated)%n", seed, ofFew, ofMany, ofLarge);
         assertThat(ofFew / (ofMany + ofLarge)).isBetween(0.8, 1.25);
         assertThat(ofLarge / large.size() / (ofMany / many.size())).isBetween(0.8, 1.25);
+    }
+
+    /** As a Kafka listener's does, one client publishes for twenty. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aGatewayGetsAShareForEachOfItsClients(long seed) {
+        ThinCluster thin = new ThinCluster(seed, 1, 0);
+        Weft gateway = thin.cluster.client("gateway");
+        gateway.publishFor(() -> 20);
+        List<Sender> behind = Sender.open(thin.cluster, gateway.publisher().bufferBytes(64L * BATCH_BYTES), 20);
+        List<Sender> direct =
+                thin.open(20, machine -> {}, builder -> builder.bufferBytes(64L * BATCH_BYTES));
+        thin.offer(behind, 3e7, ofSeconds(10));
+        thin.offer(direct, 3e7, ofSeconds(10));
+        thin.world.run(ofSeconds(4));
+        long[] before = {acknowledged(behind), acknowledged(direct)};
+        thin.world.run(ofSeconds(6));
+
+        double ratio = (double) (acknowledged(behind) - before[0]) / (acknowledged(direct) - before[1]);
+        System.out.printf("seed %d: the gateway got %.2f of what the others did (simulated)%n", seed, ratio);
+        assertThat(ratio).isBetween(0.7, 1.4);
     }
 
     static Stream<Arguments> clientsThatDieWhileTheyWaitHoldNobodyUp() {

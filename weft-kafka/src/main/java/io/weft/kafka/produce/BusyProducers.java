@@ -1,0 +1,22 @@
+package io.weft.kafka.produce;
+
+import io.weft.client.Weft;
+import java.util.HashMap;
+import java.util.Map;
+
+/** The connections whose batches one loop is publishing. Its client gets a share of the brokers' credit for each. */
+public final class BusyProducers {
+    private final Map<Origin, Integer> batches = new HashMap<>();
+
+    public BusyProducers(Weft weft) {
+        weft.publishFor(batches::size);
+    }
+
+    void onPublished(Origin origin) {
+        batches.merge(origin, 1, Integer::sum);
+    }
+
+    void onOutcome(Origin origin) {
+        batches.computeIfPresent(origin, (unused, count) -> count == 1 ? null : count - 1);
+    }
+}
