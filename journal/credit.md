@@ -78,6 +78,33 @@ At 4 M messages a second, the median wait was 116 ms while some publishers waite
 and stayed there until its turn. One with connections of its own never left its three brokers. Links differed fourfold, so some neighbourhoods were over capacity while most had room, and there
 the collapse above ran by itself. Twelve uneven brokers show the same shape in the simulator: with the window some clients got nothing, and with credit the least got 0.84 of its share.
 
+## When the thin link is the client's
+
+Credit left the same collapse on the other side. With an idle cluster every publisher had credit, so a backlog went into the sockets at once. The uploads
+shared the client's link and all ended late, their brokers seemed silent, and the copies went down the same link.
+
+| Option | Verdict |
+| --- | --- |
+| More patience while uploads are slow | Not built. Thirty uploads that share a link still all end at their timeout, and requests to give up wait behind them |
+| One window for the whole loop | Not built. A dead broker's batches would fill it, and hold up the failover |
+| A window for each broker, shared by the loop's connections and steered by the time on the way | Chosen |
+
+Real processes behind 4 Mbit/s, which carries 480 kB/s, one run each on a busy machine:
+
+| Load | Before | With the window |
+| --- | --- | --- |
+| 100 x 2 kB at 150% | 45% carried, 99,523 resends, 7,640 unknown, least share 4% | 93%, 1 resend, none unknown, 96% |
+| 30 x 50 kB at 150% | 70%, 89 unknown | 97%, 13 resends, none unknown |
+| 100 x 10 kB at 75%, paused for 10 s | Never drained, 564 lost, 22 unknown | Drains at about 95%, none lost |
+
+The simulator shows 0.94 to 0.99 in such cases. A request for a call keeps a place in the window until it is answered, or all waiting connections would ask at once.
+
+## A listener's share
+
+A Kafka listener's loop is one connection, so twenty producers beside twenty of Weft's clients got a quarter of their due. `WANT` now says for how many clients it speaks,
+which is its weight among its user's connections. Lying gains no more than opening connections does. Counting the waiting publishers would have needed no help from the listener,
+but it has one for each partition, and producers without an id share those. In the simulator a gateway for twenty gets 1.02 of what twenty others do.
+
 ## What failed
 
 - Counting only the part of the calls that clients really use, as airlines do. It gave the drain about 0.04, and in one of two versions made `RecoveryTest` fall behind.
@@ -106,7 +133,7 @@ The first host was short of processors in its third pair, and the first run of t
 
 ## What it costs
 
-- A Kafka listener is one connection, so beside Weft's clients all of its producers together get one share. Twenty beside twenty got a quarter of their due.
+- Kafka's producers count as the listener's user, whoever they log in as.
 - A crowd with large batches pays a round trip at any load: with a pool of 2 MB, more than 128 connections that send 64 KiB.
 - In overload a quiet publisher's p99 is 45 to 53 ms in `FlowControlTest`, where it was 45, and the cluster carries 0.94 of its links where it carried 0.96.
 - A client of release 0.3 uploads unasked. If it has waited nearly all of its timeout by then, it gives up a batch that lies unread, and those bytes are wasted.
