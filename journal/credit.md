@@ -97,13 +97,15 @@ Real processes behind 4 Mbit/s, which carries 480 kB/s, one run each on a busy m
 | 30 x 50 kB at 150% | 70%, 89 unknown | 97%, 13 resends, none unknown |
 | 100 x 10 kB at 75%, paused for 10 s | Never drained, 564 lost, 22 unknown | Drains at about 95%, none lost |
 
-The simulator shows 0.94 to 0.99 in such cases. A request for a call keeps a place in the window until it is answered, or all waiting connections would ask at once.
+Five hundred publishers at 75% of 40 Mbit/s never drained after such a pause, and now do at about 95%. The simulator shows 0.94 to 0.99 in such cases.
+A request for a call keeps a place in the window until it is answered, or all waiting connections would ask at once.
 
 ## A listener's share
 
 A Kafka listener's loop is one connection, so twenty producers beside twenty of Weft's clients got a quarter of their due. `WANT` now says for how many clients it speaks,
 which is its weight among its user's connections. Lying gains no more than opening connections does. Counting the waiting publishers would have needed no help from the listener,
 but it has one for each partition, and producers without an id share those. In the simulator a gateway for twenty gets 1.02 of what twenty others do.
+On real processes Kafka's twenty got about 6 MB/s beside 7.5, where they had 1.5 beside 12.5.
 
 ## What failed
 

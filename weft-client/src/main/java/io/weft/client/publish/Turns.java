@@ -35,11 +35,15 @@ final class Turns {
     /** Whether a batch may go now. One that is sent again, or given up, holds up all after it, so it need not wait its turn. */
     boolean isFree(Uplink out, Batch batch, long nowNs) {
         boolean isFirst = waiters.isEmpty() || batch.sends > 0 || batch.givenUpFor != null;
-        return out.connection.isWritable() && ((isFirst && fitsWindow(batch) && hasCredit(out, batch, nowNs)) || mayOverdraw(batch));
+        return out.connection.isWritable()
+                && ((isFirst && fitsWindow(batch) && hasCredit(out, batch, nowNs)) || mayOverdraw(batch));
     }
 
     boolean hasSpare(Uplink out, long nowNs) {
-        return waiters.isEmpty() && window.hasRoom() && out.connection.isWritable() && out.credit.covers(0, unanswered.units, nowNs);
+        return waiters.isEmpty()
+                && window.hasRoom()
+                && out.connection.isWritable()
+                && out.credit.covers(0, unanswered.units, nowNs);
     }
 
     void onSent() {
@@ -91,7 +95,8 @@ final class Turns {
         int first = blocked == null ? 0 : credit.units(blocked.payloadBytes());
         int all = (int) Math.max(first, Math.min(waiters.units(), credit.units(Submissions.MOST_WANTED_BYTES)));
         int clients = Math.max(1, brokers.clients.getAsInt());
-        boolean asks = credit.knowsCalls() && (credit.isOutdated(first, all, clients) || (blocked != null && repeatsWant));
+        boolean asks =
+                credit.knowsCalls() && (credit.isOutdated(first, all, clients) || (blocked != null && repeatsWant));
         if (asks) {
             out.want(first, all, clients);
             if (blocked != null && reservedBytes == 0 && !repeatsWant) {
@@ -106,7 +111,8 @@ final class Turns {
     /** Credit that was given before a stall says nothing of who is alive now, so a resend needs a fresh word. */
     private boolean hasCredit(Uplink out, Batch batch, long nowNs) {
         LinkCredit credit = out.credit;
-        boolean stale = batch.leftOn != null && credit.knowsCalls() && nowNs - credit.heardNs() > brokers.latency.pingNs();
+        boolean stale =
+                batch.leftOn != null && credit.knowsCalls() && nowNs - credit.heardNs() > brokers.latency.pingNs();
         return batch.givenUpFor != null || (!stale && credit.covers(batch.payloadBytes(), unanswered.units, nowNs));
     }
 

@@ -211,8 +211,7 @@ class OverloadTest {
         Weft gateway = thin.cluster.client("gateway");
         gateway.publishFor(() -> 20);
         List<Sender> behind = Sender.open(thin.cluster, gateway.publisher().bufferBytes(64L * BATCH_BYTES), 20);
-        List<Sender> direct =
-                thin.open(20, machine -> {}, builder -> builder.bufferBytes(64L * BATCH_BYTES));
+        List<Sender> direct = thin.open(20, machine -> {}, builder -> builder.bufferBytes(64L * BATCH_BYTES));
         thin.offer(behind, 3e7, ofSeconds(10));
         thin.offer(direct, 3e7, ofSeconds(10));
         thin.world.run(ofSeconds(4));
