@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -62,11 +63,16 @@ public final class Remains {
         this.brokers = new Sessions(cluster.loop(), new Routes());
         this.fetcher = new Fetcher(cluster.loop(), (locate, onReply, onFailure) -> {
             List<String> holders = partHolders.get(locate.segment());
-            if (holders == null) {
-                cluster.askRoot(new Locate(locate.segment(), false), onReply, onFailure);
-            } else {
-                cluster.loop().execute(() -> onReply.accept(new Locate.Replicas(holders)));
-            }
+            Consumer<Locate.Replicas> found =
+                    listed -> onReply.accept(holders == null ? listed : new Locate.Replicas(holders));
+            // Only the root knows whether a lost segment has been let go since, with what was left of it.
+            cluster.askRoot(new Locate(locate.segment(), false), found, failure -> {
+                if (holders == null || failure.code() == Failure.Code.TRIMMED) {
+                    onFailure.accept(failure);
+                } else {
+                    onReply.accept(new Locate.Replicas(holders));
+                }
+            });
         });
     }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.netty.buffer.ByteBuf;
@@ -12,6 +13,7 @@ import io.netty.buffer.Unpooled;
 import io.weft.client.GroupInfo;
 import io.weft.client.Groups;
 import io.weft.client.KafkaGroups;
+import io.weft.client.PlannedRecovery;
 import io.weft.client.Publisher;
 import io.weft.client.Weft;
 import io.weft.kafka.common.Software;
@@ -256,8 +258,7 @@ class KafkaOffsetsTest {
         }
         brokers.forEach(cluster::start);
         cluster.awaitStatus("the loss is known", report -> report.waitingFor().contains("weft admin recover"));
-        cluster.await(cluster.await(cluster.client("operator").admin().planRecovery(work -> {}))
-                .accept());
+        recover(cluster);
         cluster.awaitHealthy();
 
         Connection connection = new SimFetching(cluster, 1).connect();
@@ -465,6 +466,20 @@ class KafkaOffsetsTest {
     private static Fetched fetch(Connection connection, SimCluster cluster, TopicPartition partition, long offset) {
         return cluster.await(connection.fetch(Map.of(partition, offset), 1 << 20, 2000))
                 .get(0);
+    }
+
+    /** Shards that still run replace their lost checkpoints, which outdates a plan. An operator then makes another. */
+    private static void recover(SimCluster cluster) {
+        Weft operator = cluster.client("operator");
+        for (int plans = 1; ; plans++) {
+            PlannedRecovery planned = cluster.await(operator.admin().planRecovery(work -> {}));
+            Throwable refusal = catchThrowable(() -> cluster.await(planned.accept()));
+            if (refusal == null) {
+                return;
+            }
+            assertThat(refusal).hasMessageContaining("changed since the plan was made");
+            assertThat(plans).isLessThan(5);
+        }
     }
 
     private static long latest(Connection connection, SimCluster cluster, TopicPartition partition) {
