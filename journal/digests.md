@@ -72,3 +72,5 @@ Each node with a feed unpacks every header: 30 ns each, which is 0.002 cores for
 
 A batch with several topics is fetched whole by each feed that its 64 bits may match. If every batch mixed 64 topics, each feed would take 54 MB/s and about 0.15 cores at 4 M messages a second.
 Sections by topic, each with a checksum, would cut the bytes and not the reads, and at 1.6 messages a topic their directory would be as large as the rows. So that was not built.
+
+A filtered replay scans the epoch log, so it reads the headers too. In `FilteredReadTest`, a cold replay of a rare topic read 716 kB of the epoch log for 20 kB of batches.
