@@ -51,10 +51,23 @@ after a wait. It does not for brokers that are merely down: trimming would not h
 Now the request is noted, and the command says so. With full disks it first forced itself even if the indexers were only slow, and so reset consumers that had lost nothing.
 Now it asks them whether their writes are stuck.
 
-**Where it falls behind.** A trim to a position without a sample replays the log up to there, one block of the archive for each round trip. With every fetch delayed by a second, that is
-half the pace of a load of 2,000 messages a second. `retention.time=1s` then kept up to 70,000 messages, where 0.3 kept under 12,000, and with a leader restarted each second besides the log went on growing.
-[Reading eight blocks ahead](alternatives/replay-read-ahead.patch) gave 23,400, and 49,000 after 40 s of restarts. That still misses, and would add reads to every short replay, so it was left out.
-The likely cure is for all indexers to sample at a position that the leader names before they reach it.
+## Slow fetches
+
+A trim to a position without a sample replays the log up to there, one block of the archive for each round trip. With every fetch delayed by a second, that is
+half the pace of a load of 2,000 messages a second. Samples were at least 16,384 positions apart, where `retention.time=1s` keeps 2,000, so hardly a trim met one.
+And none was stored during a replay, so each next replay was longer. Release 0.3 kept under 12,000 messages, by slowing publishers.
+
+| Option | Most messages kept |
+| --- | --- |
+| As it was | 70,000 |
+| [Reading eight blocks ahead](alternatives/replay-read-ahead.patch) | 23,400 |
+| **A stride of at most a quarter of the kept log, and samples that go on during a trim** | 3,000 |
+
+The two parts of the choice were not measured apart. The stride follows the log's length, so it needs no setting and serves both kinds of retention.
+It is left alone until the first trim, so a log without retention pays nothing. A sample and a trim may now each hold a step's samples in memory at once.
+
+**It still falls behind** if the leader, which is a sequencer, also restarts after each second of load: 27,800 of 30,000 were kept. An indexer then lives for three to six
+seconds, since it begins anew whenever its node's buckets change. It needs a round trip each for blocks, rows and samples before it has stored anything.
 
 ## What could not be deleted
 

@@ -89,13 +89,13 @@ An independent review read every test that changed or went since release 0.3. "T
 | `LargeBatchesTest.retentionGetsOnHoweverLongOneBatchTakes` | Fetches of 6 s. The slowest left took 300 ms | Retention never trimmed. An indexer gave up a read after 4 s, and began again from nothing | Its patience doubles, up to 64 s, and the trim comes within 20 s. The cost: a stretch that cannot be read holds up other replays for that long. `SlowTrimTest` |
 | `DeferredTrimTest.theTrimOfAFullLogIsNotRefused` | Slow fetches beside full disks | The trim forced itself after 4 s, so offsets jumped and consumers that had lost nothing were reset | It waits while the disks take the index's counts. `TrimTest`, which **asks less** in one thing: the command may fail as "accepted" meanwhile |
 | `DeletionFenceTest`, the retries | A deletion on an empty log. The new form first published a message | A retry was acknowledged in a partition that did not hold it | Fixed, and restored in `RecreatedTopicTest` |
-| `RetentionPaceTest.aLoadThatOutrunsTheLeader` | Fetches of 1 s | Two of its three cases fail | See below |
+| `RetentionPaceTest.aLoadThatOutrunsTheLeader` | Fetches of 1 s | Two of its three cases failed. Retention by time kept 70,000 messages | That [now keeps 3,000](one-trim.md#slow-fetches), and is restored in `SlowTrimTest`. For the case with restarts, see below |
 
 **These still ask less.**
 
 | Test | Verdict |
 | --- | --- |
-| `RetentionPaceTest.aLoadThatOutrunsTheLeader` | Tried. It kept under 12,000 messages, by slowing publishers, which is gone. Retention by size still does. By time the log reached 70,000 before it caught up, and 27,000 on a slightly earlier build without the doubling patience. Which change made that difference is not known. In the first, the target was no sample, and a replay read about 1,000 messages a round trip against a load of 2,000 a second, so each next replay was longer. With the leader also restarted each second, 110,000 of 120,000 were kept, since each restart ends an indexer's work |
+| `RetentionPaceTest.aLoadThatOutrunsTheLeader`, with restarts | Tried. It kept under 12,000 messages, by slowing publishers, which is gone. With the leader restarted after each second of load, 27,800 of 30,000 are kept, since [each restart ends an indexer's work](one-trim.md#slow-fetches) |
 | `RetentionPaceTest`, the cases in which nothing can be read | The promise went with the slowing of publishers. Only full disks bound such a log now |
 | `CrowdedReadersTest.soItDoesIfTheNodesLinksAreThin` | New, and loosened after it failed. Tried with 2 s, and relayed and subscribed readers still fail. [The cause](frames-take-turns.md) is known |
 | `LateCopiesTest` | `UseTopics` has no case, and no guard. A late copy creates a deleted topic again, as a late message does |

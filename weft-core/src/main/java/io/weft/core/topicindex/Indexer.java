@@ -64,6 +64,8 @@ final class Indexer {
     /** The versions of deleted topics that have had a message, by name. No sample passes one before the root knows. */
     private final Map<String, Long> unrevived = new TreeMap<>();
 
+    private final Job storing = new Job();
+    private final Job preparing = new Job();
     private @Nullable Delta ended;
     private Runnable onProgress = () -> {};
     private long preparedTrim = -1;
@@ -72,7 +74,6 @@ final class Indexer {
     private long countedVersion;
 
     private long checkedVersion = -1;
-    private boolean storing;
     private boolean stopped;
 
     /** {@code onVoid} runs if it cannot go on, and another must begin from the root's samples. */
@@ -162,6 +163,9 @@ final class Indexer {
         if (stopped) {
             return;
         }
+        if (state.plan().trimPoint() > 0) {
+            grid.fitTo(feed.position() - state.start());
+        }
         for (Digest next = feed.peek(); next != null && deltaBytes() <= mostDeltaBytes; next = feed.peek()) {
             if (next.isMarker() && next.epoch() >= root.nextEpoch()) {
                 root.refresh();
@@ -209,29 +213,30 @@ final class Indexer {
         grid.pass(position);
     }
 
-    /** Does one thing at a time: stores the delta that has ended, or ends one, or prepares a trim. */
+    /** Samples go on while a trim is prepared, or a slow replay would leave a longer one for the next trim. */
     private void store() {
-        if (storing || stopped || !unrevived.isEmpty()) {
+        if (stopped || !unrevived.isEmpty()) {
             return;
         }
         IndexPlan plan = state.plan();
         long position = feed.position();
         boolean trimWaits = plan.trimPoint() > state.start() && plan.trimNumber() != preparedTrim;
-        boolean lacksSamples = trimWaits && plan.trimPoint() > tail.delta().from();
+        boolean lacksSamples = trimWaits && plan.trimPoint() > (ended == null ? tail.delta() : ended).from();
         boolean isFull = deltaBytes() > mostDeltaBytes / 4 * 3;
         if (ended == null && (isFull || (lacksSamples && position >= plan.trimPoint()))) {
             cut(position);
         }
-        if (ended != null && !(trimWaits && plan.trimPoint() <= ended.from())) {
+        if (ended != null && storing.isIdle()) {
             long bytesBefore = sampler.writtenBytes();
-            await(sampler.store(ended, grid.stride()), () -> {
+            storing.await(sampler.store(ended, grid.stride()), () -> {
                 grid.onStored(sampler.writtenBytes() - bytesBefore);
                 ended = null;
             });
-        } else if (lacksSamples) {
+        } else if (ended == null && lacksSamples) {
             feed.hurry();
-        } else if (trimWaits) {
-            await(sampler.prepareTrim(plan), () -> preparedTrim = plan.trimNumber());
+        }
+        if (trimWaits && !lacksSamples && preparing.isIdle()) {
+            preparing.await(sampler.prepareTrim(plan), () -> preparedTrim = plan.trimNumber());
         }
     }
 
@@ -239,20 +244,29 @@ final class Indexer {
         return tail.delta().memoryBytes() + (ended == null ? 0 : ended.memoryBytes());
     }
 
-    private void await(CompletableFuture<?> work, Runnable onDone) {
-        storing = true;
-        Futures.await(
-                loop,
-                work,
-                done -> {
-                    storing = false;
-                    onDone.run();
-                    pull();
-                },
-                failure -> {
-                    LOG.debug("The topic index will store its samples again: {}", failure.message());
-                    loop.schedule(TICK_NS, () -> storing = false);
-                });
+    /** Work of which one runs at a time. After a failure it rests for a tick. */
+    private final class Job {
+        private boolean running;
+
+        boolean isIdle() {
+            return !running;
+        }
+
+        void await(CompletableFuture<?> work, Runnable onDone) {
+            running = true;
+            Futures.await(
+                    loop,
+                    work,
+                    done -> {
+                        running = false;
+                        onDone.run();
+                        pull();
+                    },
+                    failure -> {
+                        LOG.debug("The topic index will store its samples again: {}", failure.message());
+                        loop.schedule(TICK_NS, () -> running = false);
+                    });
+        }
     }
 
     /** The tail notices only the messages that it counts once it knows of their topic's deletion. */

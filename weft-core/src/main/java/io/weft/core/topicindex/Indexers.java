@@ -44,7 +44,8 @@ public final class Indexers {
             1,
             1 << 30,
             "The fewest positions between two stored samples of the topic index, rounded down to a power of two."
-                    + " More saves disk, and slows seeks and takeovers");
+                    + " More saves disk, and slows seeks and takeovers."
+                    + " A log that is trimmed to a short length gets them closer");
 
     public static final List<Setting<?>> SETTINGS = List.of(SAMPLE_MESSAGES);
 

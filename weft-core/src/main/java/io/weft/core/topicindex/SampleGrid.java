@@ -11,7 +11,14 @@ final class SampleGrid {
     /** Large samples are taken less often, so that they come to about this much. */
     private static final int BYTES_A_POSITION = 2;
 
+    /** A log that is trimmed has at least so many samples, however short it is kept. */
+    private static final int SAMPLES_IN_LOG = 4;
+
+    /** Fewer positions than this are replayed in about one round trip. */
+    private static final long SHORT_REPLAY = 512;
+
     private final long leastStride;
+    private long mostStride = Long.MAX_VALUE;
     private long stride;
     private long passed;
     private long takenNs;
@@ -36,6 +43,12 @@ final class SampleGrid {
         return last > passed ? last : -1;
     }
 
+    /** Keeps the samples close enough that a log of this length can be trimmed at them. */
+    void fitTo(long keptPositions) {
+        mostStride = Math.max(SHORT_REPLAY, Long.highestOneBit(keptPositions / SAMPLES_IN_LOG));
+        stride = Math.min(stride, mostStride);
+    }
+
     /** No sample can be taken at this position or below any more. */
     void pass(long position) {
         passed = Math.max(passed, position);
@@ -45,6 +58,7 @@ final class SampleGrid {
         long intervalNs = nowNs - takenNs;
         long fitting = intervalNs < SHORTEST_NS ? stride * 2 : intervalNs > LONGEST_NS ? stride / 2 : stride;
         stride = Math.max(fitting, Math.max(leastStride, Long.highestOneBit(takenBytes / BYTES_A_POSITION)));
+        stride = Math.min(stride, mostStride);
         takenNs = nowNs;
         isBusy = intervalNs < 2 * LONGEST_NS;
     }

@@ -72,7 +72,7 @@ final class Sampler {
                         .complete(new RecordRef(segment, offset, length)));
     }
 
-    /** Of all samples so far. */
+    /** Of all samples of deltas so far. */
     long writtenBytes() {
         return writtenBytes;
     }
@@ -89,6 +89,7 @@ final class Sampler {
                 .thenCompose(counted -> inSteps(changes, bucket -> next(bucket, delta), (buckets, stored) -> {
                     RecordSamples command =
                             new RecordSamples(state.plan().generation(), delta.to(), stride, buckets, stored);
+                    stored.forEach(each -> writtenBytes += each.link().ref().length());
                     return commit(command, stored).thenRun(() -> {
                         state.onRecorded(command);
                         stored.forEach(each -> delta.remove(each.bucket()));
@@ -223,7 +224,6 @@ final class Sampler {
         lastStoredNs = appended.isEmpty() ? cluster.loop().nowNs() : lastStoredNs;
         appended.put(++nextToken, stored);
         ByteBuf encoded = next.sample.encode();
-        writtenBytes += encoded.readableBytes();
         storedBytes.increment(encoded.readableBytes());
         writer.append(encoded, nextToken);
         return stored.thenApply(ref -> {

@@ -12,6 +12,7 @@ import io.weft.testing.sim.SimNetwork.Verdict;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Trims get on, and know what they take, though the index can read only slowly or not at all for a while. */
@@ -19,9 +20,10 @@ class SlowTrimTest {
     private final TrimRig rig = new TrimRig(1);
     private final SimCluster cluster = rig.cluster;
 
-    @Test
-    void retentionBySizeKeepsPaceThoughEachFetchTakesASecond() {
-        rig.start().set("retention.bytes", "256KiB");
+    @ParameterizedTest
+    @CsvSource({"retention.bytes, 256KiB", "retention.time, 1s"})
+    void retentionKeepsPaceThoughEachFetchTakesASecond(String key, String limit) {
+        rig.start().set(key, limit);
         delayFetches(1_000);
 
         for (int second = 0; second < 15; second++) {
