@@ -29,6 +29,11 @@ public final class Pull implements ChunkSource {
 
     private static final int PULL_PATIENCE_TICKS = 60;
 
+    /** TCP stands still after a loss, so a link on which frames take whole ticks gets from one to five seconds more. */
+    private static final int LEAST_GRACE_TICKS = 20;
+
+    private static final int MOST_GRACE_TICKS = 100;
+
     private final FeedClient client;
     private final String server;
     private final FeedClient.Link link;
@@ -42,6 +47,10 @@ public final class Pull implements ChunkSource {
     private int creditBytes;
     private long linkFrames;
     private long receivedBytes;
+
+    /** For how long the unfinished frame has been arriving, plus a fading part of what those before it took. */
+    private int investedTicks;
+
     private int linkSilentTicks;
     private int silentTicks;
     private boolean closed;
@@ -183,16 +192,20 @@ public final class Pull implements ChunkSource {
         Connection connection = link.session.connection();
         long receivedBefore = receivedBytes;
         receivedBytes = connection.receivedBytes();
-        if ((link.frames == linkFrames && receivedBytes > receivedBefore) || connection.isKeptWaiting()) {
+        boolean flows = link.frames == linkFrames && receivedBytes > receivedBefore;
+        investedTicks = link.frames != linkFrames ? investedTicks / 2 : investedTicks + (flows ? 1 : 0);
+        if (flows || connection.isKeptWaiting()) {
             // The next server would begin the same frame again.
             linkSilentTicks = 0;
             listener.onProgress();
             return;
         }
+        // Leaving wastes as much time as the frame has taken so far.
+        int graceTicks = investedTicks == 0 ? 0 : Math.min(MOST_GRACE_TICKS, LEAST_GRACE_TICKS + 2 * investedTicks);
         silentTicks = hasCredit() ? silentTicks + 1 : 0;
         linkSilentTicks = hasCredit() && link.frames == linkFrames ? linkSilentTicks + 1 : 0;
         linkFrames = link.frames;
-        if (linkSilentTicks > LINK_PATIENCE_TICKS * client.patience() || silentTicks > PULL_PATIENCE_TICKS) {
+        if (linkSilentTicks > LINK_PATIENCE_TICKS * client.patience() + graceTicks || silentTicks > PULL_PATIENCE_TICKS + graceTicks) {
             client.onSilence();
             link.session.close();
             fail(new Failure(Failure.Code.UNREACHABLE, server + " has gone silent"));

@@ -31,6 +31,11 @@ final class Credit {
     /** Its part of the pool's backlog. */
     int backlog;
 
+    /** When the frame that is being read began. */
+    long begunNs;
+    /** How long its last large frame took to arrive, or -1. */
+    long uploadNs = -1;
+
     /** When its last frame came. */
     long heardNs;
     /** When it was called, or last brought a batch. */

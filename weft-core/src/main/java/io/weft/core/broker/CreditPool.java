@@ -3,6 +3,7 @@ package io.weft.core.broker;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
 import io.weft.protocol.publish.BrokerOutcomes;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -59,11 +60,15 @@ final class CreditPool {
     /** Those whose turn has come for a large batch, while too many uploads are slow. */
     private final Set<Credit> large = new LinkedHashSet<>();
 
+    /** Those of them whose speed is not known yet. The newest gets every other turn, since the rest may be one slow crowd. */
+    private final ArrayDeque<Credit> newcomers = new ArrayDeque<>();
+
     private final List<Credit> owing = new ArrayList<>();
     private final OncePerTurn calls;
     private int awaitedUnits;
     private long overdueUnits;
     private int overdueLarge;
+    private boolean isNewcomersTurn;
     /** What clients have waiting. */
     private long backlogUnits;
 
@@ -115,7 +120,7 @@ final class CreditPool {
 
     void close(Credit credit) {
         backlogUnits -= credit.backlog;
-        large.remove(credit);
+        leaveLarge(credit);
         queue.onClosed(credit);
         await(credit, 0, 0, false);
         onRoom();
@@ -153,7 +158,7 @@ final class CreditPool {
     private boolean hasRoomFor(Credit credit, int units) {
         boolean promised = credit.called > 0 || credit.ahead >= units - 1;
         return (credit.called > 0 && !credit.overdue)
-                || ((promised ? freeUnits(OVERCOMMIT) > 0 : isAmple()) && !isOneTooMany(units));
+                || ((promised ? freeUnits(OVERCOMMIT) > 0 : isAmple()) && !isOneTooMany(credit, units));
     }
 
     /** A connection that waits may take one turn early, for a quiet publisher among its busy ones. */
@@ -167,6 +172,9 @@ final class CreditPool {
     }
 
     void onBatch(Credit credit, int units) {
+        if (credit.begun > idleUnits) {
+            credit.uploadNs = loop.nowNs() - credit.begunNs;
+        }
         credit.received += units;
         credit.lastBatch = units;
         credit.told = Math.max(0, credit.told - units);
@@ -244,8 +252,9 @@ final class CreditPool {
     private void call() {
         while (freeUnits(1) > 0 || (queue.size() > 0 && queue.first().isQuiet() && freeUnits(1, 0) > 0)) {
             if (!large.isEmpty() && !areUploadsSlow()) {
-                Credit credit = large.iterator().next();
-                large.remove(credit);
+                isNewcomersTurn = !isNewcomersTurn && !newcomers.isEmpty();
+                Credit credit = isNewcomersTurn ? newcomers.getLast() : large.iterator().next();
+                leaveLarge(credit);
                 if (!isSilent(credit)) {
                     call(credit, credit.neededUnits());
                 }
@@ -269,8 +278,11 @@ final class CreditPool {
             units *= Math.max(1, most / units);
         }
         queue.serve(credit, units);
-        if (isOneTooMany(credit.neededUnits())) {
+        if (isOneTooMany(credit, credit.neededUnits())) {
             large.add(credit);
+            if (credit.uploadNs < 0) {
+                newcomers.add(credit);
+            }
         } else {
             call(credit, units);
         }
@@ -306,7 +318,7 @@ final class CreditPool {
         if (credit.neededUnits() == 0) {
             queue.remove(credit);
             if (!large.isEmpty()) {
-                large.remove(credit);
+                leaveLarge(credit);
             }
         } else if (!large.contains(credit)) {
             queue.add(credit);
@@ -318,6 +330,9 @@ final class CreditPool {
     private void await(Credit credit, int called, int begun, boolean overdue) {
         if (credit.awaitedUnits() == 0 || (credit.overdue && !overdue)) {
             credit.progressNs = loop.nowNs();
+        }
+        if (credit.begun == 0 && begun > 0) {
+            credit.begunNs = loop.nowNs();
         }
         count(credit, -1);
         credit.called = called;
@@ -355,9 +370,16 @@ final class CreditPool {
         return queue.size() == 0 && freeUnits(1) > 0;
     }
 
-    /** One that is much smaller than the slow uploads does not wait for them. */
-    private boolean isOneTooMany(int units) {
-        return units > idleUnits && areUploadsSlow() && units > overdueUnits / overdueLarge / SLOW_UPLOADS;
+    private void leaveLarge(Credit credit) {
+        if (large.remove(credit)) {
+            newcomers.removeLastOccurrence(credit);
+        }
+    }
+
+    /** One that is much smaller than the slow uploads does not wait for them, nor one whose last was quick. */
+    private boolean isOneTooMany(Credit credit, int units) {
+        boolean isQuick = credit.uploadNs >= 0 && credit.uploadNs <= FORGOTTEN_NS;
+        return units > idleUnits && !isQuick && areUploadsSlow() && units > overdueUnits / overdueLarge / SLOW_UPLOADS;
     }
 
     private boolean areUploadsSlow() {

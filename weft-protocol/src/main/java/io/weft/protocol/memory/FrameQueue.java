@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>Half of the share goes to all frames in the order of their arrival, so each gets its turn.
- *   <li>Up to three quarters go to peers whose speed is not known yet.
+ *   <li>Up to three quarters go to peers whose speed is not known yet, if they leave room for another frame of their size.
  *   <li>All of it goes to frames that will soon be through.
  * </ul>
  *
@@ -131,7 +131,8 @@ public final class FrameQueue {
         } else if (!quick.isEmpty()) {
             return Lane.QUICK;
         }
-        return waiting(Lane.NEWCOMERS).isEmpty() ? null : Lane.NEWCOMERS;
+        boolean leavesRoom = !waiting(Lane.NEWCOMERS).isEmpty() && share.usedBytes() + 2L * head(Lane.NEWCOMERS).bytes <= share.limitBytes();
+        return leavesRoom ? Lane.NEWCOMERS : null;
     }
 
     private Ticket head(Lane lane) {
