@@ -54,10 +54,29 @@ These were reasoned about, and not built.
 **TLS key updates.** Netty 4.2.22 bounds the replies that a peer can have queued by asking for key updates. `TlsHandler` decrypts past that code, but never writes there, and BoringSSL keeps only one reply.
 A thousand requests got one, with the next write (`TlsTransportTest`).
 
+## Slow peers beside quick ones
+
+One queue in order was not enough. A frame holds its room for as long as its link needs, so on an idle cluster a crowd behind one thin link held all of it. These are single runs of real nodes with 1 GiB, on a busy machine.
+
+| Case | One queue | With `FrameQueue`'s lanes |
+| --- | --- | --- |
+| A quick reader, beside 24 readers of 4 MB behind 32 Mbit/s | From 24 MB/s to nothing | Not starved |
+| Messages of 200 to 300 kB, beside 40 uploads of 8 MB behind 64 Mbit/s | Waits of 9 to 12 s | 0.6 s at most |
+| Kafka's live producers, when 150 others stop in the middle of 900 kB | Nothing for 40 s | Nothing for 7 s |
+
+Half of a share goes in order, so that nobody starves, and the rest to newcomers and to peers whose last frame was quick. Those go newest first, since a crowd that has stopped is always older than who still lives.
+The cost is that a slow crowd on links of its own gets only half of the memory. Spilling slow frames to the disk, as nginx does, would end that too, but puts the disk on every loop's path. It was not built.
+
+- At first a lane took a frame only if it stayed within its part. A share of two and a half frames then served one reader at a time, and waits passed 20 s, after which readers ask twice. Lanes now round up.
+- Rounding up then let newcomers take the last room, and a quick client of 3 MB waited 28 s. So a newcomer must leave room for another of its size. The brokers' limit on slow uploads had the same fault, and now lets quick connections pass.
+  Giving newcomers every other turn there did not serve a new client within 15 s in the simulator, and was dropped untraced.
+- Kafka's responses have no fixed size. While memory is short they start at 64 KiB, and double if they leave within a tick.
+- Twelve readers of a relay behind one link of 32 Mbit/s got 41% of its bytes as messages. A pull left its server after 200 ms of silence, which is just what TCP needs to resend. With patience in proportion to what a frame has taken, they got over 80%.
+- A reply that finds no room fails, and its connection stays. Waiting would hold the very memory that is lacking. Entries are cut into small frames instead.
+
 ## What is left
 
-- A reply or a frame of entries reserves nothing. If it finds the socket full and `unsent_frames` spent, its connection is still closed.
-- Each client that stops in the middle of a frame keeps its turn for 2 to 4 s. Hundreds of them with large frames delay the large frames behind them by minutes. Small frames are not held up by those.
-- A reader does not see a feed server's own slow fetch, so a `stallTimeout` below 3 s can still end it meanwhile.
-- A call's own timeout runs on while its reply flows.
+- A new connection's first large batch still waits behind all slow uploads at its broker, if it is over a quarter of their size.
+- A large frame that came in the midst of a crowd that stopped waits for that crowd, at 2 to 4 s for each half of a share.
+- Kafka's slow consumers of very large records can still fill the memory for responses, since a fetch always gets its first record.
 - Readers of release 0.3 are not told to wait, so they ask every replica, and reconnect after 20 s.

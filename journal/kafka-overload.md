@@ -33,7 +33,10 @@ To the queues it is the same as a client that has timed out by itself.
 **The target of 90% is missed, and the cause is not proved.** No bytes are wasted: without a reader, 2.77 entered the nodes for each one acknowledged, against 2.73 at the peak. My guess is that uploads into the sockets'
 buffers crowd out the copies on the thinnest link. One node had 127 MB unread in 769 sockets. Both variants limit that, but neither was kept. Small buffers would slow every distant producer.
 The longer throttle did not hold up on a very busy machine with thinner links: 81% and 88%, against 70% and 96%, with lower least shares. Four more runs of this design on that machine, with and without a reader, gave 73% to 89%.
-The next step is repeated runs on a quiet host, with buffers shrunk only for connections that have had to wait.
+
+On a quiet host, with three clusters at a time, this design carried 84%, 84% and 90%, so the miss is no effect of a busy host. With [buffers narrowed](alternatives/narrow-receive-buffers.patch) only while a
+connection's requests queue, it carried 85%, 89% and 97%. The three runs of each went side by side, one design after the other. Their time limit cut off the drain after a pause, which fixed buffers had lowered.
+The ranges overlap, and a socket whose buffer was once set loses the kernel's tuning for good, so the patch was not kept. The next step is longer runs: the buffers fill only once, so their cost may fade.
 
 ## A wrong guess
 

@@ -205,7 +205,8 @@ public final class Pull implements ChunkSource {
         silentTicks = hasCredit() ? silentTicks + 1 : 0;
         linkSilentTicks = hasCredit() && link.frames == linkFrames ? linkSilentTicks + 1 : 0;
         linkFrames = link.frames;
-        if (linkSilentTicks > LINK_PATIENCE_TICKS * client.patience() + graceTicks || silentTicks > PULL_PATIENCE_TICKS + graceTicks) {
+        if (linkSilentTicks > LINK_PATIENCE_TICKS * client.patience() + graceTicks
+                || silentTicks > PULL_PATIENCE_TICKS + graceTicks) {
             client.onSilence();
             link.session.close();
             fail(new Failure(Failure.Code.UNREACHABLE, server + " has gone silent"));

@@ -3,7 +3,6 @@ package io.weft.core.broker;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
 import io.weft.protocol.publish.BrokerOutcomes;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -60,15 +59,11 @@ final class CreditPool {
     /** Those whose turn has come for a large batch, while too many uploads are slow. */
     private final Set<Credit> large = new LinkedHashSet<>();
 
-    /** Those of them whose speed is not known yet. The newest gets every other turn, since the rest may be one slow crowd. */
-    private final ArrayDeque<Credit> newcomers = new ArrayDeque<>();
-
     private final List<Credit> owing = new ArrayList<>();
     private final OncePerTurn calls;
     private int awaitedUnits;
     private long overdueUnits;
     private int overdueLarge;
-    private boolean isNewcomersTurn;
     /** What clients have waiting. */
     private long backlogUnits;
 
@@ -120,7 +115,7 @@ final class CreditPool {
 
     void close(Credit credit) {
         backlogUnits -= credit.backlog;
-        leaveLarge(credit);
+        large.remove(credit);
         queue.onClosed(credit);
         await(credit, 0, 0, false);
         onRoom();
@@ -252,9 +247,8 @@ final class CreditPool {
     private void call() {
         while (freeUnits(1) > 0 || (queue.size() > 0 && queue.first().isQuiet() && freeUnits(1, 0) > 0)) {
             if (!large.isEmpty() && !areUploadsSlow()) {
-                isNewcomersTurn = !isNewcomersTurn && !newcomers.isEmpty();
-                Credit credit = isNewcomersTurn ? newcomers.getLast() : large.iterator().next();
-                leaveLarge(credit);
+                Credit credit = large.iterator().next();
+                large.remove(credit);
                 if (!isSilent(credit)) {
                     call(credit, credit.neededUnits());
                 }
@@ -280,9 +274,6 @@ final class CreditPool {
         queue.serve(credit, units);
         if (isOneTooMany(credit, credit.neededUnits())) {
             large.add(credit);
-            if (credit.uploadNs < 0) {
-                newcomers.add(credit);
-            }
         } else {
             call(credit, units);
         }
@@ -318,7 +309,7 @@ final class CreditPool {
         if (credit.neededUnits() == 0) {
             queue.remove(credit);
             if (!large.isEmpty()) {
-                leaveLarge(credit);
+                large.remove(credit);
             }
         } else if (!large.contains(credit)) {
             queue.add(credit);
@@ -368,12 +359,6 @@ final class CreditPool {
 
     private boolean isAmple() {
         return queue.size() == 0 && freeUnits(1) > 0;
-    }
-
-    private void leaveLarge(Credit credit) {
-        if (large.remove(credit)) {
-            newcomers.removeLastOccurrence(credit);
-        }
     }
 
     /** One that is much smaller than the slow uploads does not wait for them, nor one whose last was quick. */

@@ -131,7 +131,8 @@ public final class FrameQueue {
         } else if (!quick.isEmpty()) {
             return Lane.QUICK;
         }
-        boolean leavesRoom = !waiting(Lane.NEWCOMERS).isEmpty() && share.usedBytes() + 2L * head(Lane.NEWCOMERS).bytes <= share.limitBytes();
+        boolean leavesRoom = !waiting(Lane.NEWCOMERS).isEmpty()
+                && share.usedBytes() + 2L * head(Lane.NEWCOMERS).bytes <= share.limitBytes();
         return leavesRoom ? Lane.NEWCOMERS : null;
     }
 

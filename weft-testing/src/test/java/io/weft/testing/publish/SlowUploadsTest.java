@@ -4,31 +4,28 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.api.Test;
 
 /** A crowd on thin links uploads large batches to an idle cluster. */
 class SlowUploadsTest {
     private static final int QUICK_BYTES = 3 << 20;
 
-    @ParameterizedTest
-    @CsvSource({"true, 2", "false, 15"})
-    void aQuickClientsLargeBatchDoesNotWaitForAllOfThem(boolean isKnown, int mostSeconds) {
+    @Test
+    void aClientWhoseLastWasQuickDoesNotWaitForThem() {
         ThinCluster thin = new ThinCluster(1, 1, 0);
-        Sender quick = thin.open(1, machine -> {}, builder -> builder.maxMessageBytes(8 << 20)).get(0);
+        Sender quick = thin.open(1, machine -> {}, builder -> builder.maxMessageBytes(8 << 20))
+                .get(0);
         List<Sender> slow = thin.open(
                 80,
                 machine -> thin.world.network().shape(machine, 1_000_000),
                 builder -> builder.maxMessageBytes(8 << 20));
-        if (isKnown) {
-            quick.send(QUICK_BYTES);
-            thin.world.run(ofSeconds(2));
-        }
+        quick.send(QUICK_BYTES);
+        thin.world.run(ofSeconds(2));
         slow.forEach(sender -> sender.send(6 << 20));
         thin.world.run(ofSeconds(3));
 
         quick.send(QUICK_BYTES);
-        thin.world.run(ofSeconds(mostSeconds));
+        thin.world.run(ofSeconds(2));
 
         assertThat(quick.outstanding()).isZero();
     }

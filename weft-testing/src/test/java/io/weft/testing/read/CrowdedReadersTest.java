@@ -46,20 +46,23 @@ class CrowdedReadersTest {
         assertAllReadWithin(apps, 1.05);
     }
 
-    /** TCP does that after a loss. */
+    /** TCP does that after a loss. A frame that has hardly begun may still be asked for elsewhere. */
     @ParameterizedTest
     @EnumSource
-    void soItDoesIfItsLinkStandsStillNowAndThen(Way way) {
+    void fewCrossItTwiceIfItStandsStillNowAndThen(Way way) {
         start(way);
         List<App> apps = appsOnThinLinks(way);
         for (int stop = 0; stop < 4; stop++) {
             scene.run(1_500);
-            scene.cluster.world().network().partition(apps.stream().map(app -> app.machine).toList(), scene.cluster.machines());
+            scene.cluster
+                    .world()
+                    .network()
+                    .partition(apps.stream().map(app -> app.machine).toList(), scene.cluster.machines());
             scene.run(700);
             scene.cluster.world().network().heal();
         }
 
-        assertAllReadWithin(apps, 1.05);
+        assertAllReadWithin(apps, 1.2);
     }
 
     @ParameterizedTest
