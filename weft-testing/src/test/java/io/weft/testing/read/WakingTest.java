@@ -21,7 +21,7 @@ class WakingTest {
         long before = epochBytes(leaves());
         long from = scene.end();
 
-        List<App> apps = readersFrom(from);
+        List<App> apps = readersFrom(from, 4);
         scene.run(500);
         scene.stopLoad();
 
@@ -35,7 +35,8 @@ class WakingTest {
         scene.stopLoad();
         scene.run(2_000);
 
-        readersFrom(0).forEach(scene::assertReadAll);
+        // Each chooses a server at random, so four can all miss the leaves.
+        readersFrom(0, 8).forEach(scene::assertReadAll);
 
         assertThat(leaves()).anyMatch(leaf -> leaf.traffic().bytesSent(Service.INDEX) > 10_000);
     }
@@ -46,8 +47,8 @@ class WakingTest {
         scene.run(10_000);
     }
 
-    private List<App> readersFrom(long position) {
-        return IntStream.range(0, 4)
+    private List<App> readersFrom(long position, int count) {
+        return IntStream.range(0, count)
                 .mapToObj(i ->
                         scene.app("app-" + i, reader -> reader.useRelays(false).from(position)))
                 .toList();
