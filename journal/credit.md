@@ -100,6 +100,18 @@ Real processes behind 4 Mbit/s, which carries 480 kB/s, one run each on a busy m
 Five hundred publishers at 75% of 40 Mbit/s never drained after such a pause, and now do at about 95%. The simulator shows 0.94 to 0.99 in such cases.
 A request for a call keeps a place in the window until it is answered, or all waiting connections would ask at once.
 
+**Separate clients behind one link** still collapsed, since each has its own windows and always one batch for each broker. Counting showed false alarms to be the cause, and hardly any hedges. So patience now follows
+the time on the way when that is long to two brokers. Simulated, behind 500 kB/s:
+
+| Step | 100 clients drain a stall | 50 x 2 kB at 150% | 20 x 50 kB at 150% |
+| --- | --- | --- | --- |
+| The window alone | 0.50 | 0.39 | 0.25 |
+| Patience from outcomes, and a least window of 4 KiB, not 16 | Over 0.9 | 0.88 | 0.56 |
+| False alarms count as samples, and patience falls gradually | | 0.96 | 0.70 |
+| The last moment is as long, and asking a second broker for credit stays quick | | 0.96 | 0.76 |
+
+The last case misses the aim. One upload at a time for a congested client, and not one for each broker, is the next thing to try.
+
 ## A listener's share
 
 A Kafka listener's loop is one connection, so twenty producers beside twenty of Weft's clients got a quarter of their due. `WANT` now says for how many clients it speaks,
@@ -115,6 +127,9 @@ On real processes Kafka's twenty got about 6 MB/s beside 7.5, where they had 1.5
 - Choosing a quiet publisher's broker by delay alone raised its p99 from 53 to 65 ms.
 - A least pool of 48 batches made floods worse, and one of 21 carried only 0.89 to 0.91 in `FlowControlTest`.
 - A target of three or four whole round trips cured the slow disks too, and raised the quiet p99 to 57 and 66 ms.
+
+A paused crowd with batches of 1 MB still costs the others 3.3 to 3.8 s in the simulator. Neither leaving unused calls out of the slow uploads, nor a quarter of the slack
+before a client is passed over, changed that at all.
 
 We had guessed that a client could tell a dead broker from a full link in time. In a flood it cannot: a ping took seconds, and there were thousands of false alarms
 in each run, as there still are. What helps is that an alarm costs nothing. The resend needs another broker's word, and the first broker keeps the batch if it speaks before that.

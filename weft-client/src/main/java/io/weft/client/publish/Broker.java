@@ -24,7 +24,8 @@ final class Broker implements Receiver {
     /** When it was last pinged only to learn its delay. */
     long askedNs = Long.MIN_VALUE;
 
-    boolean leftForSilence;
+    /** If it was left for its silence, when that began. */
+    long silentSinceNs = DeadlineTimer.NEVER;
 
     private final Loop loop;
     private final Latency latency;
@@ -44,9 +45,9 @@ final class Broker implements Receiver {
 
     void onHeard(long nowNs) {
         heardNs = nowNs;
-        if (leftForSilence) {
-            leftForSilence = false;
-            latency.onFalseAlarm(nowNs);
+        if (silentSinceNs != DeadlineTimer.NEVER) {
+            latency.onFalseAlarm(health, nowNs - silentSinceNs, nowNs);
+            silentSinceNs = DeadlineTimer.NEVER;
         }
     }
 

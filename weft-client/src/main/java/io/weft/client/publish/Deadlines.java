@@ -83,7 +83,8 @@ final class Deadlines {
     /** How long a batch that was sent in time has to get through. */
     private long lastMomentNs() {
         long timeoutNs = options.deliveryTimeoutNs();
-        return Math.max(timeoutNs / 16, Math.min(timeoutNs / 2, 5 * brokers.latency.busyRoundTripNs()));
+        long neededNs = Math.max(5 * brokers.latency.busyRoundTripNs(), brokers.latency.congestionNs());
+        return Math.max(timeoutNs / 16, Math.min(timeoutNs / 2, neededNs));
     }
 
     /** A probe takes a part of a thin link's time, which must not be held against the batches that wait for that link. */
@@ -205,6 +206,6 @@ final class Deadlines {
         // A stall of the root lengthens all round trips, and is no reason to wait for a broker that others overtake.
         long roundTripsNs = suspect ? 0 : Math.min(5 * brokers.latency.busyRoundTripNs(), 5 * LONGEST_NS);
         long queueNs = health == null ? 0 : 2 * Math.min(health.provenDelayNs(), LONGEST_NS);
-        return Math.max(leastNs, Math.max(roundTripsNs, queueNs));
+        return Math.max(Math.max(leastNs, brokers.latency.congestionNs()), Math.max(roundTripsNs, queueNs));
     }
 }

@@ -1,6 +1,7 @@
 package io.weft.client.publish;
 
 import io.weft.protocol.net.Backoff;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What is usual on one loop, and the waits that follow from it. A broker's <em>delay</em> is the way there and back plus the
@@ -13,6 +14,7 @@ final class Latency {
 
     private static final long LEAST_SILENCE_NS = 20 * MS;
     private static final long MOST_SILENCE_NS = 150 * MS;
+    private static final long MOST_CONGESTION_NS = 15_000 * MS;
     private static final int MOST_FALSE_ALARMS = 4;
     private static final long FALSE_ALARM_MEMORY_NS = 2_000 * MS;
 
@@ -26,6 +28,32 @@ final class Latency {
     private long promptNs = Long.MIN_VALUE;
     private long falseAlarmsUntilNs = Long.MIN_VALUE;
 
+    /** The latest times on the way to two different brokers, and whose the later one is. */
+    private long latestPathNs;
+
+    private long otherPathNs;
+    private long congestionNs;
+    private @Nullable BrokerHealth latestTo;
+
+    /** The way to a broker and back took this long. */
+    void onPath(BrokerHealth to, long pathNs) {
+        otherPathNs = to.equals(latestTo) ? Math.min(otherPathNs, 2 * pathNs) : latestPathNs;
+        latestPathNs = pathNs;
+        latestTo = to;
+        long bothNs = Math.min(latestPathNs, otherPathNs);
+        congestionNs = bothNs < MOST_SILENCE_NS
+                ? 0
+                : Math.min(Math.max(4 * bothNs, congestionNs - congestionNs / 8), MOST_CONGESTION_NS);
+    }
+
+    /**
+     * How long anything may take to cross, if the way to every broker is slow, and otherwise 0. That is a queue on a link that
+     * this client shares with others, so no broker is to blame, and pings and copies would lengthen it.
+     */
+    long congestionNs() {
+        return congestionNs;
+    }
+
     void onOutcome(long roundTripNs, long delayNs, long nowNs) {
         usualDelayNs = followQuicker(usualDelayNs, delayNs);
         usualRoundTripNs = followQuicker(usualRoundTripNs, roundTripNs);
@@ -34,7 +62,10 @@ final class Latency {
     }
 
     /** A broker that was left for its silence has spoken. Each such alarm doubles the patience with all, for a while. */
-    void onFalseAlarm(long nowNs) {
+    void onFalseAlarm(BrokerHealth of, long silenceNs, long nowNs) {
+        if (silenceNs >= MOST_SILENCE_NS) {
+            onPath(of, silenceNs);
+        }
         falseAlarmsUntilNs = Math.min(
                 Math.max(falseAlarmsUntilNs, nowNs) + FALSE_ALARM_MEMORY_NS,
                 nowNs + MOST_FALSE_ALARMS * FALSE_ALARM_MEMORY_NS);
@@ -74,6 +105,11 @@ final class Latency {
 
     /** How long a broker that owes answers may be quiet before it is pinged. */
     long pingNs() {
+        return Math.max(leastSilenceNs(), congestionNs()) / 3;
+    }
+
+    /** How long a publisher waits for a call before it asks a second broker. */
+    long callNs() {
         return leastSilenceNs() / 3;
     }
 
@@ -81,7 +117,7 @@ final class Latency {
     long silenceNs(long nowNs) {
         long leftNs = Math.max(falseAlarmsUntilNs, nowNs) - nowNs;
         int alarms = (int) ((leftNs + FALSE_ALARM_MEMORY_NS - 1) / FALSE_ALARM_MEMORY_NS);
-        return Backoff.pauseNs(leastSilenceNs(), 4 * MOST_SILENCE_NS, alarms);
+        return Math.max(congestionNs(), Backoff.pauseNs(leastSilenceNs(), 4 * MOST_SILENCE_NS, alarms));
     }
 
     private long leastSilenceNs() {

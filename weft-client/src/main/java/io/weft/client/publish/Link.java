@@ -88,6 +88,8 @@ final class Link implements Receiver, Batch.Carrier {
     private long silentSinceNs;
 
     private long pingedNs = DeadlineTimer.NEVER;
+    /** When the last ping was sent that has been answered. */
+    private long arrivedNs = Long.MIN_VALUE;
     /** While a frame is handled: how long its first report's batch was in the broker, or negative once that is used. */
     private long residenceNs;
 
@@ -278,6 +280,7 @@ final class Link implements Receiver, Batch.Carrier {
         if (residenceNs >= 0) {
             long pathNs = Math.max(0, nowNs - batch.sentNs - residenceNs);
             health.onPath(pathNs, nowNs);
+            brokers.latency.onPath(health, pathNs);
             broker.window.onCrossed(pathNs, batch.onTheWayBytes);
             if (ordered) {
                 brokers.latency.onOutcome(nowNs - batch.sentNs, health.delayNs(nowNs), nowNs);
@@ -356,11 +359,12 @@ final class Link implements Receiver, Batch.Carrier {
     /** What went before the ping has arrived, however long its outcome takes. */
     private void onPong(long nowNs) {
         broker.window.onPong(nowNs - pingedNs);
-        for (Batch batch = unanswered.newest; batch != null; batch = batch.previous) {
+        for (Batch batch = unanswered.newest; batch != null && batch.sentNs >= arrivedNs; batch = batch.previous) {
             if (batch.sentNs <= pingedNs) {
                 leaveWindow(batch);
             }
         }
+        arrivedNs = pingedNs;
     }
 
     private void leaveWindow(Batch batch) {
@@ -442,7 +446,7 @@ final class Link implements Receiver, Batch.Carrier {
         } else if (unanswered.isEmpty() && pingedNs == DeadlineTimer.NEVER) {
             watchForCall(nowNs);
         } else if (quietNs >= patienceNs && pingedNs <= nowNs - pingNs) {
-            broker.leftForSilence = true;
+            broker.silentSinceNs = sinceNs;
             goDown(silence());
             alarm.ringBy(nowNs + CONNECT_NS / 2);
         } else if (quietNs >= pingNs) {

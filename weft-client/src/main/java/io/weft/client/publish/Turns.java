@@ -51,7 +51,7 @@ final class Turns {
         admitted = false;
     }
 
-    /** The broker has spoken, or will not. */
+    /** The broker has spoken, or will not, or nothing waits for it any more. */
     void endReservation() {
         window.remove(reservedBytes);
         reservedBytes = 0;
@@ -83,6 +83,9 @@ final class Turns {
             }
         }
         admitted = blocked != null;
+        if (!admitted) {
+            endReservation();
+        }
         return link.isUp() && out.connection.isWritable() && askForCall(out, blocked);
     }
 

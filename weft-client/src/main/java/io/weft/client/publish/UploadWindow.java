@@ -16,7 +16,7 @@ final class UploadWindow {
     private static final long QUEUE_NS = 100_000_000L;
 
     private static final int FIRST_BYTES = 256 << 10;
-    private static final int LEAST_BYTES = 16 << 10;
+    private static final int LEAST_BYTES = 4 << 10;
     private static final int MOST_GROWTH = 4;
 
     /** One entry for each link at most. */

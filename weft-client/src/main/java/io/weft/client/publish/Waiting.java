@@ -30,7 +30,7 @@ final class Waiting {
 
     /** When to ask one more broker. Each takes twice as long as the last. */
     long nextAskNs(Latency latency) {
-        return askedNs + Backoff.pauseNs(latency.pingNs(), LONGEST_PAUSE_NS, Math.max(0, links.size() - 1));
+        return askedNs + Backoff.pauseNs(latency.callNs(), LONGEST_PAUSE_NS, Math.max(0, links.size() - 1));
     }
 
     void onAsked(long nowNs) {

@@ -112,10 +112,10 @@ class OverloadTest {
 
     /** The cluster is idle, so every publisher has credit. */
     @ParameterizedTest
-    @CsvSource({"100, 10000, true", "30, 200000, true", "100, 10000, false"})
-    void aBacklogDrainsOnTheClientsOwnThinLink(int publishers, int bytes, boolean ownConnections) {
+    @CsvSource({"1, 100, 10000, true", "1, 30, 200000, true", "1, 100, 10000, false", "100, 100, 10000, false"})
+    void aBacklogDrainsOnTheClientsOwnThinLink(int clients, int publishers, int bytes, boolean ownConnections) {
         ThinCluster thin = new ThinCluster(1, 1, 0);
-        List<Sender> crowd = thin.openBehind(UPLINK_BYTES_PER_S, publishers, ownConnections);
+        List<Sender> crowd = thin.openBehind(UPLINK_BYTES_PER_S, clients, publishers / clients, ownConnections);
         crowd.forEach(sender -> sender.sendFor(ofSeconds(40), 0.75 * UPLINK_BYTES_PER_S / bytes / publishers, bytes));
         thin.world.run(ofSeconds(5));
 
@@ -131,11 +131,12 @@ class OverloadTest {
         Sender.assertAllOrdered(thin.cluster, crowd);
     }
 
+    /** In the last case, one batch from each client to each broker is a queue of half the timeout. It misses the aim of 0.9. */
     @ParameterizedTest
-    @CsvSource({"100, 2000, true", "30, 50000, true", "10, 500000, true", "1, 500000, false"})
-    void lastingOverloadFillsTheClientsOwnThinLink(int publishers, int bytes, boolean ownConnections) {
+    @CsvSource({"1, 100, 2000, true, 0.9", "1, 30, 50000, true, 0.9", "1, 10, 500000, true, 0.9", "1, 1, 500000, false, 0.9", "50, 50, 2000, false, 0.9", "20, 20, 50000, false, 0.7"})
+    void lastingOverloadFillsTheClientsOwnThinLink(int clients, int publishers, int bytes, boolean ownConnections, double least) {
         ThinCluster thin = new ThinCluster(1, 1, 0);
-        List<Sender> crowd = thin.openBehind(UPLINK_BYTES_PER_S, publishers, ownConnections);
+        List<Sender> crowd = thin.openBehind(UPLINK_BYTES_PER_S, clients, publishers / clients, ownConnections);
         crowd.forEach(sender -> sender.sendFor(ofSeconds(120), 1.5 * UPLINK_BYTES_PER_S / bytes / publishers, bytes));
 
         double carried = thin.carried(crowd, ofSeconds(120)) / BATCH_BYTES * bytes / UPLINK_BYTES_PER_S;
@@ -144,7 +145,7 @@ class OverloadTest {
         System.out.printf(
                 "%d x %d bytes: %.2f of the uplink, %d resent (simulated)%n",
                 publishers, bytes, carried, thin.resends());
-        assertThat(carried).isGreaterThan(0.9);
+        assertThat(carried).isGreaterThan(least);
         assertThat(outstanding(crowd)).isZero();
         assertThat(crowd).allMatch(sender -> sender.positions.size() > acknowledged(crowd) / publishers / 2);
         assertThat(crowd.stream().flatMap(sender -> sender.failures.stream()))

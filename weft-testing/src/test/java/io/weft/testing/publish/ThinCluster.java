@@ -52,14 +52,18 @@ final class ThinCluster {
         return open(publishers, machine -> {}, builder -> builder);
     }
 
-    /** The publishers of one client, whose own link is the limit. */
-    List<Sender> openBehind(long bytesPerS, int publishers, boolean ownConnections) {
-        clientMachines.add(cluster.clientMachine("far"));
-        Weft client = cluster.client("far");
-        clients.add(client);
-        List<Sender> opened = Sender.open(cluster, client.publisher().ownConnections(ownConnections), publishers);
+    /** So many clients with so many publishers each, behind one link that is the limit. */
+    List<Sender> openBehind(long bytesPerS, int count, int publishers, boolean ownConnections) {
+        SimMachine machine = cluster.clientMachine("far");
+        clientMachines.add(machine);
+        List<Sender> opened = new ArrayList<>();
+        for (int i = 0; i < count; i++) {
+            Weft client = cluster.client("far");
+            clients.add(client);
+            opened.addAll(Sender.open(cluster, client.publisher().ownConnections(ownConnections), publishers));
+        }
         world.run(ofSeconds(1));
-        world.network().shape(cluster.clientMachine("far"), bytesPerS);
+        world.network().shape(machine, bytesPerS);
         senders.addAll(opened);
         return opened;
     }
