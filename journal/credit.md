@@ -106,11 +106,11 @@ the time on the way when that is long to two brokers. Simulated, behind 500 kB/s
 | Step | 100 clients drain a stall | 50 x 2 kB at 150% | 20 x 50 kB at 150% |
 | --- | --- | --- | --- |
 | The window alone | 0.50 | 0.39 | 0.25 |
-| Patience from outcomes, and a least window of 4 KiB, not 16 | Over 0.9 | 0.88 | 0.56 |
+| Patience from outcomes, and a least window of 4 KiB, not 16 | | 0.88 | 0.56 |
 | False alarms count as samples, and patience falls gradually | | 0.96 | 0.70 |
-| The last moment is as long, and asking a second broker for credit stays quick | | 0.96 | 0.76 |
+| The last moment is as long, and asking a second broker for credit stays quick | 0.80 | 0.96 | 0.76 |
 
-The last case misses the aim. One upload at a time for a congested client, and not one for each broker, is the next thing to try.
+The first and last cases miss the aim of 0.9. One upload at a time for a congested client, and not one for each broker, is the next thing to try.
 
 ## A listener's share
 
@@ -129,7 +129,7 @@ On real processes Kafka's twenty got about 6 MB/s beside 7.5, where they had 1.5
 - A target of three or four whole round trips cured the slow disks too, and raised the quiet p99 to 57 and 66 ms.
 
 A paused crowd with batches of 1 MB still costs the others 3.3 to 3.8 s in the simulator. Neither leaving unused calls out of the slow uploads, nor a quarter of the slack
-before a client is passed over, changed that at all.
+before a client is passed over, changed that at all. With the upload window, one real run of 800 in one process showed no stall, on a starved machine.
 
 We had guessed that a client could tell a dead broker from a full link in time. In a flood it cannot: a ping took seconds, and there were thousands of false alarms
 in each run, as there still are. What helps is that an alarm costs nothing. The resend needs another broker's word, and the first broker keeps the batch if it speaks before that.
