@@ -110,7 +110,7 @@ the time on the way when that is long to two brokers. Simulated, behind 500 kB/s
 | False alarms count as samples, and patience falls gradually | | 0.96 | 0.70 |
 | The last moment is as long, and asking a second broker for credit stays quick | 0.80 | 0.96 | 0.76 |
 
-The first and last cases miss the aim of 0.9. One upload at a time for a congested client, and not one for each broker, is the next thing to try.
+The first and last cases miss the aim of 0.9. In the last, some clients also get under half of their share, and no test keeps it. One upload at a time for a congested client, and not one for each broker, is the next thing to try.
 
 ## A listener's share
 
