@@ -88,8 +88,6 @@ final class Link implements Receiver, Batch.Carrier {
     private long silentSinceNs;
 
     private long pingedNs = DeadlineTimer.NEVER;
-    /** When the last ping was sent that has been answered. */
-    private long arrivedNs = Long.MIN_VALUE;
     /** While a frame is handled: how long its first report's batch was in the broker, or negative once that is used. */
     private long residenceNs;
 
@@ -347,24 +345,14 @@ final class Link implements Receiver, Batch.Carrier {
         health.onHeard(Math.max(0, delayUs) * 1000L);
         if (residenceUs == BrokerOutcomes.PONG && pingedNs != DeadlineTimer.NEVER) {
             health.onPath(nowNs - pingedNs, nowNs);
-            onPong(nowNs);
+            broker.window.onPong(nowNs - pingedNs);
+            unanswered.onPong(pingedNs, this::leaveWindow);
         }
         upload.onHeard(residenceUs == BrokerOutcomes.ARRIVING, nowNs);
         pingedNs = DeadlineTimer.NEVER;
         residenceNs = residenceUs * 1000L;
         weight = newWeight;
         brokers.underused = weight > 0;
-    }
-
-    /** What went before the ping has arrived, however long its outcome takes. */
-    private void onPong(long nowNs) {
-        broker.window.onPong(nowNs - pingedNs);
-        for (Batch batch = unanswered.newest; batch != null && batch.sentNs >= arrivedNs; batch = batch.previous) {
-            if (batch.sentNs <= pingedNs) {
-                leaveWindow(batch);
-            }
-        }
-        arrivedNs = pingedNs;
     }
 
     private void leaveWindow(Batch batch) {

@@ -1,5 +1,6 @@
 package io.weft.client.publish;
 
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The batches that await an answer on one link, in a list through themselves. Those that are held are listed, and not counted. */
@@ -10,6 +11,19 @@ final class Unanswered {
     int units;
     int batches;
     int bytes;
+
+    /** When the last ping was sent that has been answered. */
+    private long arrivedNs = Long.MIN_VALUE;
+
+    /** What went before the ping has arrived, however long its outcome takes. */
+    void onPong(long pingedNs, Consumer<Batch> onArrived) {
+        for (Batch batch = newest; batch != null && batch.sentNs >= arrivedNs; batch = batch.previous) {
+            if (batch.sentNs <= pingedNs) {
+                onArrived.accept(batch);
+            }
+        }
+        arrivedNs = pingedNs;
+    }
 
     boolean isEmpty() {
         return newest == null;
