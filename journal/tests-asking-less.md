@@ -97,9 +97,12 @@ An independent review read every test that changed or went since release 0.3. "T
 | --- | --- |
 | `RetentionPaceTest.aLoadThatOutrunsTheLeader`, with restarts | Tried. It kept under 12,000 messages, by slowing publishers, which is gone. With the leader restarted after each second of load, 27,800 of 30,000 are kept, since [each restart ends an indexer's work](one-trim.md#slow-fetches) |
 | `RetentionPaceTest`, the cases in which nothing can be read | The promise went with the slowing of publishers. Only full disks bound such a log now |
-| `CrowdedReadersTest.soItDoesIfTheNodesLinksAreThin` | New, and loosened after it failed. Tried with 2 s, and relayed and subscribed readers still fail. [The cause](frames-take-turns.md) is known |
+| `CrowdedReadersTest.soItDoesIfTheNodesLinksAreThin` | New, and loosened after it failed. Its 2 s are back after a fix, and a relay's 1.5 copies are not. [The cause](frames-take-turns.md) is known |
+| `CrowdedReadersTest.fewCrossItTwice`, `SlowConsumersTest`, `SlowUploadsTest` | New, and each loosened after it failed, with nothing to show that it was wrong: from 1.05 to 1.2 copies, from 400 records to over 200, and without its case of a new client |
+| `OverloadTest`, separate clients behind one thin link | New, and written with 90% for all cases. A hundred clients drain at 80%, and are held to 75%. Twenty clients with large batches at 150% carry 76%, and that case was left out |
+| `KafkaOffsetsTest.afterARecovery` | It makes a new plan if running shards have outdated the first, which the recovery is meant to refuse. Its first form waited 10 s, which hid two faults of planning |
+| `WakingTest.itStillServesTheWholeOfAnIdleLog` | Eight readers for four. Each picks a server at random, and at its seed all four missed the leaves. Over eight other seeds, 25 of 31 servers were leaves, against 26 of 32 on release 0.3 |
 | `LateCopiesTest` | `UseTopics` has no case, and no guard. A late copy creates a deleted topic again, as a late message does |
-| `ReturnedMemoryTest.subscriptionsThatAreCancelledAtOnceStartNothing` | The earlier form was wrong: it fails 4 of 20 seeds on release 0.3. One filter may now stay for a minute, where 5,000 subscriptions are cancelled |
 | `KeepingTest.retentionBySizeKeepsDisksLevel` | Tried, and it fails with 773 KiB against 768. That bound was inside the noise: release 0.3 passes it at some moment in 7 of 12 seeds, with peaks up to 784. The mean has risen from 744 to 756 KiB, for a cause that is not traced, and peaks reach 792. The replacement's bound for peaks is lowered from 832 to 800 |
 | `Simulation` | A random trim no longer passes the reader that checks the index, which must see every message |
 
