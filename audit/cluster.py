@@ -9,6 +9,7 @@ import subprocess
 import time
 from collections import defaultdict
 from contextlib import closing
+from pathlib import Path
 
 PORT = 28000
 KAFKA_PORT = 28100
@@ -125,6 +126,14 @@ class Cluster:
 
     def get(self, node, path):
         """The HTTP status of a node's answer, or 0 if it gave none."""
+        return self.fetch(node, path, {})[0]
+
+    def metric(self, node: int, name: str) -> float | None:
+        token = {"Authorization": "Bearer " + Path(self.env["WEFT_TOKEN_FILE"]).read_text().strip()} if self.tls else {}
+        lines = self.fetch(node, "/metrics", token)[1].splitlines()
+        return next((float(line.split()[-1]) for line in lines if line.startswith((name + " ", name + "{"))), None)
+
+    def fetch(self, node: int, path: str, headers: dict[str, str]) -> tuple[int, str]:
         address = (self.network.ip(node), PORT + node)
         if self.tls:
             context = ssl.create_default_context(cafile=self.env["WEFT_CA_FILE"])
@@ -133,10 +142,11 @@ class Cluster:
             connection = http.client.HTTPConnection(*address, timeout=30)
         try:
             with closing(connection):
-                connection.request("GET", path)
-                return connection.getresponse().status
+                connection.request("GET", path, headers=headers)
+                answer = connection.getresponse()
+                return answer.status, answer.read().decode()
         except (OSError, http.client.HTTPException):
-            return 0
+            return 0, ""
 
     def start(self, nodes):
         for node in nodes:

@@ -12,7 +12,9 @@ import threading
 import time
 from contextlib import contextmanager
 
-SCRUB_PAUSE_S, SCRUB_BYTES_S = 10, 16 << 20
+from recording import Stuck
+
+SCRUB_PATIENCE_S = 300
 UNREADY_S = 10  # How long a node that is cut off may go on saying that it is ready.
 
 
@@ -299,13 +301,24 @@ class Faults:
         """After a round of the scrub, a healthy status must make it safe to destroy f other nodes."""
         nodes = self.may_lose_data()
         self.note("hidden-damage", *(self.cluster.flip_bits(node, self.random, 0) for node in nodes))
-        # No broker holds more than the log, whose messages have under 1,000 bytes on average.
-        round_s = (self.status["end"] - self.status["start"]) * 1000 / SCRUB_BYTES_S
-        time.sleep(1.5 * (SCRUB_PAUSE_S + round_s))
+        self.await_scrub(nodes)
         self.await_health()
         self.damaged.clear()
         self.destroy(self.random.sample([node for node in self.cluster.stores if node not in nodes],
                                         self.cluster.faults))
+
+    def await_scrub(self, nodes: list[int]) -> None:
+        """The round under way may have passed the damage, so this waits for the end of the next."""
+        deadline, first = time.monotonic() + SCRUB_PATIENCE_S, {}
+        waiting = set(nodes)
+        while waiting:
+            if time.monotonic() > deadline:
+                raise Stuck(f"the scrub of {sorted(waiting)} took over {SCRUB_PATIENCE_S} s for two rounds")
+            for node in list(waiting):
+                rounds = self.cluster.metric(node, "weft_store_scrub_rounds_total")
+                if rounds is not None and rounds >= first.setdefault(node, rounds) + 2:
+                    waiting.remove(node)
+            time.sleep(0.5)
 
     # The network
 

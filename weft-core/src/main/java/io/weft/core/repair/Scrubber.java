@@ -42,6 +42,7 @@ public final class Scrubber {
     private final long scrubRate;
     private final long suspectRate;
     private final Counter damaged;
+    private final Counter rounds;
     private final LongLinkedOpenHashSet suspects = new LongLinkedOpenHashSet();
     /** What is left of the pass over open copies. */
     private final LongLinkedOpenHashSet pass = new LongLinkedOpenHashSet();
@@ -96,6 +97,7 @@ public final class Scrubber {
         this.scrubRate = host.settings().get(StoreSettings.SCRUB_RATE);
         this.suspectRate = Math.max(scrubRate, host.settings().get(StoreSettings.REPAIR_RATE));
         this.damaged = host.metrics().counter("weft.store.damaged");
+        this.rounds = host.metrics().counter("weft.store.scrub.rounds");
         this.writtenNs = loop.nowNs();
         this.nextRoundNs = loop.nowNs() + BETWEEN_ROUNDS_NS / 4;
         this.nextPassNs = nextRoundNs;
@@ -173,6 +175,7 @@ public final class Scrubber {
             roundAt = next.id();
             return begin(next.id());
         }
+        rounds.increment(round == Round.WHOLE ? 1 : 0);
         roundAt = 0;
         nextRoundNs = loop.nowNs() + (round == Round.FIRST ? 0 : BETWEEN_ROUNDS_NS);
         round = Round.WHOLE;

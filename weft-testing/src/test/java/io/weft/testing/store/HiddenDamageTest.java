@@ -43,6 +43,8 @@ class HiddenDamageTest {
         files.forEach(path -> disk.flipBitUnderCache(path, IN_FIRST_RECORD));
         rig.awaitWhole();
         assertThat(rig.counter("weft.store.damaged")).isPositive().isEqualTo(files.size());
+        rig.run(11_000);
+        assertThat(rig.counter("weft.store.scrub.rounds")).isPositive();
 
         rig.destroy(2);
         rig.machine(1).cutPower();
