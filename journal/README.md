@@ -59,6 +59,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | Question | Answer |
 | --- | --- |
 | [What limits the main job?](main-job.md) | On one shared disk, that disk's queue sets the p99, so few brokers write. On tmpfs, the kernel's copies set the rate |
+| [How long should a broker keep the files that a trim frees?](freed-files.md) | For a second. Longer gave a shorter tail, but took too much of the disk |
 | [What does one acknowledgement cost, in time and in cores?](commit-latency.md) | Mostly wake-ups and rounds. So shards run on the leader's thread, rounds are paced, and a light load uses few writers |
 | [What does a batch cost the client and the broker?](small-batches.md) | Mostly cache misses, with no single hot spot |
 | [How much can one shard order?](shard-speed.md) | Between two and three million batches a second, limited by cache misses. The aim of five million is missed |

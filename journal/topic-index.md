@@ -60,8 +60,7 @@ The indexer takes 0.03 to 0.05 cores. The guess that a replay is cheap held only
 of old rows, about 3,000 small reads a second, and the disk's syncs fell to a third. So replays now take rows only where a header is not enough,
 and all indexers sample on one grid, at which retention trims.
 
-Such trims free more files at once than a broker kept for reuse. Keeping them was reasoned from the code, and the last two rows are its only
-evidence. **The p99 is still above that of 0.3, and the cause is not traced.**
+Such trims free more files at once than a broker kept for reuse. Keeping them for a second was [not enough](freed-files.md).
 
 ## No division by partition
 

@@ -28,12 +28,16 @@ public final class FreeFiles {
     private static final long MAX_MARGIN_BYTES = 4 << 20;
     private static final long IDLE_NS = 4_000_000_000L;
     private static final long KEEP_NS = 60_000_000_000L;
+
+    /** A trim of a busy log frees many files at once, and writers take them all before the next. */
+    private static final long SURPLUS_NS = IDLE_NS / 4;
+
     private static final long MAX_UNMEASURED_BYTES = 16 << 20;
 
     private final Disk disk;
     private final long reservedBytes;
-    /** While none is being reused. They take a sixteenth of {@code retention.bytes} at most, which is one for each open segment. */
-    private final long mostIdleFiles;
+    /** They take a sixteenth of {@code retention.bytes} at most, which is one for each open segment, except just after a trim. */
+    private final long mostUsedFiles;
     /** It is less than a segment, so trimming a single one lets writers back. */
     private final long marginBytes;
 
@@ -71,7 +75,7 @@ public final class FreeFiles {
         this.reservedBytes = settings.get(StoreSettings.RESERVED_BYTES);
         int segmentBytes = SegmentWriter.segmentBytes(settings, Kind.BATCHES);
         this.marginBytes = Math.min(MAX_MARGIN_BYTES, segmentBytes / 2);
-        this.mostIdleFiles = Math.min(MAX_USED_FILES, settings.get(StoreSettings.RETENTION_BYTES) / 16 / segmentBytes);
+        this.mostUsedFiles = Math.min(MAX_USED_FILES, settings.get(StoreSettings.RETENTION_BYTES) / 16 / segmentBytes);
     }
 
     synchronized void skipNumber(long number) {
@@ -227,10 +231,11 @@ public final class FreeFiles {
             reused = false;
             reusedNs = nowNs;
         }
-        // Trims free files in uneven lots. Keeping a lot takes no more of the disk than it did just before its trim.
-        boolean isBusy = nowNs - reusedNs < IDLE_NS;
-        boolean unwanted = used.size() > (isBusy ? MAX_USED_FILES : mostIdleFiles)
-                || (!used.isEmpty() && nowNs - used.getFirst().sinceNs > (isBusy ? KEEP_NS : IDLE_NS));
+        long keepNs = nowNs - reusedNs < IDLE_NS ? KEEP_NS : IDLE_NS;
+        if (used.size() > mostUsedFiles) {
+            keepNs = keepNs == KEEP_NS && used.size() <= MAX_USED_FILES ? SURPLUS_NS : Long.MIN_VALUE;
+        }
+        boolean unwanted = !used.isEmpty() && nowNs - used.getFirst().sinceNs > keepNs;
         return unwanted ? used.removeFirst() : null;
     }
 

@@ -16,11 +16,11 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** How long a broker keeps the files that trims free. Its retention has room for three while none is reused. */
+/** How long a broker keeps the files that trims free. Its retention has room for three spare ones. */
 class FreeFilesTest {
     private static final Map<String, String> SETTINGS =
             Map.of("retention.bytes", "48MiB", "segment.bytes", "1MiB", "faults", "0", "lanes", "1");
-    private static final int IDLE_FILES = 3;
+    private static final int LASTING = 3;
     private static final long MS = 1_000_000;
     private static final long START_NS = 60_000 * MS;
 
@@ -36,20 +36,20 @@ class FreeFilesTest {
             reuseOne(disk, files);
             List<String> freed = free(disk, files, 10);
             for (int i = 0; i < freed.size(); i++) {
-                files.tend(START_NS + i * 500 * MS);
+                files.tend(START_NS + i * 50 * MS);
                 assertThat(files.take(Use.BATCHES, false).name()).isIn(freed);
             }
         });
     }
 
     @Test
-    void theFilesGoSoonAfterTheLoadHasEnded() {
+    void theSurplusGoesAfterASecond() {
         onADisk((disk, files) -> {
             reuseOne(disk, files);
             List<String> freed = free(disk, files, 10);
             files.tend(START_NS);
-            files.tend(START_NS + 4_100 * MS);
-            assertThat(disk.list()).doesNotContainAnyElementsOf(freed);
+            files.tend(START_NS + 1_100 * MS);
+            assertThat(disk.list()).filteredOn(freed::contains).hasSize(LASTING);
         });
     }
 
@@ -58,7 +58,7 @@ class FreeFilesTest {
         onADisk((disk, files) -> {
             List<String> freed = free(disk, files, 10);
             files.tend(START_NS);
-            assertThat(disk.list()).filteredOn(freed::contains).hasSize(IDLE_FILES);
+            assertThat(disk.list()).filteredOn(freed::contains).hasSize(LASTING);
         });
     }
 
