@@ -175,7 +175,7 @@ public final class Scrubber {
             roundAt = next.id();
             return begin(next.id());
         }
-        rounds.increment(round == Round.WHOLE ? 1 : 0);
+        rounds.increment(round == Round.WHOLE && next == null ? 1 : 0);
         roundAt = 0;
         nextRoundNs = loop.nowNs() + (round == Round.FIRST ? 0 : BETWEEN_ROUNDS_NS);
         round = Round.WHOLE;
