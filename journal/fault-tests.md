@@ -288,3 +288,28 @@ No limit or rule was changed for these.
   had probably joined a batch that was already open. It was reported as lost, and no reader got it.
 
 The upgrade scenario was then run once more with the same seed, without the other clusters, to reach its trim. It passed, with 783,396 acknowledgements, and the trim took 11 s. That does not undo its failure on the overloaded machine.
+
+## The audit of 0.3, and of 0.4 with credit and the topic index
+
+Both ran all seven scenarios on one 32-vCPU machine that other work kept at a load of 80 to 150.
+
+| | 0.3 (d17d22c1), seed 731917 | 0.4 (ec8f6a02), seed 24909 |
+| --- | --- | --- |
+| Acknowledged, and delivered | 15.0 M, 114 M | 16.6 M, 107 M |
+| Latest offsets that were too high | 133 of 3,204 | 0 of 3,412 |
+| Lags that were estimates | 1,446 of 3,093 | 0 of 2,120 |
+| Kafka's offsets held against a count of the records | | 1,331,852, none wrong |
+| Scenarios that failed | 1 | 3 |
+
+On 0.3, `f2-crowd` failed its rule for a partition's bounds four times, in one answer. That was not traced, since the topic index replaces the code.
+
+The audit took offsets for positions. Now consumers record both, and `audit/offsets.py` counts each partition's records by itself, checks every offset against that, and turns
+offsets into positions for the other rules.
+
+### What failed on 0.4
+
+| Scenario | What happened | Verdict |
+| --- | --- | --- |
+| `f2` | Bits were flipped on two nodes, and 58 s later two others were wiped. One segment's last copy was damaged, and the log stopped and said so | The test was wrong. It slept for as long as a round takes at `scrub.rate`, but the scrub yields to publishers, and that node's round took over 70 s. It now waits for two complete rounds by a new metric. A reviewer agreed, and found that the first form also counted rounds that a busy broker cuts short. It was not ruled out that the index's writers make the scrub yield more |
+| `f1-tls-heavy` | 82 records were acknowledged to Kafka's producer with the offset -1 | All had been trimmed by then, which the changelog allows and 0.3 did not do. The rule now asks for exactly that, and the same record passes |
+| `f1-tls-trim` | 50 s after all nodes had been killed, an admin's trim failed as "accepted", and could not say which groups lose messages. It happened 50 s after it was asked for | **Open.** The answer was true, but a replay of one sample's stretch should not take that long. Not traced. The likely cause is that digests of old batches are fetched within the background budget |
