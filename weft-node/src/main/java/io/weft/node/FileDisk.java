@@ -3,6 +3,8 @@ package io.weft.node;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.netty.buffer.ByteBuf;
+import io.weft.core.host.BlockFile;
 import io.weft.core.host.Disk;
 import io.weft.protocol.memory.MemoryBudget;
 import io.weft.protocol.memory.MemoryUse;
@@ -49,6 +51,16 @@ public final class FileDisk implements Disk {
     public File open(String name) throws IOException {
         Path file = path.resolve(name);
         return translating(() -> writesDirectly ? new DirectFile(file, stages) : new CachedFile(file));
+    }
+
+    @Override
+    public BlockFile openBlocks(String name) throws IOException {
+        return translating(() -> new DirectBlockFile(path.resolve(name), suitsDirectIo()));
+    }
+
+    @Override
+    public ByteBuf blockBuffer(int leastBytes) {
+        return BlockBuffers.allocate(leastBytes);
     }
 
     @Override

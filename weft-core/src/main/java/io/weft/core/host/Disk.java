@@ -16,9 +16,11 @@ import java.util.List;
  * java.io.FileNotFoundException}.
  */
 public interface Disk {
+    int BLOCK_BYTES = 4096;
+
     /** How many bytes there are from an offset in a file to the start of a block, which may be none. */
     static int restOfBlock(long offset) {
-        return (int) -offset & (Appender.BLOCK_BYTES - 1);
+        return (int) -offset & (BLOCK_BYTES - 1);
     }
 
     /** A folder inside this one, created durably if it is missing. */
@@ -26,6 +28,16 @@ public interface Disk {
 
     /** Opens a file, and creates it empty if it is missing. */
     File open(String name) throws IOException;
+
+    /**
+     * Opens a file for requests that do not block. What they have written, other handles of the file see.
+     *
+     * @throws java.io.FileNotFoundException if it is missing
+     */
+    BlockFile openBlocks(String name) throws IOException;
+
+    /** An empty buffer of whole blocks for a {@link BlockFile}. The caller counts it against its share of memory, and releases it. */
+    ByteBuf blockBuffer(int leastBytes);
 
     /** Opens a file that exists, to overwrite it from its start with bytes that need not pass through the page cache. */
     Appender overwrite(String name) throws IOException;
@@ -52,7 +64,7 @@ public interface Disk {
 
     /** Writes one file in order, for one thread at a time. It may clobber the rest of the last block. */
     interface Appender extends AutoCloseable {
-        int BLOCK_BYTES = 4096;
+        int BLOCK_BYTES = Disk.BLOCK_BYTES;
 
         /** Leaves the buffers' indexes alone. After a failure the appender must only be closed. */
         void appendAndSync(List<ByteBuf> pieces) throws IOException;

@@ -3,6 +3,7 @@ package io.weft.testing.sim;
 import io.weft.core.host.Disk;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -12,9 +13,14 @@ import java.util.function.Predicate;
 
 /** A machine's disk and the faults that it can suffer. Paths start with {@code data/} or {@code root/}. */
 public final class SimDisk {
+    private static final long READ_NS = 100_000;
+
     private final SimWorld world;
     private final Runnable cutPower;
     private final SortedMap<String, SimFolder> folders = new TreeMap<>();
+    private final List<SimBlockFile.Write> writesInFlight = new ArrayList<>();
+    private long operationNs;
+    private long nextTurnNs;
     private long syncNs = 300_000;
     private long capacityBytes = Long.MAX_VALUE;
     private long changesUntilPowerCut = -1;
@@ -51,6 +57,11 @@ public final class SimDisk {
 
     public void setSyncTime(Duration usual) {
         syncNs = usual.toNanos();
+    }
+
+    /** Has syncs, and the reads and writes of block files, queue for their turns. */
+    public void setOperationsPerSecond(int most) {
+        operationNs = 1_000_000_000L / most;
     }
 
     /** No sync ends within this time from now. */
@@ -188,8 +199,12 @@ public final class SimDisk {
         return forgets;
     }
 
-    boolean failsWritesToBadBlocks() {
-        return failsBadWrites;
+    SimWorld world() {
+        return world;
+    }
+
+    List<SimBlockFile.Write> writesInFlight() {
+        return writesInFlight;
     }
 
     boolean hasFailed() {
@@ -206,6 +221,8 @@ public final class SimDisk {
     void losePower() {
         changesUntilPowerCut = -1;
         cutsRewrite = false;
+        writesInFlight.forEach(write -> write.losePower(world.random()));
+        writesInFlight.clear();
         folders.values().forEach(folder -> folder.losePower(world.random(), garbledShare));
     }
 
@@ -217,9 +234,18 @@ public final class SimDisk {
     }
 
     void beforeChange() {
-        if (changesUntilPowerCut >= 0 && changesUntilPowerCut-- == 0) {
-            cut();
+        if (cutsPowerNow()) {
+            throw new SimHost.Stopped();
         }
+    }
+
+    /** Counts a change, and cuts the power if it was to be cut before this one. */
+    boolean cutsPowerNow() {
+        boolean due = changesUntilPowerCut >= 0 && changesUntilPowerCut-- == 0;
+        if (due) {
+            cutPower.run();
+        }
+        return due;
     }
 
     void afterRewrite() {
@@ -228,24 +254,50 @@ public final class SimDisk {
         }
     }
 
-    void beforeWrite(int bytes, long growthBytes) throws IOException {
-        beforeChange();
+    void requireWritable(String path, SimFile file, long offset, int bytes) throws IOException {
+        before(Operation.WRITE, path);
+        if (failsBadWrites && file.isSpoiled(offset, bytes)) {
+            throw new IOException("Input/output error");
+        }
+        long growthBytes = offset + bytes - file.size();
         if (growthBytes > 0 && growthBytes > freeBytes()) {
             failed = true;
             throw new IOException("No space left on device");
         }
-        world.block(bytes / 4);
     }
 
     void beforeSync() throws IOException {
         beforeChange();
+        world.block(nextSyncNs());
+        requireSync();
+    }
+
+    /** Counts a sync that begins now, and says how long it takes. */
+    long nextSyncNs() {
         syncs++;
-        world.block(Math.max(0, stalledUntilNs - world.localNs()) + world.vary(syncNs));
+        return Math.max(queueNs(), stalledUntilNs - world.localNs()) + world.vary(syncNs);
+    }
+
+    long nextReadNs() {
+        return queueNs() + world.vary(READ_NS);
+    }
+
+    void requireSync() throws IOException {
         if (syncsToFail > 0) {
             syncsToFail--;
             failed = true;
             throw new IOException("Input/output error");
         }
+    }
+
+    /** Takes the next free turn for an operation, and says how far off that is. */
+    private long queueNs() {
+        if (operationNs == 0) {
+            return 0;
+        }
+        long turnNs = Math.max(nextTurnNs, world.localNs());
+        nextTurnNs = turnNs + operationNs;
+        return turnNs - world.localNs();
     }
 
     private void cut() {

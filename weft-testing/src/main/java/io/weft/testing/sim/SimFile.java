@@ -81,6 +81,18 @@ final class SimFile {
         syncedSize = size;
     }
 
+    /** Makes only some whole blocks durable. */
+    void sync(long offset, int length) {
+        synced = synced.length < pages.length ? grow(synced, pages.length) : synced;
+        for (int index = (int) (offset / PAGE_BYTES); index < (offset + length) / PAGE_BYTES; index++) {
+            if (dirty.get(index)) {
+                synced[index] = pages[index];
+                dirty.clear(index);
+                syncedSize = Math.max(syncedSize, Math.min(size, (index + 1L) * PAGE_BYTES));
+            }
+        }
+    }
+
     /** What has been written stays in the cache, but no later sync takes it to the medium. */
     void forgetWrites() {
         dirty.clear();

@@ -2,6 +2,7 @@ package io.weft.testing.sim;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.weft.core.host.BlockFile;
 import io.weft.core.host.Disk;
 import io.weft.testing.sim.SimDisk.Operation;
 import java.io.FileNotFoundException;
@@ -81,6 +82,18 @@ final class SimFolder implements Disk {
             change(names -> names.put(name, file));
         }
         return new Handle(name, file, true);
+    }
+
+    @Override
+    public BlockFile openBlocks(String name) throws IOException {
+        before(Operation.OPEN, name);
+        return new SimBlockFile(disk.world(), disk, path + "/" + name, existing(name));
+    }
+
+    @Override
+    public ByteBuf blockBuffer(int leastBytes) {
+        int capacity = leastBytes + Disk.restOfBlock(leastBytes);
+        return Unpooled.buffer(capacity, capacity);
     }
 
     @Override
@@ -172,11 +185,9 @@ final class SimFolder implements Disk {
 
         @Override
         public void write(long offset, ByteBuf bytes) throws IOException {
-            before(Operation.WRITE, name);
-            if (disk.failsWritesToBadBlocks() && file.isSpoiled(offset, bytes.readableBytes())) {
-                throw new IOException("Input/output error");
-            }
-            disk.beforeWrite(bytes.readableBytes(), offset + bytes.readableBytes() - file.size());
+            disk.requireWritable(path + "/" + name, file, offset, bytes.readableBytes());
+            disk.beforeChange();
+            disk.world().block(bytes.readableBytes() / 4);
             file().write(offset, bytes);
         }
 

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -110,6 +111,10 @@ public final class SimWorld {
         if (running != null) {
             running.block(durationNs);
         }
+    }
+
+    SimHost runningHost() {
+        return Objects.requireNonNull(running, "only a loop may make this call").host();
     }
 
     void setRunning(@Nullable SimLoop loop) {
