@@ -102,3 +102,14 @@ could free the ends of each kind's range. Those empty rows no longer count: 25 o
 
 **A test of disk use under `retention.bytes` failed in 2 of 13 seeds.** Closed segments took at most 494 of the 512 KiB. The rest, 190 to 242 KiB, was segments that linger for a few hundred milliseconds before they close, as designed.
 The bound of 768 KiB lay inside that noise (717 to 774 over 125 samples). The test now applies it to the mean of 40 moments, with 832 KiB for the peak.
+
+## Members that share keys, below one partition's floor
+
+The index counts by partition and by slot, never by both. So for a member's slots, everything up to the highest floor was taken as possibly lost, and the alert could fire for a
+group that had lost nothing. Three ways out were weighed.
+
+| Option | Why not, or what it costs |
+| --- | --- |
+| Count by both | Up to 4,096 times 256 counts for a topic |
+| Alert only on a lower bound | A stuck member's real loss in one partition would never alert |
+| **Replay the stretch for those slots** | Chosen. Other lookups wait behind a replay, so it takes at most 262,144 positions. Beyond that the answer is the lesser of the partition's count and the slots', and is marked as a bound. It is above 0 only if that partition hid a message while the member had unread ones below the floor |

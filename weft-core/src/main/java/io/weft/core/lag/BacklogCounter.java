@@ -44,9 +44,6 @@ final class BacklogCounter {
     private final Map<Bookmark, Found> found = new LinkedHashMap<>();
     private final Map<Bookmark, Backlog> backlogs = new LinkedHashMap<>();
 
-    /** Those that may count messages which are not their reader's. */
-    private final Set<Bookmark> bounds = new LinkedHashSet<>();
-
     private long marked;
     private long start;
 
@@ -160,29 +157,22 @@ final class BacklogCounter {
     private void markWithFloors(Topic topic, Topic passed, Slots slots, long position, List<Bookmark> marks) {
         String name = topic.name();
         long at = Math.max(position, passed.floor());
-        boolean isUneven = passed.highestFloor() > at;
-        if (isUneven && slots.equals(Slots.ALL)) {
+        if (passed.highestFloor() > at && slots.equals(Slots.ALL)) {
             IntStream.range(0, topic.mostPartitions())
                     .mapToObj(each -> new Bookmark(
                             name, each, slots, Math.max(at, passed.floor(each)), Kind.POSITION, topic.floor(each)))
                     .forEach(mark -> add(mark, marks));
             return;
         }
-        Bookmark whole = inTopic(name, slots, at, topic.floor());
-        add(whole, marks);
-        if (isUneven && !isOverfull()) {
-            bounds.add(whole);
-        }
+        add(inTopic(name, slots, at, topic.floor()), marks);
         long from = Math.max(at, topic.floor());
-        IntStream higher = IntStream.range(0, topic.floors().length)
-                .filter(each -> topic.floor(each) > Math.max(from, passed.floor(each)));
-        if (slots.equals(Slots.ALL)) {
-            higher.forEach(each -> add(new Bookmark(name, each, slots, from, Kind.HIDDEN, topic.floor(each)), marks));
-        } else {
-            higher.mapToLong(topic::floor)
-                    .max()
-                    .ifPresent(floor ->
-                            add(new Bookmark(name, Lookup.WHOLE_TOPIC, slots, from, Kind.MAYBE_HIDDEN, floor), marks));
+        for (int each = 0; each < topic.mostPartitions(); each++) {
+            if (topic.floor(each) > from) {
+                add(new Bookmark(name, each, slots, from, Kind.HIDDEN, topic.floor(each)), marks);
+            }
+            if (passed.floor(each) > at) {
+                add(new Bookmark(name, each, slots, at, Kind.PASSED, passed.floor(each)), marks);
+            }
         }
     }
 
@@ -280,7 +270,7 @@ final class BacklogCounter {
                 Backlog backlog = places == null
                         ? inWholeLog(mark.at(), noted)
                         : mark.backlog(places, before.getOrDefault(mark, mark.countBefore(places)));
-                backlogs.put(mark, bounds.contains(mark) ? backlog.asBound() : backlog);
+                backlogs.put(mark, backlog);
             }
             then.run();
         };

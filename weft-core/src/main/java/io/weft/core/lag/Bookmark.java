@@ -8,6 +8,7 @@ import io.weft.protocol.topicindex.Numbering;
 import io.weft.protocol.topicindex.Place;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Where a reader stands among some of one topic's messages.
@@ -29,8 +30,8 @@ record Bookmark(String topic, int partition, Slots slots, long at, Kind kind, lo
         /** From here up to the floor, a partition hides messages that a bookmark of the whole topic counts as unread. */
         HIDDEN,
 
-        /** The same for some slots. The index counts by partition or by slot and never by both, so it may be only some of them. */
-        MAYBE_HIDDEN
+        /** From here up to the floor, a partition has messages that other bookmarks count as lost, but that were hidden before their reader began. */
+        PASSED
     }
 
     /**
@@ -45,6 +46,11 @@ record Bookmark(String topic, int partition, Slots slots, long at, Kind kind, lo
     }
 
     List<Lookup> lookups(long below) {
+        if (partition != Lookup.WHOLE_TOPIC && !slots.equals(Slots.ALL)) {
+            return Stream.of(at, floor, Math.min(floor, below))
+                    .map(to -> Lookup.between(partition, slots, at, to))
+                    .toList();
+        }
         return kind == Kind.OFFSET
                 ? List.of(Lookup.atOffset(partition, at), Lookup.start(partition), countBelow(below))
                 : List.of(countBelow(at), countBelow(floor), countBelow(below));
@@ -61,7 +67,7 @@ record Bookmark(String topic, int partition, Slots slots, long at, Kind kind, lo
 
     /** How many of its messages lie before it, or -1 if the index has forgotten that. */
     long countBefore(Found found) {
-        if (kind == Kind.HIDDEN || kind == Kind.MAYBE_HIDDEN) {
+        if (kind == Kind.HIDDEN || kind == Kind.PASSED) {
             return found.reader.messages();
         } else if (kind == Kind.POSITION) {
             return at >= found.answer.start()
@@ -86,7 +92,7 @@ record Bookmark(String topic, int partition, Slots slots, long at, Kind kind, lo
 
     /** {@code before} is {@link #countBefore}, as it was while the index knew it, or -1. */
     Backlog backlog(Found found, long before) {
-        if (kind == Kind.HIDDEN || kind == Kind.MAYBE_HIDDEN) {
+        if (kind == Kind.HIDDEN || kind == Kind.PASSED) {
             return hidden(found);
         }
         long unread = Math.max(0, found.end.messages() - Math.max(found.reader.messages(), trimmed(found)));
@@ -104,9 +110,11 @@ record Bookmark(String topic, int partition, Slots slots, long at, Kind kind, lo
     private Backlog hidden(Found found) {
         long hidden = trimmed(found) - found.reader.messages();
         long notUnread = Math.max(0, Math.min(hidden, found.end.messages() - found.reader.messages()));
-        return kind == Kind.HIDDEN
-                ? new Backlog(-notUnread, true, hidden, true)
-                : new Backlog(0, notUnread == 0, hidden, hidden == 0);
+        boolean isExact = found.firstKept.position() != Place.BOUND;
+        if (kind == Kind.PASSED) {
+            return new Backlog(0, true, isExact ? -hidden : 0, isExact && at >= found.answer.start());
+        }
+        return new Backlog(isExact ? -notUnread : 0, isExact || notUnread == 0, hidden, isExact);
     }
 
     private boolean mayHaveLost(Found found) {

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 final class Lookups {
     /** About what a remembered count takes. */
     private static final int REMEMBERED_BYTES = 256;
+
+    /** The longest replay for {@link Lookup#between}, in positions. Other lookups wait behind it. */
+    private static final long LONGEST_BETWEEN = 1 << 18;
 
     private final IndexerState state;
     private final Samples samples;
@@ -46,6 +50,7 @@ final class Lookups {
             long firstCreated,
             int partition,
             @Nullable Slots slots,
+            long from,
             long position) {}
 
     /** A count, and the position of the topic's first message in the stretch that ends with it. */
@@ -71,19 +76,56 @@ final class Lookups {
         IndexPlan plan = state.plan();
         long start = state.start();
         if (topic == null || !topic.name().equals(question.topic())) {
-            List<Place> nothing =
-                    Collections.nCopies(question.lookups().size(), new Place(through, 0, 0, 0, 0, 0, Long.MIN_VALUE));
+            List<Place> nothing = Collections.nCopies(question.lookups().size(), Place.ofCount(through, 0));
             return completedFuture(new Answer(-1, start, through, plan.countedFrom(), Numbering.DENSE, nothing));
         }
         if (question.lookups().stream().anyMatch(lookup -> lookup.partition() >= 0)) {
             tail.noteRecent(recentBatches);
         }
         Numbering numbering = plan.numberingOf(topic);
+        Function<Lookup, CompletableFuture<Place>> search =
+                lookup -> new Search(id, topic, numbering, lookup, deltas, through).run();
         List<CompletableFuture<Place>> places = question.lookups().stream()
-                .map(lookup -> new Search(id, topic, numbering, lookup, deltas, through).run())
+                .map(lookup -> lookup.slots() == null || lookup.partition() < 0
+                        ? search.apply(lookup)
+                        : countBetween(topic, numbering, lookup, lookup.slots(), search))
                 .toList();
         return Futures.<Place>all(places)
                 .thenApply(found -> new Answer(topic.version(), start, through, plan.countedFrom(), numbering, found));
+    }
+
+    /** Samples count by partition and by slot, but not by both. So they only give a bound, and a replay does the rest. */
+    private CompletableFuture<Place> countBetween(
+            Topic topic,
+            Numbering numbering,
+            Lookup lookup,
+            Slots slots,
+            Function<Lookup, CompletableFuture<Place>> search) {
+        int partition = lookup.partition();
+        List<Lookup> ends = List.of(
+                Lookup.atPosition(partition, lookup.from()),
+                Lookup.atPosition(partition, lookup.value()),
+                Lookup.inSlots(slots, lookup.from()),
+                Lookup.inSlots(slots, lookup.value()));
+        return Futures.<Place>all(ends.stream().map(search).toList()).thenCompose(at -> {
+            long most = Math.min(
+                    at.get(1).messages() - at.get(0).messages(),
+                    at.get(3).messages() - at.get(2).messages());
+            long from = at.get(0).position();
+            long to = Math.min(at.get(1).lastEnd(), at.get(3).lastEnd());
+            Asked asked = new Asked(topic.id(), topic.firstCreated(), partition, slots, from, to);
+            Count known = most <= 0 ? Count.NONE : remembered.get(asked);
+            if (known != null) {
+                return completedFuture(Place.ofCount(to, known.messages()));
+            } else if (to - from > LONGEST_BETWEEN) {
+                return completedFuture(Place.ofCount(Place.BOUND, most));
+            }
+            return replays.count(topic, numbering, slots, from, to, counts -> {
+                Count count = counts.ofPartition(partition);
+                remember(asked, count);
+                return Place.ofCount(to, count.messages());
+            });
+        });
     }
 
     private void remember(Asked asked, Count count) {
@@ -182,7 +224,7 @@ final class Lookups {
                     && from >= first) {
                 return completedFuture(new Found(from, before.then(batch.before(), numbering)));
             }
-            return replays.count(topic, numbering, first, from, added -> {
+            return replays.count(topic, numbering, Slots.ALL, first, from, added -> {
                 Count count = before.then(added.of(lookup, topic), numbering);
                 remember(asked(), count);
                 return new Found(from, count);
@@ -201,7 +243,7 @@ final class Lookups {
         }
 
         private Asked asked() {
-            return new Asked(id, topic.firstCreated(), lookup.partition(), lookup.slots(), from);
+            return new Asked(id, topic.firstCreated(), lookup.partition(), lookup.slots(), 0, from);
         }
 
         /**

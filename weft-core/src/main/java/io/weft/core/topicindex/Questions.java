@@ -163,6 +163,6 @@ final class Questions {
     private static boolean isValid(Lookup lookup) {
         return lookup.slots() == null
                 ? lookup.partition() >= Lookup.WHOLE_TOPIC || lookup.equals(Lookup.TOTAL)
-                : lookup.partition() == Lookup.WHOLE_TOPIC && lookup.kind() == Lookup.Kind.POSITION;
+                : lookup.partition() >= Lookup.WHOLE_TOPIC && lookup.kind() == Lookup.Kind.POSITION;
     }
 }

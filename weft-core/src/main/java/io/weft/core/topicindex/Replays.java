@@ -6,6 +6,7 @@ import io.weft.core.index.Digest;
 import io.weft.core.index.DigestFeed;
 import io.weft.core.index.DigestFeeds;
 import io.weft.protocol.batch.Topics;
+import io.weft.protocol.feed.Slots;
 import io.weft.protocol.index.DigestHeader;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
@@ -56,6 +57,7 @@ final class Replays {
     private record Job(
             Topic topic,
             Numbering numbering,
+            Slots slots,
             long from,
             long to,
             @Nullable Watcher watcher,
@@ -69,14 +71,14 @@ final class Replays {
         this.startNext = new OncePerTurn(loop, this::startNext);
     }
 
-    /** Counts a topic's messages from one position up to another. {@code extract} borrows the counts. */
+    /** Counts a topic's messages in some slots from one position up to another. {@code extract} borrows the counts. */
     <T> CompletableFuture<T> count(
-            Topic topic, Numbering numbering, long from, long to, Function<TopicCounts, T> extract) {
+            Topic topic, Numbering numbering, Slots slots, long from, long to, Function<TopicCounts, T> extract) {
         if (from >= to) {
             return CompletableFuture.completedFuture(extract.apply(new TopicCounts(topic, from)));
         }
         CompletableFuture<T> result = new CompletableFuture<>();
-        add(new Job(topic, numbering, from, to, null, counts -> result.complete(extract.apply(counts)), result));
+        add(new Job(topic, numbering, slots, from, to, null, counts -> result.complete(extract.apply(counts)), result));
         return result;
     }
 
@@ -85,7 +87,7 @@ final class Replays {
             Topic topic, Numbering numbering, int partition, Found from, long to, Predicate<Count> isBeyond) {
         Watcher watcher = new Watcher(numbering, partition, from.below, isBeyond);
         Consumer<TopicCounts> onEnd = counts -> watcher.result.complete(new Found(to, watcher.count));
-        add(new Job(topic, numbering, from.position, to, watcher, onEnd, watcher.result));
+        add(new Job(topic, numbering, Slots.ALL, from.position, to, watcher, onEnd, watcher.result));
         return watcher.result;
     }
 
@@ -152,7 +154,7 @@ final class Replays {
         }
     }
 
-    /** The jobs of one topic that begin at one position, and the counts from there. */
+    /** The jobs of one topic and its same slots that begin at one position, and the counts from there. */
     private static final class Cursor {
         final Job first;
         final TopicCounts counts;
@@ -182,7 +184,7 @@ final class Replays {
         }
 
         void see(long position, int partitioning, int slot, int bytes, long timestampMs) {
-            if (position < first.from || reach(position)) {
+            if (position < first.from || reach(position) || !first.slots.has(slot)) {
                 return;
             }
             int partition = first.topic.partitionOf(position, partitioning);
@@ -202,7 +204,7 @@ final class Replays {
         void seeWhole(Digest batch) {
             long position = batch.position();
             DigestHeader header = batch.header();
-            if (position >= first.from && !reach(position)) {
+            if (position >= first.from && !reach(position) && first.slots.has(header.slot())) {
                 counts.add(
                         partitionOf(batch),
                         header.slot(),
@@ -263,7 +265,11 @@ final class Replays {
         private Cursor cursorFor(Job job) {
             List<Cursor> ofTopic = cursors.computeIfAbsent(job.topic.id(), id -> new ArrayList<>());
             Cursor last = ofTopic.isEmpty() ? null : ofTopic.get(ofTopic.size() - 1);
-            if (last == null || last.first.from != job.from || !last.counts.isOf(job.topic) || isOutdated(last, job)) {
+            if (last == null
+                    || last.first.from != job.from
+                    || !last.first.slots.equals(job.slots)
+                    || !last.counts.isOf(job.topic)
+                    || isOutdated(last, job)) {
                 last = new Cursor(job);
                 ofTopic.add(last);
             }

@@ -13,6 +13,7 @@ import io.weft.core.topicindex.IndexMessages.Stored;
 import io.weft.core.topicindex.Sample.Link;
 import io.weft.core.writer.SegmentWriter;
 import io.weft.protocol.batch.Topics;
+import io.weft.protocol.feed.Slots;
 import io.weft.protocol.segment.RecordRef;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topicindex.Lookup;
@@ -153,6 +154,7 @@ final class Sampler {
                     recounts.add(replays.count(
                                     topic,
                                     numbering,
+                                    Slots.ALL,
                                     counts.changedFrom(),
                                     delta.to(),
                                     all -> all.after(null, numbering))
@@ -193,6 +195,7 @@ final class Sampler {
                             replayed.add(replays.count(
                                     topic,
                                     numbering,
+                                    Slots.ALL,
                                     from,
                                     position,
                                     added -> topics.compute(id, (key, before) -> added.after(before, numbering))));

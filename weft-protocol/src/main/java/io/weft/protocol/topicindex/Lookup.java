@@ -47,6 +47,14 @@ public record Lookup(Kind kind, int partition, @Nullable Slots slots, long value
         return new Lookup(Kind.POSITION, WHOLE_TOPIC, slots.equals(Slots.ALL) ? null : slots, position, 0);
     }
 
+    /**
+     * Counts only the kept messages between two positions that are both in a partition and in some slots. That takes a replay. If
+     * the stretch is too long for one, the place has an upper bound, and {@link Place#BOUND} for a position.
+     */
+    public static Lookup between(int partition, Slots slots, long from, long to) {
+        return new Lookup(Kind.POSITION, partition, slots, to, from);
+    }
+
     /** The first kept record whose offset is this or higher. */
     public static Lookup atOffset(int partition, long offset) {
         return new Lookup(Kind.OFFSET, partition, null, offset, 0);

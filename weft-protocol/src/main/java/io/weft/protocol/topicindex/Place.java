@@ -12,4 +12,11 @@ import io.weft.protocol.wire.Sized;
  */
 @Sized
 public record Place(
-        long position, long offset, long messages, long bytes, long lastEnd, long offsetAfterLast, long latestMs) {}
+        long position, long offset, long messages, long bytes, long lastEnd, long offsetAfterLast, long latestMs) {
+    /** See {@link Lookup#between}. */
+    public static final long BOUND = -1;
+
+    public static Place ofCount(long position, long messages) {
+        return new Place(position, 0, messages, 0, 0, 0, Long.MIN_VALUE);
+    }
+}

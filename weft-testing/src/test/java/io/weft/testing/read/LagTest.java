@@ -127,7 +127,7 @@ class LagTest {
     }
 
     @Test
-    void membersThatShareTheKeysGetBoundsWherePartitionsHaveDifferentFloors() {
+    void membersThatShareTheKeysAreCountedExactlyWherePartitionsHaveDifferentFloors() {
         scene.cluster.await(weft.admin().topics().create(TOPICS.get(0), 2, Map.of()));
         App quick = member("quick");
         App stuck = member("stuck");
@@ -139,14 +139,31 @@ class LagTest {
         Set<Integer> slots = stuck.reader.slots();
         Predicate<Scene.Sent> isStuck = sent -> slots.contains(Slots.ofRouting(Routing.ofKey(sent.key())));
         Predicate<Scene.Sent> isHidden = sent -> Routing.ofKey(sent.key()) % 2 == 1;
-        long lost = unread(0, isStuck.and(isHidden)) - unread(500, isStuck.and(isHidden));
-        raiseFloors(TOPICS.get(0), 0, new long[] {0, 500});
+        long lost = 0;
+        for (long floor : new long[] {1, 2, 3, 5, 8, 13, 21, 500}) {
+            raiseFloors(TOPICS.get(0), 0, new long[] {0, floor});
 
-        Lag lag = lag();
+            lost = unread(0, isStuck.and(isHidden)) - unread(floor, isStuck.and(isHidden));
+            assertLag(unread(0, isStuck) - lost, lost);
+        }
         assertThat(lost).isPositive();
-        assertThat(lag.lost()).isBetween(lost, unread(0, isStuck) - unread(500, isStuck));
-        assertThat(lag.messages()).isBetween(unread(0, isStuck) - lost, unread(0, isStuck));
-        assertThat(List.of(lag.exact(), lag.lostIsExact())).containsOnly(false);
+    }
+
+    @Test
+    void membersThatShareTheKeysHaveNotLostWhatWasHiddenBeforeTheirGroupBegan() {
+        scene.cluster.await(weft.admin().topics().create(TOPICS.get(0), 2, Map.of()));
+        scene.topics(batch -> TOPICS.get(0)).publish(1_000);
+        scene.awaitEnd(scene.app("first", reader -> reader.fromStart()));
+        raiseFloors(TOPICS.get(0), 0, new long[] {0, 500});
+        scene.app("never-commits", reader -> reader.group("g").sharedByKey().topics(TOPICS));
+        App quick = member("quick");
+        scene.run(1_000);
+        Set<Integer> slots = quick.reader.slots();
+
+        assertThat(slots).hasSize(Slots.COUNT / 2);
+        Predicate<Scene.Sent> isOpen = sent -> !slots.contains(Slots.ofRouting(Routing.ofKey(sent.key())));
+        Predicate<Scene.Sent> isOdd = sent -> Routing.ofKey(sent.key()) % 2 == 1;
+        assertLag(unread(0, isOpen.and(isOdd.negate())) + unread(500, isOpen.and(isOdd)), 0);
     }
 
     @ParameterizedTest
