@@ -215,7 +215,8 @@ public final class BatchReader {
         bytes.setInt(row(message) + 10, checksum(message));
     }
 
-    private int checksum(int message) {
+    /** The checksum that a message should have. */
+    public int checksum(int message) {
         int start = bodyStart(message);
         int crc = checksums.crc(bodies(), bodiesIndex() + start, bodyEnd(message) - start);
         return Batches.checksum(crc, topic(message), routing(message), place(message));

@@ -13,6 +13,7 @@ public final class Body {
     private static final int BAD = -2;
 
     private ByteBuf bytes = Unpooled.EMPTY_BUFFER;
+    private int start;
     private int cursor;
     private int end;
     private boolean readable;
@@ -25,7 +26,10 @@ public final class Body {
     private int valueIndex;
     private int valueLength;
 
-    Body() {}
+    /** Where the whole body begins. */
+    public int index() {
+        return start;
+    }
 
     /** False if the sender wrote nonsense. The message still has its position, but its fields here mean nothing. */
     public boolean isReadable() {
@@ -100,8 +104,10 @@ public final class Body {
         return new Header(name, copy(cursor - length, length));
     }
 
-    Body parse(ByteBuf source, int from, int to) {
+    /** Looks at another body. */
+    public Body parse(ByteBuf source, int from, int to) {
         bytes = source;
+        start = from;
         end = to;
         readable = to - from > Long.BYTES && parseFields(from);
         if (!readable) {

@@ -17,6 +17,9 @@ public record TopicSettings(List<SettingText> values) {
     /** For each partition. */
     public static final String RETENTION_BYTES = "retention.bytes";
 
+    /** Whether only each key's last message is kept below the log's start. */
+    public static final String COMPACT = "compact";
+
     /** The largest batch that a Kafka client may send. */
     public static final String MAX_BATCH_BYTES = "max.message.bytes";
 
@@ -49,6 +52,10 @@ public record TopicSettings(List<SettingText> values) {
 
     public boolean limitsRetention() {
         return retentionMs() != UNLIMITED || retentionBytes() != UNLIMITED;
+    }
+
+    public boolean compact() {
+        return values.contains(new SettingText(COMPACT, "true"));
     }
 
     public long maxBatchBytes() {

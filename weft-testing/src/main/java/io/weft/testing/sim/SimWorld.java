@@ -20,6 +20,7 @@ public final class SimWorld {
     private final Map<String, SimMachine> machines = new LinkedHashMap<>();
     private final Map<String, String> names = new HashMap<>();
     private final SimNetwork network = new SimNetwork(this);
+    private final SimObjectStore objectStore = new SimObjectStore(this);
     private long nowNs;
     private long eventCount;
     private @Nullable SimLoop running;
@@ -39,6 +40,10 @@ public final class SimWorld {
 
     public SplittableRandom random() {
         return random;
+    }
+
+    public SimObjectStore objectStore() {
+        return objectStore;
     }
 
     public SimNetwork network() {

@@ -1,0 +1,76 @@
+package io.weft.core.archive.file;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.netty.buffer.ByteBuf;
+import io.weft.core.host.FileStore;
+import io.weft.core.host.Steps;
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.MalformedException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** A stored file, for the loop of its source. Every failure to read it names it. A name never stands for other bytes. */
+public record ArchiveFile(String name, FileInfo info, Source source) {
+    /** Gives a range of the file's bytes, as {@link FileStore#get} does. */
+    public interface Source {
+        CompletableFuture<ByteBuf> get(long offset, int length);
+    }
+
+    public static ArchiveFile in(FileStore store, String name, FileInfo info) {
+        return new ArchiveFile(name, info, (offset, length) -> store.get(name, offset, length));
+    }
+
+    public CompletableFuture<Footer> footer() {
+        return read(info.footer(), Footer.class);
+    }
+
+    public <T> CompletableFuture<T> read(Part part, Class<T> type) {
+        return fetch(
+                List.of(part), stored -> completedFuture(new PartDecoder().read(stored, part.offset(), part, type)));
+    }
+
+    /** Reads it all back, a section at a time, and fails unless every checksum holds. */
+    public CompletableFuture<Done> check() {
+        PartDecoder decoder = new PartDecoder();
+        return footer().thenCompose(footer -> {
+            Stream<Part> pages = footer.topics().stream().flatMap(topic -> Stream.of(topic.page(), topic.keys()));
+            CompletableFuture<Done> checked =
+                    check(Stream.concat(pages, Stream.of(footer.times())).toList(), decoder);
+            for (List<Footer.Block> section : footer.sections()) {
+                checked = checked.thenCompose(
+                        done -> check(section.stream().map(Footer.Block::part).toList(), decoder));
+            }
+            return checked;
+        });
+    }
+
+    private CompletableFuture<Done> check(List<Part> parts, PartDecoder decoder) {
+        return fetch(parts, stored -> {
+            parts.forEach(part -> decoder.check(stored, parts.get(0).offset(), part));
+            return completedFuture(new Done());
+        });
+    }
+
+    /** Gets the bytes from the first of some parts to the last in one request, and lends them until {@code use} has ended. */
+    public <T> CompletableFuture<T> fetch(List<Part> parts, Function<ByteBuf, CompletableFuture<T>> use) {
+        long offset = parts.get(0).offset();
+        return source.get(offset, (int) (parts.get(parts.size() - 1).end() - offset))
+                .thenCompose(stored ->
+                        completedFuture(stored).thenCompose(use).whenComplete((value, thrown) -> stored.release()))
+                .exceptionallyCompose(thrown -> failedFuture(named(thrown)));
+    }
+
+    private Steps.Stopped named(Throwable thrown) {
+        Failure cause = Steps.cause(thrown);
+        String advice = ": put it back from a copy, or go on from position " + info.to();
+        String state = thrown.getCause() instanceof MalformedException damage
+                ? "is damaged (" + damage.getMessage() + ")" + advice
+                : cause.code() == Failure.Code.NOT_FOUND ? "is missing" + advice : "cannot be read: " + cause.message();
+        return new Steps.Stopped(new Failure(cause.code(), "the archive's file " + name + " " + state));
+    }
+}

@@ -1,0 +1,301 @@
+package io.weft.core.archive.file;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.weft.protocol.batch.BatchReader;
+import io.weft.protocol.batch.Body;
+import io.weft.protocol.record.Records;
+import io.weft.protocol.topic.Topic;
+import io.weft.protocol.topicindex.Numbering;
+import io.weft.protocol.topicindex.Place;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Turns messages, given by rising position, into one file in memory, as {@link Footer} describes. It is for one thread. It holds
+ * one section and what it has compressed, so its caller bounds it by finishing it.
+ */
+public final class FileWriter implements AutoCloseable {
+    /** A section ends with the message that takes its rows and bodies to this size. */
+    public static final int SECTION_BYTES = 8 << 20;
+
+    private static final int BLOCKS_IN_A_SECTION = 32;
+    private static final long UNCOUNTED = -1;
+
+    private final long from;
+    private final int sectionBytes;
+    private final PartEncoder parts;
+    private final Map<String, TopicWriter> topics = new LinkedHashMap<>();
+    private final List<Footer.Block> blocks = new ArrayList<>();
+    private final LongArrayList sectionEnds = new LongArrayList();
+
+    /** Pairs of a position and a time that no message has reached. */
+    private final LongArrayFIFOQueue comingTimes = new LongArrayFIFOQueue();
+
+    private final LongArrayList timePositions = new LongArrayList();
+    private final LongArrayList timesMs = new LongArrayList();
+
+    // The open section, in the order of positions.
+    private final LongArrayList cells = new LongArrayList();
+    private final IntArrayList bodyStarts = IntArrayList.of(0);
+    private final ByteBuf bodies;
+
+    // The open block.
+    private final IntArrayList blockRows = new IntArrayList();
+    private final IntOpenHashSet keyCrcs = new IntOpenHashSet();
+    private int blockBytes;
+
+    private final ByteBuf plain = Unpooled.buffer();
+    private final Body body = new Body();
+    private final Records checksums = new Records();
+    private final long[] added = new long[Rows.COLUMNS];
+    private long end;
+
+    /**
+     * A finished file, whose bytes are the caller's to release.
+     *
+     * @param after for each of its topics, the counts with which the next file begins
+     */
+    public record Written(ByteBuf bytes, FileInfo info, Map<String, List<Place>> after) {}
+
+    public FileWriter(ByteBufAllocator allocator, long from) {
+        this(allocator, from, SECTION_BYTES);
+    }
+
+    /** Smaller sections take less memory, and cost their readers more requests. */
+    public FileWriter(ByteBufAllocator allocator, long from, int sectionBytes) {
+        this.from = from;
+        this.end = from;
+        this.sectionBytes = sectionBytes;
+        this.parts = new PartEncoder(allocator);
+        this.bodies = allocator.directBuffer();
+    }
+
+    public boolean has(String topic) {
+        return topics.containsKey(topic);
+    }
+
+    /**
+     * Comes before a topic's first message. A further call can bring more partitions.
+     *
+     * @param before for each partition that the topic has ever had, the index's count below the file
+     */
+    public void addTopic(Topic topic, Numbering numbering, List<Place> before) {
+        topics.computeIfAbsent(topic.name(), name -> new TopicWriter(topics.size(), topic))
+                .update(topic, numbering, before);
+    }
+
+    /** Says when the messages from a position on were ordered, before they are added. Positions and times rise. */
+    public void addTime(long position, long wallMs) {
+        comingTimes.enqueue(position);
+        comingTimes.enqueue(wallMs);
+    }
+
+    /** It counts offsets, so it must get every message of its topics. */
+    public void add(long position, BatchReader batch, int message) {
+        TopicWriter topic = topic(batch.topic(message));
+        int partition = topic.topic.partitionOf(position, batch.partitioning(message));
+        added[Rows.POSITION] = position;
+        added[Rows.OFFSET] = UNCOUNTED;
+        added[Rows.FIRST_SEQUENCE] = batch.firstSequence();
+        added[Rows.LAYOUT] = Rows.layout(partition, batch.place(message));
+        added[Rows.PUBLISHER] = batch.publisher();
+        added[Rows.CHECKS] = Rows.checks(batch.routing(message), batch.checksum(message));
+        Body source = batch.body(message);
+        bodies.writeBytes(source.bytes(), source.index(), batch.bodyBytes(message));
+        endRow(topic, partition);
+    }
+
+    /** Adds a message of another file, with the offset that it has. */
+    void copy(Rows rows, int row) {
+        Arrays.setAll(added, column -> rows.get(column, row));
+        added[Rows.LAYOUT] = Rows.layout(rows.partition(row), rows.place(row));
+        rows.copyBody(row, bodies);
+        endRow(topic(rows.topic()), rows.partition(row));
+    }
+
+    /** Counts a message of another file as lying before this one, as must all earlier ones of its partition. */
+    void trim(Rows rows, int row) {
+        TopicWriter topic = topic(rows.topic());
+        TopicWriter.Partition partition = topic.partitions.get(rows.partition(row));
+        partition.count.add(rows, row, body);
+        partition.before = partition.count.at(rows.position(row) + 1, topic.numbering);
+    }
+
+    /** Comes before the topic's messages of another file. */
+    void addPage(Topic topic, TopicPage page) {
+        addTopic(topic, page.numbering(), page.before());
+        topic(topic.name()).merged = page.after();
+    }
+
+    /** What it holds, which is about the most that the file would take. */
+    public long bytes() {
+        return parts.bytes() + openBytes();
+    }
+
+    /** Ends the file before a position, and closes the writer. */
+    public Written finish(long to) {
+        checkOrder(to);
+        endSection();
+        List<Footer.TopicEntry> entries = new ArrayList<>();
+        Map<String, List<Place>> after = new LinkedHashMap<>();
+        topics.forEach((name, topic) -> {
+            TopicPage page = topic.page(to);
+            after.put(name, page.after());
+            entries.add(new Footer.TopicEntry(name, parts.add(page), parts.add(new KeyFilters(topic.keyFilters))));
+        });
+        Part times = parts.add(new OrderTimes(timePositions.toLongArray(), timesMs.toLongArray()));
+        Part footer = parts.add(new Footer(Footer.VERSION, sectionEnds.toLongArray(), blocks, entries, times));
+        Written written =
+                new Written(parts.take(), new FileInfo(from, to, footer.end(), footer.bytes(), footer.crc()), after);
+        close();
+        return written;
+    }
+
+    @Override
+    public void close() {
+        if (end != Long.MAX_VALUE) {
+            end = Long.MAX_VALUE;
+            parts.close();
+            bodies.release();
+        }
+    }
+
+    private TopicWriter topic(String name) {
+        return Objects.requireNonNull(topics.get(name), name);
+    }
+
+    private void checkOrder(long position) {
+        if (position < end) {
+            throw new IllegalArgumentException("expected position " + end + " or later, but got " + position);
+        }
+    }
+
+    private int openBytes() {
+        return bodies.writerIndex() + cells.size() * Long.BYTES;
+    }
+
+    private void endRow(TopicWriter topic, int partition) {
+        long position = added[Rows.POSITION];
+        checkOrder(position);
+        end = position + 1;
+        noteTime(position);
+        topic.partitions.get(partition).rows.add(bodyStarts.size() - 1);
+        cells.addElements(cells.size(), added);
+        bodyStarts.add(bodies.writerIndex());
+        if (openBytes() >= sectionBytes) {
+            endSection();
+        }
+    }
+
+    /** Only times at which a message of this file was ordered are kept. */
+    private void noteTime(long position) {
+        long since = -1;
+        long wallMs = 0;
+        while (!comingTimes.isEmpty() && comingTimes.firstLong() <= position) {
+            since = comingTimes.dequeueLong();
+            wallMs = comingTimes.dequeueLong();
+        }
+        if (since >= 0 && (timesMs.isEmpty() || wallMs > timesMs.getLong(timesMs.size() - 1))) {
+            timePositions.add(since);
+            timesMs.add(wallMs);
+        }
+    }
+
+    private void endSection() {
+        if (cells.isEmpty()) {
+            return;
+        }
+        for (TopicWriter topic : topics.values()) {
+            int firstRun = topic.runs.size();
+            for (int number = 0; number < topic.partitions.size(); number++) {
+                TopicWriter.Partition partition = topic.partitions.get(number);
+                for (int i = 0; i < partition.rows.size(); i++) {
+                    long position = addToBlock(partition.rows.getInt(i), partition.count, topic.numbering);
+                    boolean isFull = blockBytes >= sectionBytes / BLOCKS_IN_A_SECTION;
+                    if (isFull || i == partition.rows.size() - 1) {
+                        topic.runs.add(new TopicPage.Run(
+                                blocks.size(), number, partition.count.at(position + 1, topic.numbering)));
+                    }
+                    if (isFull) {
+                        endBlock(topic, firstRun);
+                        firstRun = topic.runs.size();
+                    }
+                }
+                partition.rows.clear();
+                partition.rows.trim();
+            }
+            if (!blockRows.isEmpty()) {
+                endBlock(topic, firstRun);
+            }
+        }
+        sectionEnds.add(end);
+        cells.clear();
+        bodyStarts.size(1);
+        bodies.clear();
+    }
+
+    /** Returns the message's position. */
+    private long addToBlock(int row, PartitionCount count, Numbering numbering) {
+        long[] all = cells.elements();
+        int at = row * Rows.COLUMNS;
+        long position = all[at + Rows.POSITION];
+        if (all[at + Rows.OFFSET] == UNCOUNTED) {
+            all[at + Rows.OFFSET] = count.offsetAt(position, numbering);
+            all[at + Rows.ORDINAL] = count.messages();
+        }
+        body.parse(bodies, bodyStarts.getInt(row), bodyStarts.getInt(row + 1));
+        count.add(position, all[at + Rows.OFFSET], all[at + Rows.ORDINAL], bodyBytes(row), body.timestampMs());
+        if (body.keyLength() >= 0) {
+            keyCrcs.add(checksums.crc(bodies, body.keyIndex(), body.keyLength()));
+        }
+        blockRows.add(row);
+        blockBytes += Rows.ROW_BYTES + bodyBytes(row);
+        all[at + Rows.LAYOUT] += blockBytes - (long) blockRows.size() * Rows.ROW_BYTES;
+        return position;
+    }
+
+    private void endBlock(TopicWriter topic, int firstRun) {
+        plain.clear().ensureWritable(Integer.BYTES + blockBytes).writeInt(blockRows.size());
+        for (int column = 0; column < Rows.COLUMNS; column++) {
+            long previous = 0;
+            for (int i = 0; i < blockRows.size(); i++) {
+                long value = cells.getLong(blockRows.getInt(i) * Rows.COLUMNS + column);
+                plain.writeLong(value - previous);
+                previous = column < Rows.DIFFERENCED ? value : 0;
+            }
+        }
+        blockRows.forEach((int row) -> plain.writeBytes(bodies, bodyStarts.getInt(row), bodyBytes(row)));
+        LongSummaryStatistics positions = blockRows
+                .intStream()
+                .mapToLong(row -> cells.getLong(row * Rows.COLUMNS + Rows.POSITION))
+                .summaryStatistics();
+        blocks.add(new Footer.Block(
+                sectionEnds.size(),
+                topic.number,
+                topic.runs.get(firstRun).partition(),
+                topic.runs.get(topic.runs.size() - 1).partition(),
+                positions.getMin(),
+                positions.getMax() + 1,
+                plain.writerIndex(),
+                parts.add(plain)));
+        topic.keyFilters.add(KeyFilters.of(keyCrcs));
+        keyCrcs.clear();
+        blockRows.clear();
+        blockBytes = 0;
+    }
+
+    private int bodyBytes(int row) {
+        return bodyStarts.getInt(row + 1) - bodyStarts.getInt(row);
+    }
+}

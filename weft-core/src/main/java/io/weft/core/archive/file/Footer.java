@@ -1,0 +1,74 @@
+package io.weft.core.archive.file;
+
+import static io.weft.protocol.wire.MalformedException.require;
+
+import io.weft.protocol.wire.Sized;
+import java.util.Collection;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The last {@link Part} of a file, which lists the others. Whoever refers to a part has its checksum, from the manifest down.
+ *
+ * <pre>
+ * sections  for each: its blocks of {@link Rows}, by topic and partition
+ * topics    for each: its {@link TopicPage} and its {@link KeyFilters}
+ * times     {@link OrderTimes}
+ * footer
+ * </pre>
+ *
+ * <p>A reader of one topic wants that topic's bytes together, and a reader of the whole log wants to merge in little memory. So a
+ * file is sorted only within a section, which is a few MiB of consecutive positions.
+ *
+ * @param sectionEnds the position after each section
+ * @param blocks in the order in which they lie in the file
+ */
+@Sized
+public record Footer(int version, long[] sectionEnds, List<Block> blocks, List<TopicEntry> topics, Part times) {
+    static final int VERSION = 1;
+
+    public Footer {
+        require(version == VERSION, "unknown version of an archive file");
+    }
+
+    /**
+     * Messages of one topic.
+     *
+     * @param topic its place among the footer's
+     * @param first the lowest position
+     * @param end one past the highest
+     */
+    @Sized
+    public record Block(
+            int section,
+            int topic,
+            int firstPartition,
+            int lastPartition,
+            long first,
+            long end,
+            int plainBytes,
+            Part part) {}
+
+    @Sized
+    public record TopicEntry(String name, Part page, Part keys) {}
+
+    public String topicOf(Block block) {
+        return topics.get(block.topic).name;
+    }
+
+    public @Nullable TopicEntry topic(String name) {
+        return topics.stream()
+                .filter(topic -> topic.name.equals(name))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** The blocks of each section. */
+    public Collection<List<Block>> sections() {
+        return blocks.stream()
+                .collect(Collectors.groupingBy(Block::section, TreeMap::new, Collectors.toList()))
+                .values();
+    }
+}

@@ -1,0 +1,215 @@
+package io.weft.core.archive.file;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.netty.buffer.ByteBuf;
+import io.weft.core.host.Steps;
+import io.weft.protocol.batch.Body;
+import io.weft.protocol.batch.Routing;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.topic.Topic;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rewrites files into fewer, without what floors hide, and for compacted topics with only each key's last message. What stays has the
+ * position and the offset that it had. It reads twice: first to find each key's last position, and then to copy.
+ *
+ * <p>As in Kafka, a key counts within its partition, and a message with no value is a tombstone. A message with no key stays.
+ */
+public final class Merge {
+    /** Where keys meet that moved to another partition when partitions were added. */
+    private static final int ANY_PARTITION = -1;
+
+    private final Loop loop;
+    private final Rules rules;
+    private final Function<FileWriter.Written, CompletableFuture<?>> sink;
+    private final LastPositions last = new LastPositions();
+    private final PartDecoder decoder = new PartDecoder();
+    private final Body body = new Body();
+    private final Map<String, Long> tombstoneEnds = new TreeMap<>();
+    private @Nullable FileWriter writer;
+    private long cleanTo;
+    private long keptTombstones;
+
+    /**
+     * What to keep.
+     *
+     * @param topics by name. The messages of any other topic are dropped
+     * @param cleanTo below this position no key repeats, as an earlier merge found. Or 0
+     * @param tombstonesBelow tombstones below this position go. It must be 0 if a file before the first has messages of these topics
+     * @param fileBytes an output takes inputs while they would fit in this size
+     * @param tableBytes the heap for keys. When that is full, later messages are all kept
+     */
+    public record Rules(
+            Map<String, Topic> topics, long cleanTo, long tombstonesBelow, long fileBytes, long tableBytes) {}
+
+    /**
+     * How far it got.
+     *
+     * @param cleanTo below this position no key repeats in the outputs
+     * @param tombstoneEnds for each topic that lost a tombstone, one past the last one's position
+     */
+    public record Result(long cleanTo, Map<String, Long> tombstoneEnds, long keptTombstones) {}
+
+    private Merge(Loop loop, Rules rules, Function<FileWriter.Written, CompletableFuture<?>> sink) {
+        this.loop = loop;
+        this.rules = rules;
+        this.sink = sink;
+    }
+
+    /**
+     * Merges one or more files, whose ranges rise and do not overlap.
+     *
+     * @param sink takes over each output. The merge goes on once its future has completed
+     */
+    public static CompletableFuture<Result> run(
+            Loop loop, List<ArchiveFile> inputs, Rules rules, Function<FileWriter.Written, CompletableFuture<?>> sink) {
+        return new Merge(loop, rules, sink).run(inputs);
+    }
+
+    private CompletableFuture<Result> run(List<ArchiveFile> inputs) {
+        cleanTo = inputs.get(inputs.size() - 1).info().to();
+        return Steps.forEach(loop, inputs, this::findLast)
+                .thenCompose(found -> Steps.forEach(
+                        loop,
+                        IntStream.range(0, inputs.size()).boxed().toList(),
+                        i -> copy(inputs.get(i), i + 1 < inputs.size() ? inputs.get(i + 1) : null)))
+                .thenApply(copied -> new Result(cleanTo, tombstoneEnds, keptTombstones))
+                .whenComplete((result, thrown) -> {
+                    if (writer != null) {
+                        writer.close();
+                    }
+                });
+    }
+
+    private CompletableFuture<?> findLast(ArchiveFile file) {
+        return file.footer()
+                .thenCompose(footer -> scan(
+                        file, footer, block -> block.end() > rules.cleanTo && block.first() < cleanTo, this::noteKey));
+    }
+
+    private void noteKey(Rows rows, int row) {
+        Topic topic = rules.topics.get(rows.topic());
+        long position = rows.position(row);
+        byte[] key = topic != null && topic.settings().compact()
+                ? rows.body(row, body).key()
+                : null;
+        if (topic == null || key == null || position < rules.cleanTo || position >= cleanTo) {
+            return;
+        }
+        last.put(topic.name(), rows.partition(row), key, position);
+        if (mayHaveMoved(topic, key, rows.routing(row))) {
+            last.put(topic.name(), ANY_PARTITION, key, position);
+        }
+        if (last.size() >= rules.tableBytes / LastPositions.KEY_BYTES) {
+            cleanTo = position + 1;
+        }
+    }
+
+    private CompletableFuture<?> copy(ArchiveFile file, @Nullable ArchiveFile next) {
+        FileWriter out = writer != null
+                ? writer
+                : new FileWriter(loop.allocator(), file.info().from());
+        writer = out;
+        return file.footer()
+                .thenCompose(footer -> Steps.forEach(loop, footer.topics(), entry -> copyPage(file, entry, out))
+                        .thenCompose(done -> file.read(footer.times(), OrderTimes.class))
+                        .thenCompose(times -> {
+                            for (int mark = 0; mark < times.positions().length; mark++) {
+                                out.addTime(times.positions()[mark], times.wallMs()[mark]);
+                            }
+                            return scan(file, footer, block -> true, (rows, row) -> copyRow(rows, row, out));
+                        }))
+                .thenCompose(copied -> {
+                    if (next != null && out.bytes() + next.info().bytes() <= rules.fileBytes) {
+                        return completedFuture(true);
+                    }
+                    writer = null;
+                    return sink.apply(out.finish(file.info().to())).thenApply(taken -> true);
+                });
+    }
+
+    private CompletableFuture<?> copyPage(ArchiveFile file, Footer.TopicEntry entry, FileWriter out) {
+        Topic topic = rules.topics.get(entry.name());
+        return topic == null
+                ? completedFuture(true)
+                : file.read(entry.page(), TopicPage.class).thenAccept(page -> out.addPage(topic, page));
+    }
+
+    private void copyRow(Rows rows, int row, FileWriter out) {
+        Topic topic = rules.topics.get(rows.topic());
+        if (topic == null) {
+            return;
+        }
+        if (rows.position(row) < topic.floor(rows.partition(row))) {
+            out.trim(rows, row);
+        } else if (!topic.settings().compact() || survives(topic, rows, row)) {
+            out.copy(rows, row);
+        }
+    }
+
+    private boolean survives(Topic topic, Rows rows, int row) {
+        long position = rows.position(row);
+        byte[] key = rows.body(row, body).key();
+        if (key == null) {
+            return true;
+        }
+        if (last.get(topic.name(), rows.partition(row), key) > position
+                || (mayHaveMoved(topic, key, rows.routing(row))
+                        && last.get(topic.name(), ANY_PARTITION, key) > position)) {
+            return false;
+        }
+        boolean isTombstone = body.valueLength() < 0;
+        boolean hasExpired = isTombstone && position < Math.min(cleanTo, rules.tombstonesBelow);
+        if (hasExpired) {
+            tombstoneEnds.put(topic.name(), position + 1);
+        } else if (isTombstone) {
+            keptTombstones++;
+        }
+        return !hasExpired;
+    }
+
+    private static boolean mayHaveMoved(Topic topic, byte[] key, int routing) {
+        return topic.spans().size() > 1 && routing == Routing.ofKey(key);
+    }
+
+    /** Shows the messages of each section that has a wanted block, by position. */
+    private CompletableFuture<Void> scan(
+            ArchiveFile file, Footer footer, Predicate<Footer.Block> wanted, ObjIntConsumer<Rows> viewer) {
+        return Steps.forEach(
+                loop,
+                footer.sections(),
+                section -> section.stream().noneMatch(wanted)
+                        ? completedFuture(true)
+                        : file.fetch(section.stream().map(Footer.Block::part).toList(), stored -> {
+                            show(footer, section, stored, viewer);
+                            return completedFuture(true);
+                        }));
+    }
+
+    private void show(Footer footer, List<Footer.Block> section, ByteBuf stored, ObjIntConsumer<Rows> viewer) {
+        List<ByteBuf> expanded = new ArrayList<>();
+        List<Rows> blocks = new ArrayList<>();
+        try {
+            for (Footer.Block block : section) {
+                ByteBuf bytes = decoder.rows(stored, section.get(0).part().offset(), block.part(), loop.allocator());
+                expanded.add(bytes);
+                blocks.add(new Rows(footer.topicOf(block), bytes));
+            }
+            for (MergedRows merged = new MergedRows(blocks, 0, partition -> true); merged.next(); ) {
+                viewer.accept(merged.rows(), merged.row());
+            }
+        } finally {
+            expanded.forEach(ByteBuf::release);
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package io.weft.core.archive.file;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** Walks through the messages of some blocks by position. */
+public final class MergedRows {
+    private final PriorityQueue<Run> waiting =
+            new PriorityQueue<>((one, other) -> Long.compare(one.position, other.position));
+    private @Nullable Run current;
+
+    private static final class Run {
+        final Rows rows;
+        final int end;
+        int row;
+        long position;
+
+        Run(Rows rows, int row, int end) {
+            this.rows = rows;
+            this.row = row;
+            this.end = end;
+            this.position = rows.position(row);
+        }
+    }
+
+    /** It stands before the first message at or after {@code from}. */
+    public MergedRows(List<Rows> blocks, long from, IntPredicate partitions) {
+        for (Rows rows : blocks) {
+            for (int end = 0; end < rows.count(); ) {
+                int partition = rows.partition(end);
+                int first = rows.find(partition, from);
+                end = rows.find(partition, Long.MAX_VALUE);
+                if (first < end && partitions.test(partition)) {
+                    waiting.add(new Run(rows, first, end));
+                }
+            }
+        }
+    }
+
+    /** Moves to the next message, or returns false if there is none. */
+    public boolean next() {
+        Run run = current;
+        if (run != null && ++run.row < run.end) {
+            run.position = run.rows.position(run.row);
+            if (waiting.isEmpty() || run.position < waiting.element().position) {
+                return true;
+            }
+            waiting.add(run);
+        }
+        current = waiting.poll();
+        return current != null;
+    }
+
+    public Rows rows() {
+        return Objects.requireNonNull(current).rows;
+    }
+
+    public int row() {
+        return Objects.requireNonNull(current).row;
+    }
+
+    public long position() {
+        return Objects.requireNonNull(current).position;
+    }
+}

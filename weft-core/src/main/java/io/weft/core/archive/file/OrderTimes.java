@@ -1,0 +1,17 @@
+package io.weft.core.archive.file;
+
+import io.weft.protocol.wire.Sized;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+
+/** When a file's messages were ordered, by the cluster's clock: each at the time of the last of these positions that it has reached. */
+@Sized
+public record OrderTimes(long[] positions, long[] wallMs) {
+    /** The position from which on the file's messages were ordered at or after a time, if any was. */
+    public OptionalLong positionAt(long timeMs) {
+        return IntStream.range(0, wallMs.length)
+                .filter(mark -> wallMs[mark] >= timeMs)
+                .mapToLong(mark -> positions[mark])
+                .findFirst();
+    }
+}

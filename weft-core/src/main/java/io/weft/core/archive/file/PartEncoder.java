@@ -1,0 +1,78 @@
+package io.weft.core.archive.file;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.weft.protocol.wire.Wire;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/** Compresses one part after another onto the end of a file in memory. */
+final class PartEncoder implements AutoCloseable {
+    private static final int ZSTD_LEVEL = 1;
+    private static final int MOST_PIECE_BYTES = 1 << 20;
+
+    private final ByteBufAllocator allocator;
+    private final ZstdCompressCtx zstd = new ZstdCompressCtx().setLevel(ZSTD_LEVEL);
+    private final CRC32C crc = new CRC32C();
+    private final List<ByteBuf> pieces = new ArrayList<>();
+    private ByteBuf piece = Unpooled.EMPTY_BUFFER;
+    private byte[] packed = new byte[0];
+    private long bytes;
+
+    PartEncoder(ByteBufAllocator allocator) {
+        this.allocator = allocator;
+    }
+
+    long bytes() {
+        return bytes;
+    }
+
+    Part add(Record value) {
+        return add(Unpooled.wrappedBuffer(Wire.toBytes(value.getClass(), value)));
+    }
+
+    /** {@code plain} is on the heap. */
+    Part add(ByteBuf plain) {
+        int bound = (int) Zstd.compressBound(plain.writerIndex());
+        if (packed.length < Integer.BYTES + bound) {
+            packed = new byte[Integer.BYTES + bound + bound / 8];
+        }
+        ByteBuffer.wrap(packed).putInt(plain.writerIndex());
+        int length = Integer.BYTES
+                + zstd.compressByteArray(
+                        packed, Integer.BYTES, bound, plain.array(), plain.arrayOffset(), plain.writerIndex());
+        crc.reset();
+        crc.update(packed, 0, length);
+        Part part = new Part(bytes, length, (int) crc.getValue());
+        bytes += length;
+        for (int done = 0; done < length; ) {
+            if (!piece.isWritable()) {
+                piece = allocator.directBuffer((int) Math.min(MOST_PIECE_BYTES, bytes));
+                pieces.add(piece);
+            }
+            int step = Math.min(length - done, piece.writableBytes());
+            piece.writeBytes(packed, done, step);
+            done += step;
+        }
+        return part;
+    }
+
+    /** Hands over the file. */
+    ByteBuf take() {
+        ByteBuf file = allocator.compositeDirectBuffer(Integer.MAX_VALUE).addComponents(true, pieces);
+        pieces.clear();
+        return file;
+    }
+
+    @Override
+    public void close() {
+        zstd.close();
+        pieces.forEach(ByteBuf::release);
+        pieces.clear();
+    }
+}

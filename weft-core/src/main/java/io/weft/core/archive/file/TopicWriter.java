@@ -1,0 +1,63 @@
+package io.weft.core.archive.file;
+
+import io.weft.protocol.topic.Topic;
+import io.weft.protocol.topicindex.Numbering;
+import io.weft.protocol.topicindex.Place;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** What a {@link FileWriter} keeps of one topic. */
+final class TopicWriter {
+    final int number;
+    final List<Partition> partitions = new ArrayList<>();
+    final List<TopicPage.Run> runs = new ArrayList<>();
+    final List<long[]> keyFilters = new ArrayList<>();
+    Topic topic;
+    Numbering numbering = Numbering.DENSE;
+
+    /** The counts at the end of the last file that was merged in. They include what the merge left out. */
+    List<Place> merged = List.of();
+
+    static final class Partition {
+        /** Its messages in the open section. */
+        final IntArrayList rows = new IntArrayList();
+
+        Place before;
+
+        /** With all that is in blocks. */
+        final PartitionCount count;
+
+        Partition(Place before) {
+            this.before = before;
+            this.count = new PartitionCount(before);
+        }
+    }
+
+    TopicWriter(int number, Topic topic) {
+        this.number = number;
+        this.topic = topic;
+    }
+
+    void update(Topic latest, Numbering more, List<Place> before) {
+        topic = latest;
+        for (int i = 0; i < more.ranges().length; i += 2) {
+            numbering = numbering.plus(more.ranges()[i], more.ranges()[i + 1]);
+        }
+        before.stream().skip(partitions.size()).forEach(place -> partitions.add(new Partition(place)));
+    }
+
+    TopicPage page(long to) {
+        List<Place> after = IntStream.range(0, partitions.size())
+                .mapToObj(i -> i < merged.size()
+                        ? merged.get(i)
+                        : partitions.get(i).count.at(to, numbering))
+                .toList();
+        return new TopicPage(
+                numbering,
+                partitions.stream().map(partition -> partition.before).toList(),
+                after,
+                runs);
+    }
+}
