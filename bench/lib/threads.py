@@ -8,10 +8,12 @@ from pathlib import Path
 
 
 class Sampler:
-    """Keeps a sample a second of each thread's wake-ups and CPU time."""
+    """Keeps a sample a second of each thread's wake-ups and CPU time, and of the counters that a function returns."""
 
-    def __init__(self, pids):
+    def __init__(self, pids, counters=dict):
         self.pids = pids
+        self.counters = counters
+        self.counts = []
         self.samples = []
         self.stopped = False
         threading.Thread(target=self.run, daemon=True).start()
@@ -22,6 +24,7 @@ class Sampler:
     def run(self):
         while not self.stopped:
             began, threads = time.time(), {}
+            self.counts.append((began, self.counters()))
             for pid in self.pids:
                 with contextlib.suppress(OSError):
                     for task in Path(f"/proc/{pid}/task").iterdir():
@@ -42,6 +45,18 @@ class Sampler:
             wakeups[kind] += (sleeps - earlier_sleeps) / (ended - began)
             cores[kind] += (cpu_ns - earlier_ns) / 1e9 / (ended - began)
         return wakeups, cores
+
+    def rates_between(self, first, last):
+        """How much each counter rose in a second."""
+        inside = [each for each in self.counts if first <= each[0] <= last]
+        if len(inside) < 2:
+            return Counter()
+        (began, before), (ended, after) = inside[0], inside[-1]
+        return {name: (after[name] - before[name]) / (ended - began) for name in after}
+
+
+def busiest(wakeups, cores, count):
+    return ", ".join(f"{kind} {used:.2f}/{wakeups[kind]:.0f}" for kind, used in cores.most_common(count))
 
 
 def sample(task):

@@ -20,6 +20,7 @@ final class Follower implements Driver.Deliveries {
     private final List<String> topics;
     private final Driver.Subscription subscription;
     private final int member;
+    private final boolean late;
     private final AtomicLongArray membersBehind;
     private final Driver.Source source;
     private final long reader;
@@ -44,6 +45,7 @@ final class Follower implements Driver.Deliveries {
         topics = Mix.topics(run.workload);
         this.subscription = subscription;
         this.member = member;
+        late = subscription.index() < run.workload.get(Workload.LATE_READERS);
         this.membersBehind = membersBehind;
         membersBehind.set(member, Long.MAX_VALUE);
         source = run.driver.openSource(subscription, member);
@@ -62,6 +64,9 @@ final class Follower implements Driver.Deliveries {
         try {
             window = run.window.join();
             ticker = new Tally.Ticker(run.timeline, window);
+            if (late) {
+                run.sleepUntil(window.fromNs());
+            }
             while (readerBehind() > 0 && System.nanoTime() < run.readersDeadlineNs() && !run.isAborted()) {
                 poll();
             }
@@ -165,7 +170,9 @@ final class Follower implements Driver.Deliveries {
         }
         // Another process's due times are on another clock, so all that is known is the time between deliveries.
         long waitingSinceNs = lastDeliveryNs == Long.MIN_VALUE ? nowNs : lastDeliveryNs;
-        if (run.owns(publisher)) {
+        if (run.owns(publisher) && late) {
+            second.lateNs = Math.max(second.lateNs, nowNs - dueNs);
+        } else if (run.owns(publisher)) {
             newlyPassed += messages;
             waitingSinceNs = Math.max(lastDeliveryNs, dueNs);
             second.deliveryMaxNs = Math.max(second.deliveryMaxNs, nowNs - dueNs);

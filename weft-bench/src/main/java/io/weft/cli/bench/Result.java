@@ -78,9 +78,19 @@ public record Result(
             long unsent,
             long undelivered) {}
 
-    /** What finished in one second. Measuring starts at second 0. */
+    /**
+     * What finished in one second. Measuring starts at second 0.
+     *
+     * @param lateBehindMs the age of the oldest message that a late reader got. Their deliveries count in no other wait
+     */
     public record Second(
-            int second, long acked, long delivered, double ackP99Ms, double ackMaxMs, double deliveryMaxMs) {}
+            int second,
+            long acked,
+            long delivered,
+            double ackP99Ms,
+            double ackMaxMs,
+            double deliveryMaxMs,
+            double lateBehindMs) {}
 
     /** Whether everything that fell due was acknowledged, and reached every reader. */
     @JsonIgnore

@@ -154,7 +154,8 @@ final class Results {
                                     one.delivered() + other.delivered(),
                                     Math.max(one.ackP99Ms(), other.ackP99Ms()),
                                     Math.max(one.ackMaxMs(), other.ackMaxMs()),
-                                    Math.max(one.deliveryMaxMs(), other.deliveryMaxMs()))));
+                                    Math.max(one.deliveryMaxMs(), other.deliveryMaxMs()),
+                                    Math.max(one.lateBehindMs(), other.lateBehindMs()))));
         }
         return List.copyOf(seconds.values());
     }

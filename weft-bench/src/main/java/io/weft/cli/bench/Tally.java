@@ -57,6 +57,7 @@ final class Tally {
             whole.ack.add(part.ack);
             whole.delivered += part.delivered;
             whole.deliveryMaxNs = Math.max(whole.deliveryMaxNs, part.deliveryMaxNs);
+            whole.lateNs = Math.max(whole.lateNs, part.lateNs);
         }
 
         synchronized Result.Second at(int number) {
@@ -67,7 +68,8 @@ final class Tally {
                     second.delivered,
                     second.ack.getValueAtPercentile(99) / 1e3,
                     second.ack.getMaxValue() / 1e3,
-                    second.deliveryMaxNs / 1000 / 1e3);
+                    second.deliveryMaxNs / 1000 / 1e3,
+                    second.lateNs / 1000 / 1e3);
         }
 
         synchronized List<Result.Second> all() {
@@ -79,6 +81,7 @@ final class Tally {
         final Histogram ack = new Histogram(2);
         long delivered;
         long deliveryMaxNs;
+        long lateNs;
     }
 
     /** One thread's part of the current second, which it hands to the timeline when the second is over. */

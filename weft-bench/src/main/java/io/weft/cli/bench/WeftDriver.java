@@ -44,6 +44,7 @@ final class WeftDriver implements Driver {
     private final PublisherBuilder publishers;
     private final PublishStats before;
     private final long from;
+    private final String useRelays;
     private final Set<String> groups = ConcurrentHashMap.newKeySet();
 
     /** The first client publishes, and readers take turns at the others. */
@@ -53,6 +54,7 @@ final class WeftDriver implements Driver {
         this.weft = reading.get(0);
         topics = Mix.topics(workload);
         api = workload.get(Workload.API);
+        useRelays = workload.get(Workload.USE_RELAYS);
         publishers = publishing
                 .publisher()
                 .ownConnections(workload.get(Workload.OWN_CONNECTIONS))
@@ -88,6 +90,9 @@ final class WeftDriver implements Driver {
                     .filter(tag -> (subscription.tags() >>> tag & 1) != 0)
                     .mapToObj(topics::get)
                     .toArray(String[]::new));
+        }
+        if (!useRelays.equals("auto")) {
+            builder.useRelays(Boolean.parseBoolean(useRelays));
         }
         switch (subscription.kind()) {
             case PLAIN -> {}

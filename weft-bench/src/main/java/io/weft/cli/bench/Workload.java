@@ -85,6 +85,13 @@ public final class Workload {
             Setting.number("read-topics", 0, 0, Long.SIZE, "Topics that each reader asks for. 0 is no filter.");
     static final Setting<Boolean> REPLAY =
             Setting.flag("replay", false, "Read from the start of the log, not from its end.");
+    static final Setting<Integer> LATE_READERS = Setting.number(
+            "late-readers", 0, 0, 10_000, "So many of the readers begin only after the warm-up, and must catch up.");
+    static final Setting<String> USE_RELAYS =
+            new Setting<>("use-relays", "auto", "auto, or true or false for the readers' useRelays.", text -> {
+                expect(List.of("auto", "true", "false").contains(text), "auto, true or false");
+                return text;
+            });
     static final Setting<Integer> THREADS =
             Setting.number("threads", 0, 0, 256, "Threads that generate load. 0 is one for every 6 to 8 cores.");
     static final Setting<Long> IN_FLIGHT = Setting.bytes(
@@ -123,6 +130,8 @@ public final class Workload {
             MEMBERS,
             READ_TOPICS,
             REPLAY,
+            LATE_READERS,
+            USE_RELAYS,
             THREADS,
             IN_FLIGHT,
             SEED);
@@ -160,6 +169,8 @@ public final class Workload {
     void validate() {
         require(get(PUBLISHERS) + get(READERS) > 0, "there is nothing to do with no publishers and no readers");
         require(get(READ_TOPICS) <= get(TOPICS), "read-topics is more than topics");
+        require(get(LATE_READERS) <= get(READERS), "late-readers is more than readers");
+        require(get(LATE_READERS) == 0 || get(RATE) > 0, "late-readers needs a rate");
         require(get(BURST_LENGTH) <= get(BURST_EVERY), "burst-length is longer than burst-every");
         require(
                 get(MEMBERS).equals(List.of(1)) || get(READ) != Read.PLAIN,
