@@ -1,6 +1,7 @@
 package io.weft.node;
 
 import io.weft.core.host.Disk;
+import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -9,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -22,6 +24,7 @@ final class DataFolder implements AutoCloseable {
     /** The releases that know formats 1 and 2 take only this. */
     private static final int FIRST_VERSION = 1;
 
+    private static final String LOCK = "lock";
     private static final int NEWEST_VERSION = 4;
     private static final List<Integer> VERSIONS = List.of(FIRST_VERSION, 3, NEWEST_VERSION);
     private static final Pattern MARK = Pattern.compile("weft\\.v(\\d{1,9})\\.(.+)\\.node(\\d{1,9})");
@@ -37,10 +40,11 @@ final class DataFolder implements AutoCloseable {
     DataFolder(Path path, String clusterId, int node) throws IOException {
         disk = new FileDisk(path);
         owner = clusterId + ".node" + node;
-        lock = FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        lock = FileChannel.open(path.resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         try {
             takeLock(path);
             mark(path, clusterId, node);
+            awaitEarlierWrites(path.toFile());
         } catch (IOException e) {
             lock.close();
             throw e;
@@ -73,6 +77,18 @@ final class DataFolder implements AutoCloseable {
             }
         } catch (OverlappingFileLockException e) {
             throw new IOException(inUse, e);
+        }
+    }
+
+    /** It leaves out any folder below that has a lock of its own, since a running node may hold that one. */
+    private static void awaitEarlierWrites(File folder) {
+        for (File entry : Objects.requireNonNullElse(folder.listFiles(), new File[0])) {
+            // Closing any descriptor of the lock file would give up the lock.
+            if (entry.isFile() && !entry.getName().equals(LOCK)) {
+                RingBlockFile.awaitEarlierWrites(entry.toPath());
+            } else if (!Files.isSymbolicLink(entry.toPath()) && !new File(entry, LOCK).exists()) {
+                awaitEarlierWrites(entry);
+            }
         }
     }
 

@@ -12,12 +12,8 @@ import java.nio.file.Path;
 
 /** Reads a file with direct I/O, which gives only whole blocks, into aligned memory. */
 final class DirectReader implements Disk.Reader {
-    /** The largest block that it can read by. */
-    static final int STAGE_BYTES = 256 << 10;
-
-    /** JDK 17 would align a heap buffer by itself, but throws when it comes to free the memory that it took for that. */
-    private static final ThreadLocal<ByteBuffer> STAGE = ThreadLocal.withInitial(
-            () -> ByteBuffer.allocateDirect(2 * STAGE_BYTES).alignedSlice(STAGE_BYTES));
+    /** The most for one request, and so the largest block that it can read by. */
+    static final int STAGE_BYTES = 1 << 20;
 
     private final FileChannel channel;
     private final int blockBytes;
@@ -29,10 +25,27 @@ final class DirectReader implements Disk.Reader {
 
     @Override
     public int read(long offset, ByteBuf into, int length) throws IOException {
+        // The pool aligns only to the usual size of a block.
+        int stageBytes = Math.min(STAGE_BYTES, wholeBlocks((int) (offset % blockBytes) + length));
+        ByteBuf stage = BlockBuffers.allocate(stageBytes + Math.max(0, blockBytes - Disk.BLOCK_BYTES));
+        try {
+            return length == 0
+                    ? 0
+                    : read(
+                            offset,
+                            into,
+                            length,
+                            stage.nioBuffer(0, stage.capacity()).alignedSlice(blockBytes));
+        } finally {
+            stage.release();
+        }
+    }
+
+    private int read(long offset, ByteBuf into, int length, ByteBuffer stage) throws IOException {
         int done = 0;
         while (done < length) {
             int skipped = (int) ((offset + done) % blockBytes);
-            ByteBuffer blocks = STAGE.get().clear().limit(Math.min(STAGE_BYTES, wholeBlocks(skipped + length - done)));
+            ByteBuffer blocks = stage.clear().limit(Math.min(STAGE_BYTES, wholeBlocks(skipped + length - done)));
             int read = Math.min(length - done, channel.read(blocks, offset + done - skipped) - skipped);
             if (read <= 0) {
                 break;

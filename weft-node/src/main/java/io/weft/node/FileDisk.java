@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.host.BlockFile;
 import io.weft.core.host.Disk;
+import io.weft.node.ThreadedBlockFile.Route;
 import io.weft.protocol.memory.MemoryBudget;
 import io.weft.protocol.memory.MemoryUse;
 import java.io.FileNotFoundException;
@@ -55,7 +56,16 @@ public final class FileDisk implements Disk {
 
     @Override
     public BlockFile openBlocks(String name) throws IOException {
-        return translating(() -> new DirectBlockFile(path.resolve(name), suitsDirectIo()));
+        Path file = path.resolve(name);
+        if (translating(this::suitsDirectIo)) {
+            try {
+                return RingBlockFile.AVAILABLE ? new RingBlockFile(file) : new ThreadedBlockFile(file, Route.DIRECT);
+            } catch (IOException | UnsupportedOperationException e) {
+                // Only an open shows that a file system has no direct I/O. Any other cause shows again below.
+            }
+        }
+        Route route = store.type().equals("tmpfs") ? Route.MEMORY_ONLY : Route.PAGE_CACHE;
+        return translating(() -> new ThreadedBlockFile(file, route));
     }
 
     @Override

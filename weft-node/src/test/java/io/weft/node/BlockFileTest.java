@@ -3,12 +3,14 @@ package io.weft.node;
 import static io.weft.core.host.Disk.BLOCK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.weft.core.host.BlockFile;
 import io.weft.core.host.Disk;
+import io.weft.node.ThreadedBlockFile.Route;
 import io.weft.protocol.net.netty.Credentials;
 import io.weft.protocol.net.netty.NettyLoop;
 import io.weft.protocol.net.netty.Transport;
@@ -19,13 +21,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.NullSource;
 
 class BlockFileTest {
     private static final int WRITES = 300;
@@ -44,10 +49,12 @@ class BlockFileTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void manyWritesInFlightGrowAFileAndThenOverwriteIt(boolean direct) throws Exception {
+    @NullSource
+    @EnumSource
+    void manyWritesInFlightGrowAFileAndThenOverwriteIt(Route threads) throws Exception {
         Path path = Files.createFile(folder.resolve("file"));
-        try (BlockFile file = new DirectBlockFile(path, direct)) {
+        try (BlockFile file =
+                threads == null ? new FileDisk(folder).openBlocks("file") : new ThreadedBlockFile(path, threads)) {
             for (int pass = 0; pass < 3; pass++) {
                 byte[] expected = writeEverySlot(file);
                 ByteBuf read = BlockBuffers.allocate(expected.length + BLOCK_BYTES);
@@ -67,6 +74,20 @@ class BlockFileTest {
         Disk disk = new FileDisk(folder);
 
         assertThatThrownBy(() -> disk.openBlocks("missing")).isInstanceOf(FileNotFoundException.class);
+    }
+
+    @Test
+    void aStartWaitsUntilNoEarlierRingHasAFileOpen() throws Exception {
+        assumeTrue(RingBlockFile.AVAILABLE);
+        Path path =
+                Files.createFile(Files.createDirectory(folder.resolve("inner")).resolve("file"));
+        FutureTask<DataFolder> start = new FutureTask<>(() -> new DataFolder(folder, "test", 1));
+        BlockFile earlier = new RingBlockFile(path);
+        new Thread(start).start();
+
+        assertThatThrownBy(() -> start.get(300, TimeUnit.MILLISECONDS)).isInstanceOf(TimeoutException.class);
+        earlier.close();
+        start.get(1, TimeUnit.MINUTES).close();
     }
 
     private byte[] writeEverySlot(BlockFile file) {

@@ -32,6 +32,10 @@ public final class Sockets {
 
     private Sockets() {}
 
+    public static boolean usesEpoll() {
+        return EPOLL;
+    }
+
     static IoHandlerFactory handlers() {
         return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     }
