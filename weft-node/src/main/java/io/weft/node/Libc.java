@@ -18,6 +18,8 @@ final class Libc {
 
     static native int flock(int descriptor, int operation);
 
+    static native int posix_fadvise(int descriptor, long offset, long bytes, int advice);
+
     static native int close(int descriptor);
 
     static native long mmap(long address, long bytes, int protection, int flags, int descriptor, long offset);

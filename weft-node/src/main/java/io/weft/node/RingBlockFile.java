@@ -18,6 +18,7 @@ final class RingBlockFile extends AbstractBlockFile {
     private static final int O_DSYNC = 0x1000;
     private static final int O_DIRECT = Platform.isARM() ? 0x10000 : 0x4000;
     private static final int O_CLOEXEC = 0x80000;
+    private static final int FADV_DONTNEED = 4;
     private static final int LOCK_SH = 1;
     private static final int LOCK_EX = 2;
 
@@ -30,6 +31,8 @@ final class RingBlockFile extends AbstractBlockFile {
             close();
             throw new IOException("cannot lock " + file);
         }
+        // A write over cached pages would be handed to a thread of the kernel.
+        Libc.posix_fadvise(descriptor, 0, 0, FADV_DONTNEED);
     }
 
     /**

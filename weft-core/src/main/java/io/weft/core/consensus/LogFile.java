@@ -3,8 +3,10 @@ package io.weft.core.consensus;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
+import io.weft.core.host.BlockFile;
 import io.weft.core.host.Disk;
 import io.weft.core.host.StoredRecords;
+import io.weft.protocol.net.Loop;
 import io.weft.protocol.record.Records;
 import io.weft.protocol.wire.MalformedException;
 import io.weft.protocol.wire.Wire;
@@ -15,7 +17,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A voter's log on disk: a header, an image, and then one record of changes for each sync. Every call blocks.
+ * A voter's log on disk: a header, an image, and then one record of changes for each sync. Every call but {@link #append} blocks.
  *
  * <p>A file is written as {@code spare} and gets its name, {@code log-N}, only once it is synced. The highest N counts,
  * and the file that it replaces becomes the next spare, since overwriting syncs faster than growing. Records carry the
@@ -74,10 +76,12 @@ final class LogFile {
     private final Disk folder;
     private final LogGrowth growth;
     private final Disk.File file;
+    private final BlockFile blocks;
     private final String cluster;
     private final long salt;
     private final Records records = new Records();
     private final ByteBuf buffer = Unpooled.buffer();
+    private final List<ByteBuf> pieces = List.of(buffer);
     private final long imageEnd;
 
     /** Files never shrink, so fill gets only the room that a new file has anyway. */
@@ -109,6 +113,7 @@ final class LogFile {
             fillBytes = 0;
             size = roomBytes == 0 ? file.size() : grow(file, stepAfter(end + roomBytes));
             file.sync();
+            blocks = folder.openBlocks(SPARE);
         } catch (NoRoomException e) {
             file.close();
             throw e;
@@ -155,12 +160,43 @@ final class LogFile {
         }
     }
 
-    void append(List<Change> changes) throws IOException {
-        writePage(changes);
-        if (size - end < HEADROOM_BYTES) {
-            size = grow(file, stepAfter(end + HEADROOM_BYTES));
+    /**
+     * Starts to make changes durable. One append may be in flight.
+     *
+     * @param mayGrow false during {@link #growHeadroom}, whose zeros would overwrite what lies beyond the file's end
+     * @return whether it has started
+     */
+    boolean append(Loop loop, List<Change> changes, boolean mayGrow, BlockFile.Completion completion) {
+        int fill = encodePage(changes);
+        long reached = end + buffer.readableBytes();
+        boolean grows = reached > size;
+        if (grows && !mayGrow) {
+            return false;
         }
-        file.sync();
+        blocks.write(loop, end, pieces, failure -> {
+            if (failure == null) {
+                end = reached;
+                fillBytes = fillBytes + fill;
+                if (grows) {
+                    size = reached;
+                }
+            }
+            completion.onDone(failure != null && grows ? new NoRoomException(failure) : failure);
+        });
+        return true;
+    }
+
+    boolean lacksHeadroom() {
+        return size - end < HEADROOM_BYTES;
+    }
+
+    /** Appends may go on meanwhile. */
+    void growHeadroom() throws IOException {
+        long grown = lacksHeadroom() ? grow(file, stepAfter(end + HEADROOM_BYTES)) : size;
+        if (grown > size) {
+            file.sync();
+            size = grown;
+        }
     }
 
     /** A sync that grows the file must also commit the file system's own records, so it grows seldom. */
@@ -222,38 +258,45 @@ final class LogFile {
     }
 
     void close() throws IOException {
-        file.close();
+        try (blocks) {
+            file.close();
+        }
     }
 
     private void writePages(List<Change> changes) throws IOException {
         for (int from = 0; from < changes.size(); ) {
             List<Change> page = Change.page(changes, from);
-            writePage(page);
+            fillBytes = fillBytes + encodePage(page);
+            end += write(end);
             from += page.size();
         }
     }
 
-    /** Every release ignores what follows the changes in a record. */
-    private void writePage(List<Change> changes) throws IOException {
+    /** Returns how many zeros it has added. Every release ignores what follows the changes in a record. */
+    private int encodePage(List<Change> changes) {
         encode(new Page(salt, changes));
         int fill = Disk.restOfBlock(end + buffer.readableBytes());
         buffer.writeZero(fill);
-        end += write(salt, end);
-        fillBytes = fillBytes + fill;
+        addChecksum(salt, end);
+        return fill;
     }
 
     private int writeHeader() throws IOException {
         encode(new Header(VERSION, salt, end, cluster));
-        return write(0, 0);
+        addChecksum(0, 0);
+        return write(0);
     }
 
     private void encode(Record record) {
         Wire.write(buffer.clear().writeZero(Records.HEADER_BYTES), record.getClass(), record);
     }
 
-    private int write(long key, long offset) throws IOException {
+    private void addChecksum(long key, long offset) {
         int length = buffer.readableBytes() - Records.HEADER_BYTES;
         Records.setHeader(buffer, 0, key, (int) offset, length, records.crc(buffer, Records.HEADER_BYTES, length));
+    }
+
+    private int write(long offset) throws IOException {
         long reached = offset + buffer.readableBytes();
         try {
             file.write(offset, buffer);

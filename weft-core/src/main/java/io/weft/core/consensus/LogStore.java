@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the {@link LogFile} up to date. Changes become durable in order, all that gathered during one sync going into
- * the next. They are written on a thread of their own, or on the root's loop if that {@link #mayWait} and the disk has been
- * quick. An image is written on a second thread while appends go on in the old
+ * the next. The root's loop starts each write and does not wait for it. An image is written on a second thread while appends go on in the old
  * file. What waits here is bounded by the log in memory. A write that finds no room waits for it, and any other error
  * in the log stops the node. A file that may have a bad block is not used again. The second thread also keeps the spare long enough, and reads a log back once it is old.
  */
@@ -31,16 +29,10 @@ final class LogStore {
 
     private static final Logger LOG = LoggerFactory.getLogger(LogStore.class);
     private static final long RETRY_NS = 100_000_000;
-    private static final long NO_ROOM = -1;
-    /** Against a longer sync two hand-offs are nothing, and the loop has beats to echo. */
-    private static final long QUICK_NS = 4_000_000;
-
-    private static final int QUICK_SYNCS = 16;
     private static final long SCRUB_NS = 10_000_000_000L;
 
     private final Host host;
     private final Loop loop;
-    private final Loop appender;
     private final Loop imager;
     private final String cluster;
     private final long fileBytes;
@@ -69,9 +61,9 @@ final class LogStore {
     private boolean mayHaveBadBlock;
 
     private long spareBytes;
-    private boolean growingSpare;
-    private boolean mayWait;
-    private int quickSyncs;
+    private boolean growing;
+    private long nextGrowthNs;
+    private long startedNs;
     private volatile long nextWarningNs;
 
     LogStore(Host host, Loop loop, long fileBytes) {
@@ -79,12 +71,12 @@ final class LogStore {
         this.loop = loop;
         this.fileBytes = fileBytes;
         this.growth = new LogGrowth(loop::nowNs);
-        this.appender = host.newLoop("root-log");
         this.imager = host.newLoop("root-snapshot");
         this.cluster = host.settings().get(NodeSettings.CLUSTER_ID);
         this.syncs = host.metrics().timer("weft.root.sync");
         this.flush = new OncePerTurn(loop, this::flush);
         this.nextWarningNs = loop.nowNs();
+        this.nextGrowthNs = loop.nowNs();
         loop.every(SCRUB_NS, this::scrub);
     }
 
@@ -94,19 +86,19 @@ final class LogStore {
     }
 
     void read(Consumer<LogFile.Found> onFound) {
-        run(imager, () -> LogFile.read(folder(), cluster), found -> {
+        run(() -> LogFile.read(folder(), cluster), found -> {
             mayHaveBadBlock |= found.hasBadBlock();
             onFound.accept(found);
         });
     }
 
     void readRoster(Consumer<@Nullable Roster> onFound) {
-        run(imager, () -> Optional.ofNullable(RosterFile.read(folder())), found -> onFound.accept(found.orElse(null)));
+        run(() -> Optional.ofNullable(RosterFile.read(folder())), found -> onFound.accept(found.orElse(null)));
     }
 
     /** {@code onDone} gets false if the disk has not taken it. A node that does not vote need not stop for that. */
     void writeRoster(Roster roster, Consumer<Boolean> onDone) {
-        run(imager, () -> tryRoster(roster), onDone);
+        run(() -> tryRoster(roster), onDone);
     }
 
     private boolean tryRoster(Roster roster) {
@@ -124,7 +116,7 @@ final class LogStore {
             RosterFile.delete(folder());
             return true;
         };
-        run(imager, delete, deleted -> {});
+        run(delete, deleted -> {});
     }
 
     void append(Change change) {
@@ -162,7 +154,7 @@ final class LogStore {
         rewriting = true;
         sinceImage = new ArrayList<>();
         long salt = loop.random().nextLong() ^ loop.wallMs();
-        run(imager, () -> prepare(salt, image), file -> {
+        run(() -> prepare(salt, image), file -> {
             prepared = file;
             waiting.add(() -> {
                 rewriting = false;
@@ -188,59 +180,74 @@ final class LogStore {
         }
     }
 
-    /** Whether the voters can do without this loop for as long as a sync may hang. */
-    void mayWait(boolean may) {
-        mayWait = may;
-    }
-
-    /** Has another thread start a write now, and not at the end of the turn, if the write is for another thread. */
-    void hurry() {
-        if (!writesHere()) {
-            flush();
-        }
-    }
-
-    private boolean writesHere() {
-        return mayWait && quickSyncs == QUICK_SYNCS && prepared == null;
-    }
-
-    private void flush() {
-        if (writing != null || (unwritten.isEmpty() && prepared == null)) {
+    /** Starts a write now, and not at the end of the turn, unless one is in flight. */
+    void flush() {
+        if (writing != null) {
             return;
         }
-        Loop thread = writesHere() ? loop : appender;
-        LogFile old = current;
-        LogFile file = Objects.requireNonNull(prepared == null ? old : prepared);
-        List<Change> changes = prepared == null ? unwritten : Objects.requireNonNull(sinceImage);
-        boolean deletesOld = prepared != null && mayHaveBadBlock;
         if (prepared != null) {
-            mayHaveBadBlock = false;
-            current = prepared;
-            prepared = null;
-            sinceImage = null;
+            publish(prepared);
+        } else if (!unwritten.isEmpty()) {
+            appendTo(Objects.requireNonNull(current));
         }
-        List<Runnable> tasks = waiting;
-        writing = tasks;
-        waiting = new ArrayList<>();
-        unwritten = new ArrayList<>();
-        run(thread, () -> write(old, file, changes, deletesOld), tookNs -> {
-            if (tookNs == NO_ROOM) {
-                putBack(changes, tasks);
-            } else {
-                onWritten(tasks, tookNs);
-            }
-        });
     }
 
-    private void onWritten(List<Runnable> tasks, long tookNs) {
-        syncs.record(tookNs, TimeUnit.NANOSECONDS);
-        quickSyncs = tookNs > QUICK_NS ? 0 : Math.min(QUICK_SYNCS, quickSyncs + 1);
+    private void appendTo(LogFile log) {
+        List<Change> changes = unwritten;
+        List<Runnable> tasks = waiting;
+        boolean started = log.append(loop, changes, !growing, failure -> {
+            if (failure == null) {
+                onWritten(tasks);
+            } else if (failure instanceof LogFile.NoRoomException noRoom) {
+                warn(noRoom);
+                putBack(changes, tasks);
+            } else {
+                halt(failure);
+            }
+        });
+        if (started) {
+            onStarted();
+        }
+    }
+
+    private void publish(LogFile file) {
+        LogFile old = current;
+        List<Change> changes = Objects.requireNonNull(sinceImage);
+        List<Runnable> tasks = waiting;
+        boolean deletesOld = mayHaveBadBlock;
+        mayHaveBadBlock = false;
+        current = file;
+        prepared = null;
+        sinceImage = null;
+        onStarted();
+        Work<List<Runnable>> replaceOld = () -> {
+            file.publish(changes);
+            if (old != null) {
+                old.close();
+            }
+            if (deletesOld) {
+                LogFile.deleteSpare(folder());
+            }
+            return tasks;
+        };
+        run(replaceOld, this::onWritten);
+    }
+
+    private void onStarted() {
+        writing = waiting;
+        waiting = new ArrayList<>();
+        unwritten = new ArrayList<>();
+        startedNs = loop.nowNs();
+    }
+
+    private void onWritten(List<Runnable> tasks) {
+        syncs.record(loop.nowNs() - startedNs, TimeUnit.NANOSECONDS);
         for (int i = 0; i < tasks.size(); i++) {
             tasks.get(i).run();
         }
         writing = null;
         flush.request();
-        growSpare();
+        growFiles();
     }
 
     /** The changes go into the next file, unless there is room in this one first. */
@@ -252,19 +259,23 @@ final class LogStore {
         loop.schedule(RETRY_NS, this::flush);
     }
 
-    private void growSpare() {
-        LogFile log = current;
-        if (log != null && spareBytes < log.size() && !rewriting && !growingSpare) {
-            growingSpare = true;
-            run(imager, () -> tryGrowingSpare(log), bytes -> {
+    private void growFiles() {
+        LogFile log = Objects.requireNonNull(current);
+        boolean wanted = log.lacksHeadroom() || spareBytes < log.size();
+        if (wanted && !rewriting && !growing && loop.nowNs() - nextGrowthNs >= 0) {
+            growing = true;
+            run(() -> tryGrowing(log), bytes -> {
                 spareBytes = log == current ? bytes : 0;
-                loop.schedule(RETRY_NS, () -> growingSpare = false);
+                growing = false;
+                nextGrowthNs = loop.nowNs() + RETRY_NS;
+                flush.request();
             });
         }
     }
 
     /** A folder that is gone is left to the scrub, or to the next image, which makes it again. */
-    private static long tryGrowingSpare(LogFile log) throws IOException {
+    private static long tryGrowing(LogFile log) throws IOException {
+        log.growHeadroom();
         try {
             return log.growSpare();
         } catch (FileNotFoundException e) {
@@ -276,7 +287,7 @@ final class LogStore {
     private void scrub() {
         LogFile log = current;
         if (log != null && log == aged && log != unfit && !rewriting) {
-            run(imager, () -> check(log), condition -> {
+            run(() -> check(log), condition -> {
                 if (condition != Condition.INTACT && log != unfit) {
                     LOG.warn("The root's log is damaged on the disk, and will be written again from memory");
                     host.metrics().counter("weft.root.damaged.logs").increment();
@@ -301,46 +312,26 @@ final class LogStore {
         }
     }
 
-    private long write(@Nullable LogFile old, LogFile file, List<Change> changes, boolean deletesOld)
-            throws IOException {
-        long startNs = appender.nowNs();
-        if (file == old) {
-            try {
-                file.append(changes);
-            } catch (LogFile.NoRoomException e) {
-                warn(e);
-                return NO_ROOM;
-            }
-        } else {
-            file.publish(changes);
-            if (old != null) {
-                old.close();
-            }
-            if (deletesOld) {
-                LogFile.deleteSpare(folder());
-            }
-        }
-        return appender.nowNs() - startNs;
-    }
-
     private Disk folder() throws IOException {
         return host.rootDisk().folder(FOLDER);
     }
 
-    private <T> void run(Loop thread, Work<T> work, Consumer<T> onDone) {
-        Executor there = thread == loop ? Runnable::run : thread;
-        Executor back = thread == loop ? Runnable::run : loop;
-        there.execute(() -> {
+    private <T> void run(Work<T> work, Consumer<T> onDone) {
+        imager.execute(() -> {
             try {
                 T result = work.run();
-                back.execute(() -> onDone.accept(result));
+                loop.execute(() -> onDone.accept(result));
             } catch (LogFile.NoRoomException e) {
                 warn(e);
-                thread.schedule(RETRY_NS, () -> run(thread, work, onDone));
+                imager.schedule(RETRY_NS, () -> run(work, onDone));
             } catch (IOException e) {
-                host.halt("cannot use the root's log: " + e.getMessage());
+                halt(e);
             }
         });
+    }
+
+    private void halt(IOException cause) {
+        host.halt("cannot use the root's log: " + cause.getMessage());
     }
 
     private void warn(LogFile.NoRoomException cause) {

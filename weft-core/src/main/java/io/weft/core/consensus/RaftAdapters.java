@@ -151,7 +151,7 @@ final class RaftAdapters extends Clock implements RaftNodeExecutor, Transport, R
             entries.forEach(entry -> context.store().append(RaftModels.entry(entry)));
             instance.onAppend(entries.get(entries.size() - 1).getIndex());
             // The disk can start while the library goes on to apply the entries before these.
-            context.store().hurry();
+            context.store().flush();
         });
     }
 

@@ -213,20 +213,7 @@ final class Replica implements RaftInstance.Listener {
             leader = new Leader(context, instance, owner::onSettled);
             leader.beat();
         }
-        context.store().mayWait(isBeyondMajority());
         owner.onSettled();
-    }
-
-    /**
-     * The first f followers may sync on their loops. That makes them the quickest, so those who stand first for election
-     * have the longest logs. The leader and the other f are a majority that no disk can silence.
-     */
-    private boolean isBeyondMajority() {
-        Identity current = instance.leader();
-        return current != null
-                && leader == null
-                && instance.isVoter()
-                && rank(current) < instance.members().majority() - 1;
     }
 
     private void resign() {

@@ -31,7 +31,6 @@ final class SimBlockFile implements BlockFile {
     @Override
     public void write(Loop loop, long offset, List<ByteBuf> pieces, Completion completion) {
         begin(offset);
-        disk.beforeChange();
         Write write = new Write(loop, offset, pieces, completion);
         require(disk.writesInFlight().stream().noneMatch(write::overlaps), "two writes in flight overlap");
         disk.writesInFlight().add(write);
@@ -124,7 +123,7 @@ final class SimBlockFile implements BlockFile {
         }
 
         private void arrive() {
-            if (host.isAlive()) {
+            if (host.isAlive() && !disk.cutsPowerNow()) {
                 try {
                     disk.requireWritable(path, file, offset, blocks.length);
                     file.write(offset, Unpooled.wrappedBuffer(blocks));

@@ -221,7 +221,9 @@ public final class SimDisk {
     void losePower() {
         changesUntilPowerCut = -1;
         cutsRewrite = false;
-        writesInFlight.forEach(write -> write.losePower(world.random()));
+        if (garbledShare < 1) {
+            writesInFlight.forEach(write -> write.losePower(world.random()));
+        }
         writesInFlight.clear();
         folders.values().forEach(folder -> folder.losePower(world.random(), garbledShare));
     }

@@ -1,16 +1,18 @@
 package io.weft.core.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.weft.core.consensus.Change.Entry;
 import io.weft.core.host.Disk;
+import io.weft.protocol.net.Loop;
 import io.weft.testing.sim.SimMachine;
 import io.weft.testing.sim.SimWorld;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -22,13 +24,19 @@ class LogFileTest {
     private final SimWorld world = new SimWorld(1);
     private final SimMachine machine = world.machine("n1:1");
     private final Disk folder = machine.disk().folder("root/raft");
+    private final Loop loop = machine.newLoop();
     private int synced;
 
     @ParameterizedTest
     @CsvSource({"0, 10", "1, 10", "7, 10", "7, 1000", "7, 5000"})
     void aGarbledAppendTakesNoEarlierEntryWithIt(int entries, int entryBytes) throws IOException {
         machine.disk().garbleTornBlocks();
-        machine.newLoop().execute(() -> appendUntilTheCut(entries, entryBytes));
+        LogFile file = create();
+        loop.execute(() -> appendWhile(file, entryBytes, () -> {
+            // The write goes through, and the sync does not.
+            machine.disk().cutPowerAfter(synced == entries ? 1 : -1);
+            return true;
+        }));
         world.runUntil("the cut", Duration.ofSeconds(1), () -> !machine.isRunning());
 
         LogFile.Found found = LogFile.read(folder, CLUSTER);
@@ -38,23 +46,22 @@ class LogFileTest {
     }
 
     @Test
-    void aLogOfSmallSyncsAsksForASnapshotBeforeItIsLarge() {
-        long[] size = {0};
-        machine.newLoop().execute(() -> {
-            try {
-                LogFile file = create();
-                for (; !file.isSpent() && synced < 20_000; synced++) {
-                    file.append(entry(10));
-                }
-                size[0] = file.size();
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        });
-        world.runUntil("the appends have ended", Duration.ofSeconds(60), () -> size[0] > 0);
+    void aLogOfSmallSyncsAsksForASnapshotBeforeItIsLarge() throws IOException {
+        LogFile file = create();
+        loop.execute(() -> appendWhile(file, 10, () -> !file.isSpent() && synced < 20_000));
+        world.runUntil("the appends have ended", Duration.ofSeconds(60), () -> file.isSpent() || synced == 20_000);
+        file.growHeadroom();
 
         assertThat(synced).isGreaterThan(1000);
-        assertThat(size[0]).isBetween(8L << 20, 9L << 20);
+        assertThat(file.size()).isBetween(8L << 20, 9L << 20);
+    }
+
+    @Test
+    void anAppendBeyondTheEndWaitsWhileZerosAreAddedThere() throws IOException {
+        LogFile file = create();
+
+        assertThat(file.append(loop, entry((int) file.size()), false, failure -> {}))
+                .isFalse();
     }
 
     private LogFile create() throws IOException {
@@ -68,16 +75,14 @@ class LogFileTest {
         return List.of(new Entry(Image.FIRST_INDEX + 1 + synced, 1, new byte[bytes], null));
     }
 
-    private void appendUntilTheCut(int entries, int entryBytes) {
-        try {
-            LogFile file = create();
-            for (; synced <= entries; synced++) {
-                // The write goes through, and the sync does not.
-                machine.disk().cutPowerAfter(synced == entries ? 1 : -1);
-                file.append(entry(entryBytes));
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+    private void appendWhile(LogFile file, int entryBytes, BooleanSupplier condition) {
+        assertThatCode(file::growHeadroom).doesNotThrowAnyException();
+        if (condition.getAsBoolean()) {
+            file.append(loop, entry(entryBytes), true, failure -> {
+                assertThat(failure).isNull();
+                synced++;
+                appendWhile(file, entryBytes, condition);
+            });
         }
     }
 }
