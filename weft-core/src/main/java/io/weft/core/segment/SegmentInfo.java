@@ -11,7 +11,9 @@ public record SegmentInfo(long id, Kind kind, Replica writer, List<Replica> repl
         CHECKPOINTS,
         EPOCHS,
         /** Samples of the topic index, from format 4 on. Their marks are positions. */
-        TOPIC_INDEX
+        TOPIC_INDEX,
+        /** Files of the archive, from format 4 on. Each has segments of its own, which are deleted by id and have no floor. */
+        ARCHIVE
     }
 
     /** A node under one incarnation. */
