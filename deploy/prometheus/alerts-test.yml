@@ -8,6 +8,7 @@ tests:
       - {series: 'weft_cluster_absent_voters{job="weft"}', values: 0x29 1x40}
       - {series: 'weft_cluster_under_replicated_segments{job="weft"}', values: 0x29 7x40}
       - {series: 'weft_cluster_late_indexers{job="weft"}', values: 0x29 1x40}
+      - {series: 'weft_archive_stuck{job="weft"}', values: 0x29 1x40}
       - {series: 'weft_disk_free_bytes{job="weft",instance="a"}', values: 50x29 5x40}
       - {series: 'weft_disk_size_bytes{job="weft",instance="a"}', values: 100x70}
       - {series: 'weft_store_damaged_total{job="weft",instance="a"}', values: 0x29 1x40}
@@ -31,6 +32,7 @@ tests:
           - {labels: '{alertname="WeftVoterAbsent"}', value: 1}
           - {labels: '{alertname="WeftCopiesMissing"}', value: 1}
           - {labels: '{alertname="WeftTopicIndexBehind"}', value: 1}
+          - {labels: '{alertname="WeftArchiveStuck"}', value: 1}
           - {labels: '{alertname="WeftDiskFilling"}', value: 1}
           - {labels: '{alertname="WeftDamagedCopy"}', value: 1}
           - {labels: '{alertname="WeftBatchesLost"}', value: 1}

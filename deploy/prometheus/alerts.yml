@@ -37,6 +37,13 @@ groups:
         annotations:
           summary: The topic index is behind the log, so lag, trims and Kafka's offsets wait. See weft status.
 
+      - alert: WeftArchiveStuck
+        expr: max by (job) (weft_archive_stuck) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: The archive is stuck, so trims may wait and the disks fill. See weft status.
+
       - alert: WeftDiskFilling
         expr: weft_disk_free_bytes / weft_disk_size_bytes < 0.1
         for: 5m

@@ -39,6 +39,8 @@ final class StatusCommand implements Callable<Integer> {
     /** {@code history} is empty at a node that has not joined, and what is not known, as without a leader, is -1 or null. */
     private record Shown(
             @JsonUnwrapped Status.Report report,
+            long localStart,
+            long archivedEnd,
             int survives,
             String history,
             Map<String, String> settings,
@@ -66,6 +68,8 @@ final class StatusCommand implements Callable<Integer> {
             settings.forEach(setting -> values.put(setting.key(), setting.value()));
             Output.json(new Shown(
                     report,
+                    report.localStart(),
+                    report.archive() == null ? 0 : report.archive().end(),
                     survival.map(Survival::failures).orElse(-1),
                     history,
                     values,
@@ -142,6 +146,7 @@ final class StatusCommand implements Callable<Integer> {
                     "Log from %d to %d (%,d messages). Segments short of copies: %d%n",
                     report.start(), report.end(), report.end() - report.start(), report.underReplicatedSegments());
         }
+        Optional.ofNullable(report.archive()).ifPresent(StatusCommand::print);
         if (!report.lateIndexers().isEmpty()) {
             System.out.println(
                     "THE TOPIC INDEX IS BEHIND on nodes " + report.lateIndexers()
@@ -179,6 +184,16 @@ final class StatusCommand implements Callable<Integer> {
                                 shard.standby() == 0 ? "none" : shard.standby(),
                                 shard.firstBucket() + "-" + (shard.endBucket() - 1)))
                         .toList());
+    }
+
+    private static void print(Status.Archive archive) {
+        System.out.printf(
+                "Archived up to %d, in %,d bytes. The brokers' log begins at %d%n",
+                archive.end(), archive.bytes(), archive.localStart());
+        if (!archive.problem().isEmpty()) {
+            System.out.println("THE ARCHIVE IS STUCK, so trims may wait: "
+                    + archive.problem().replaceAll("\\p{Cc}", "?"));
+        }
     }
 
     private static String seat(Status.Report report, Status.Node node) {

@@ -4,6 +4,8 @@ import io.weft.core.access.Authenticator;
 import io.weft.core.access.KeyReporter;
 import io.weft.core.access.NodeKeys;
 import io.weft.core.access.UserTable;
+import io.weft.core.archive.ArchiveRegistry;
+import io.weft.core.archive.Archiver;
 import io.weft.core.broker.Broker;
 import io.weft.core.broker.BrokerSettings;
 import io.weft.core.catalog.Catalog;
@@ -113,6 +115,9 @@ public final class Node {
             Sequencer.start(host, agent, epochs, groups(), root);
             Indexers.start(host, agent, epochs);
         }
+        if (roles.contains(Role.ARCHIVER) || roles.contains(Role.SEQUENCER)) {
+            Archiver.start(host, agent, epochs, front.loop());
+        }
         Broker.addFrontRoutes(front);
         TopicRoutes.addTo(front, agent, host.settings());
         GroupRoutes.addTo(front, authenticator);
@@ -217,8 +222,9 @@ public final class Node {
         TopicIndex index = root.add(new TopicIndex(root.state(), catalog));
         root.add(new InheritedTotals(root.state(), table));
         root.add(new CommitCounts(root.state()));
-        root.add(new Trims(root.state(), catalog, index, lags, table::trimCommand));
-        root.add(new Recovery(host, agent, root, catalog, checkpoints, log, index, groups()));
+        ArchiveRegistry archive = root.add(new ArchiveRegistry(root.state(), catalog, topics));
+        root.add(new Trims(root.state(), catalog, index, lags, archive, table::trimCommand));
+        root.add(new Recovery(host, agent, root, catalog, checkpoints, log, index, archive, groups()));
         BackupSource.addTo(root, catalog);
     }
 

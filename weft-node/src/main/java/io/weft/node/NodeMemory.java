@@ -100,6 +100,7 @@ final class NodeMemory {
                     LAG_QUESTIONS -> true;
             case RINGS, APPENDS, DISK_WRITES, DISK_READS, PARKED -> roles.contains(Role.BROKER);
             case FEED_CACHE, FEED_READS, FILTERS -> roles.contains(Role.BROKER) || roles.contains(Role.RELAY);
+            case ARCHIVE_WRITES, COMPACTION_KEYS -> roles.contains(Role.ARCHIVER) || roles.contains(Role.SEQUENCER);
             case ROOT_LOG, EPOCHS, CATALOG -> roles.contains(Role.ROOT);
             case HOLDS, PUBLISHERS, NAME_HISTORY, GROUPS, TOPIC_INDEX -> roles.contains(Role.SEQUENCER);
             case KAFKA_CACHE,

@@ -60,6 +60,7 @@ public final class Catalog implements RootPart {
     private final Settings settings;
     private final MemoryShare memory;
     private final ClosedSegments closed = new ClosedSegments();
+    private final RecentDeletions deletions = new RecentDeletions();
     private final UnclosedSegments unclosed;
     private final Retention retention;
     private final UncountedCopies uncounted;
@@ -110,6 +111,20 @@ public final class Catalog implements RootPart {
         root.view().unclosedSegments().values().stream()
                 .filter(segment -> segment.kind() == kind)
                 .forEach(segment -> unclosed.startClosing(segment.id()));
+    }
+
+    /** From a command: deletes a segment of the archive, open or closed, unless it is gone already. */
+    public void delete(long segment) {
+        unclosed.startClosing(segment);
+        if (isOfArchive(segment)) {
+            closed.drop(segment);
+            deletions.add(segment);
+        }
+    }
+
+    /** Whether a segment is closed, and holds a file of the archive. */
+    public boolean isOfArchive(long segment) {
+        return closed.holders(segment) != null && closed.get(segment).kind() == Kind.ARCHIVE;
     }
 
     public Losses losses() {
@@ -342,7 +357,12 @@ public final class Catalog implements RootPart {
                 gone.add(segment);
             }
         }
-        return new Fates(listed, unlisted.toLongArray(), gone.toLongArray(), retention.floors());
+        return new Fates(
+                listed,
+                unlisted.toLongArray(),
+                gone.toLongArray(),
+                retention.floors(),
+                deletions.since(request.known(), root.view().leaderTerm()));
     }
 
     /** It gives no advice, since only the status asks the brokers whether the copies wait in their journals. */

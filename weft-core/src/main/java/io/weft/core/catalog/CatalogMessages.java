@@ -4,10 +4,13 @@ import io.weft.core.segment.SegmentInfo;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.segment.SegmentInfo.Replica;
 import io.weft.core.view.Upgrade;
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Sized;
 import io.weft.protocol.wire.Tag;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What writers and replicas ask of the catalog. Each may arrive late, or more than once. */
 public final class CatalogMessages {
@@ -42,7 +45,20 @@ public final class CatalogMessages {
 
     /** Asks what became of segments that a node has a copy of. */
     @Tag(0xDE37D2AE)
-    public record AskFates(int node, long[] segments) implements Request<Fates> {}
+    public record AskFates(
+            int node, long[] segments, @Added @Nullable DeletionMark known) implements Request<Fates> {
+        public AskFates(int node, long[] segments) {
+            this(node, segments, null);
+        }
+    }
+
+    /** How many segments a leader had seen deleted by id. */
+    @Sized
+    public record DeletionMark(long leaderTerm, long count) {}
+
+    /** The segments that were deleted by id since the asker's mark. Unless that is {@code complete}, any may have been. */
+    @Sized
+    public record Deletions(DeletionMark mark, boolean complete, long[] segments) {}
 
     /**
      * A segment that is in none of the three lists is not closed yet.
@@ -52,7 +68,12 @@ public final class CatalogMessages {
      * @param gone trimmed, released or never referred to, which is final
      * @param floors by kind: every closed segment whose mark is lower is gone
      */
-    public record Fates(List<Closed> listed, long[] unlisted, long[] gone, long[] floors) {}
+    public record Fates(
+            List<Closed> listed,
+            long[] unlisted,
+            long[] gone,
+            long[] floors,
+            @Added @Nullable Deletions deletions) {}
 
     /**
      * A change to a node's copies. The node numbers these within its incarnation, and the catalog refuses one that has

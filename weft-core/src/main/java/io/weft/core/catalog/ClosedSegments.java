@@ -15,7 +15,6 @@ import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * The table of closed segments: about 40 bytes for each, with no object of its own.
  *
  * <p>Ids are handed out in sequence and die in about that order, so rows lie in pages that the id indexes. Every segment
- * is also in its {@link Holders}, and in its kind's heap by mark.
+ * is also in its {@link Holders}, and unless it is the archive's, in its kind's heap by mark.
  */
 final class ClosedSegments {
     private static final int PAGE_BITS = 8;
@@ -51,6 +50,7 @@ final class ClosedSegments {
     private final Int2LongOpenHashMap batchBytes = new Int2LongOpenHashMap();
     private final Int2LongOpenHashMap uncountedBytes = new Int2LongOpenHashMap();
     private int pagesWithBits;
+    private long rows;
 
     private static final class Page {
         final long[] marks = new long[1 << PAGE_BITS];
@@ -84,7 +84,7 @@ final class ClosedSegments {
      * since no trim frees them.
      */
     long memoryBytes() {
-        long rows = Arrays.stream(byMark).mapToLong(LongHeapPriorityQueue::size).sum();
+
         long pageBytes = Math.max(rows * CELL_BYTES, (pages.size() - 2L * KINDS.length) * PAGE_BYTES);
         return pageBytes + pagesWithBits * HOLDER_BITS_BYTES + rows * ROW_BYTES;
     }
@@ -102,7 +102,10 @@ final class ClosedSegments {
         page.lanes[row] = (byte) Records.lane(segment.id());
         page.rows++;
         list(segment.id(), holders, holderBits);
-        byMark[segment.kind().ordinal()].enqueue(segment.id());
+        rows++;
+        if (segment.kind() != Kind.ARCHIVE) {
+            byMark[segment.kind().ordinal()].enqueue(segment.id());
+        }
     }
 
     /** Who holds a segment, or null if it is not in the table. */
@@ -159,7 +162,9 @@ final class ClosedSegments {
         segments.forEach(this::drop);
     }
 
-    private void drop(long segment) {
+    /** The segment must be in the table, and in no heap. */
+    void drop(long segment) {
+        rows--;
         unlist(segment);
         if (--page(segment).rows == 0) {
             pagesWithBits -= pages.remove(pageNumber(segment)).holderBits == null ? 0 : 1;
@@ -272,6 +277,7 @@ final class ClosedSegments {
 
     void load(ByteBuf in) {
         pages.clear();
+        rows = 0;
         pagesWithBits = 0;
         groups.clear();
         batchBytes.clear();
@@ -288,7 +294,7 @@ final class ClosedSegments {
         int start = in.readerIndex();
         long number = in.readLong();
         List<Holders> named = new ArrayList<>();
-        for (int rows = in.readShort(); rows > 0; rows--) {
+        for (int rowsLeft = in.readShort(); rowsLeft > 0; rowsLeft--) {
             long id = (number << PAGE_BITS | in.readUnsignedByte()) << Records.LANE_BITS | in.readUnsignedByte();
             int kind = in.readUnsignedByte();
             int holderBits = (kind & HAS_BITS) == 0 ? 0 : in.readShort();

@@ -9,6 +9,7 @@ import io.weft.core.root.Requests;
 import io.weft.core.root.RootState;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.segment.StoreSettings;
+import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.RequestedTrim;
 import io.weft.core.view.ViewChange;
 import io.weft.protocol.wire.Done;
@@ -73,7 +74,12 @@ public final class Retention {
 
     /** Where the log should begin. It is above the start only if a limit has been passed, or an admin has asked for that. */
     public long due() {
-        return Math.max(RequestedTrim.positionIn(root.view()), Math.max(dueByTime(), dueBySize()));
+        return Math.max(dueWithoutSize(), dueBySize());
+    }
+
+    /** The same for a log that goes on in an object store, where {@code retention.bytes} bounds only the brokers' disks. */
+    public long dueWithoutSize() {
+        return Math.max(RequestedTrim.positionIn(root.view()), dueByTime());
     }
 
     /** Why the log should begin at a position that is due, for people. */
@@ -90,7 +96,8 @@ public final class Retention {
     public void trim(long position) {
         if (position <= due()) {
             raiseFloor(Kind.BATCHES, position);
-            marks.removeIf(mark -> mark.end <= position);
+            long logStart = ArchiveBounds.logStart(root.view());
+            marks.removeIf(mark -> mark.end <= logStart);
         }
     }
 

@@ -7,6 +7,7 @@ import io.weft.core.host.Settings;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.RootState;
 import io.weft.core.segment.StoreSettings;
+import io.weft.core.view.ArchiveBounds;
 import java.util.Map;
 
 /** The leader's work of advancing the log's clock. It reads the cluster's settings alone, never this node's. */
@@ -56,7 +57,7 @@ final class RetentionClock {
         countedNs += counts ? Math.min(nowNs - tickedNs, LONGEST_TICK_NS) : 0;
         tickedNs = nowNs;
         if (isOn()
-                && root.end() > root.view().start()
+                && root.end() > ArchiveBounds.logStart(root.view())
                 && nowNs - agedNs >= Math.min(retentionNs / 32, LONGEST_PERIOD_NS)) {
             agedNs = nowNs;
             leadership.submit(new AgeLog(firstClockMs + countedNs / NS_PER_MS, root.end(), retentionNs / NS_PER_MS));

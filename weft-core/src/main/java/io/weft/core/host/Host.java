@@ -7,6 +7,7 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** All that a node gets from the world. A process and the simulator each provide one. Any loop may call it. */
 public interface Host {
@@ -31,6 +32,11 @@ public interface Host {
 
     /** The root's folder, which may be on a disk of its own. */
     Disk rootDisk();
+
+    /** The store that {@code archive.url} names, for one loop, or null if there is none. */
+    default @Nullable FileStore objectStore(Loop loop) {
+        return null;
+    }
 
     /** Starts accepting connections for a service. Until then they are refused as unavailable. */
     void serve(Service service, List<Lane> lanes);

@@ -17,7 +17,10 @@ public final class NodeSettings {
     public static final Setting<String> ADVERTISE =
             Setting.text("advertise", "", "The host and port that others connect to, if not `listen`");
     public static final Setting<Set<Role>> ROLES = new Setting<>(
-            "roles", "broker,sequencer,root", "Any of broker, sequencer, root, relay and kafka", NodeSettings::roles);
+            "roles",
+            "broker,sequencer,root,archiver",
+            "Any of broker, sequencer, root, archiver, relay and kafka",
+            NodeSettings::roles);
     public static final Setting<List<String>> SEEDS = new Setting<>(
             "seeds",
             "",
@@ -41,7 +44,9 @@ public final class NodeSettings {
         SEQUENCER,
         ROOT,
         RELAY,
-        KAFKA
+        KAFKA,
+        /** No member's record has it. An archiver enlists by a command of its own. */
+        ARCHIVER
     }
 
     private NodeSettings() {}
@@ -67,8 +72,8 @@ public final class NodeSettings {
             roles.add(Arrays.stream(Role.values())
                     .filter(role -> role.name().equals(name))
                     .findAny()
-                    .orElseThrow(
-                            () -> new IllegalArgumentException("expected broker, sequencer, root, relay or kafka")));
+                    .orElseThrow(() -> new IllegalArgumentException(
+                            "expected broker, sequencer, root, archiver, relay or kafka")));
         }
         return roles;
     }

@@ -1,16 +1,20 @@
 package io.weft.core.index;
 
 import io.weft.core.cluster.Cluster;
+import io.weft.core.host.Steps;
 import io.weft.core.index.EpochMessages.AskProgress;
 import io.weft.core.index.EpochMessages.Progress;
 import io.weft.protocol.index.IndexMessages.AskBounds;
 import io.weft.protocol.index.IndexMessages.Bounds;
 import io.weft.protocol.index.IndexMessages.Found;
 import io.weft.protocol.index.IndexMessages.SeekTime;
+import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.SharedQuestion;
 import io.weft.protocol.wire.Failure;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -23,6 +27,7 @@ final class BoundsQueries {
 
     private final Epochs epochs;
     private final WaitingQuestions<Seek> seeks;
+    private final WaitingQuestions<BooleanSupplier> times;
     private final SharedQuestion<Consumer<Asker>> rootProgress;
 
     BoundsQueries(Cluster cluster, Epochs epochs, Routes routes) {
@@ -31,17 +36,34 @@ final class BoundsQueries {
                 answer -> onAnswer.accept(asker -> asker.then.accept(answer)),
                 failure -> onAnswer.accept(asker -> asker.reply.fail(failure))));
         this.epochs = epochs;
+        this.times = new WaitingQuestions<>(cluster.loop(), BooleanSupplier::getAsBoolean);
         this.seeks = new WaitingQuestions<>(cluster.loop(), this::answer);
         routes.onRequest(AskBounds.class, this::onAskBounds).onRequest(SeekTime.class, this::onSeekTime);
     }
 
     boolean awaitsEpochs() {
-        return seeks.size() > 0;
+        return seeks.size() + times.size() > 0;
     }
 
     /** Answers the seeks that waited for epochs. */
     void pump() {
         seeks.retry();
+        times.retry();
+    }
+
+    /** Completes a future on the caller's loop, unless the caller has ended it. */
+    void timesFrom(Loop caller, long position, CompletableFuture<EpochTimes> answer) {
+        times.ask(() -> {
+            Lookup lookup = epochs.find(Key.POSITION, position);
+            if (lookup instanceof Lookup.Found found) {
+                EpochTimes known = EpochTimes.of(found.epochs());
+                caller.execute(() -> answer.complete(known));
+            } else if (lookup == Lookup.Missing.TRIMMED) {
+                caller.execute(() -> Steps.failing(answer)
+                        .accept(new Failure(Failure.Code.TRIMMED, "position " + position + " has been trimmed")));
+            }
+            return lookup != Lookup.Missing.NOT_YET || answer.isDone();
+        });
     }
 
     private void onAskBounds(AskBounds ask, Reply<Bounds> reply) {

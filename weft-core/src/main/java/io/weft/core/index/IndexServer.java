@@ -85,6 +85,10 @@ public final class IndexServer {
         return places;
     }
 
+    BoundsQueries questions() {
+        return questions;
+    }
+
     void add(ShardFollower shard) {
         shards.add(shard);
         pumpShards();

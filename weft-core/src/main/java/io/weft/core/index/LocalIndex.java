@@ -1,11 +1,13 @@
 package io.weft.core.index;
 
+import io.weft.client.read.Subscription;
 import io.weft.core.epoch.EpochSource;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.netty.Listener;
 import io.weft.protocol.segment.Fetcher;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +51,11 @@ public final class LocalIndex implements EpochSource {
             scan.askForMore();
             started.pump(scan);
         });
+    }
+
+    /** Completes a future on the caller's loop with the times of the epochs from a position on. It waits until the caller ends that future. */
+    public void timesFrom(Loop caller, long position, CompletableFuture<EpochTimes> answer) {
+        onServer(started -> started.questions().timesFrom(caller, position, answer));
     }
 
     /** One that answers on the caller's loop. */

@@ -19,7 +19,6 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OneCall;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.wire.Failure;
-import java.util.List;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -75,7 +74,9 @@ final class Joiner {
                 kafkaPort == 0 ? "" : hostName + ":" + kafkaPort,
                 machine.isEmpty() ? hostName : machine,
                 settings.get(NodeSettings.RACK),
-                List.copyOf(settings.get(NodeSettings.ROLES)),
+                settings.get(NodeSettings.ROLES).stream()
+                        .filter(role -> role != NodeSettings.Role.ARCHIVER)
+                        .toList(),
                 false,
                 false,
                 false);

@@ -3,6 +3,7 @@ package io.weft.core.membership;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Settings;
 import io.weft.core.membership.MemberMessages.Waiting;
+import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.ClusterView;
 import io.weft.protocol.front.Status;
 import java.util.Collection;
@@ -79,7 +80,7 @@ final class LeaderlessStatus {
                 self,
                 settings.get(NodeSettings.FAULTS),
                 0,
-                view.start(),
+                ArchiveBounds.logStart(view),
                 -1,
                 false,
                 waitingFor,
@@ -88,7 +89,8 @@ final class LeaderlessStatus {
                 view.shards().size(),
                 -1,
                 List.copyOf(absent),
-                List.of());
+                List.of(),
+                null);
     }
 
     private static Status.Node withUp(Status.Node node, boolean up) {

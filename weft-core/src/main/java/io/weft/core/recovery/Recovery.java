@@ -1,6 +1,7 @@
 package io.weft.core.recovery;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.core.archive.ArchiveRegistry;
 import io.weft.core.catalog.Catalog;
 import io.weft.core.catalog.GivenUp;
 import io.weft.core.cluster.Agent;
@@ -71,6 +72,7 @@ public final class Recovery implements RootPart {
     private final Checkpoints checkpoints;
     private final EpochLog log;
     private final TopicIndex index;
+    private final ArchiveRegistry archive;
     private final Tenant<?> tenant;
     private @Nullable Leadership leadership;
     private @Nullable Loop worker;
@@ -108,6 +110,7 @@ public final class Recovery implements RootPart {
             Checkpoints checkpoints,
             EpochLog log,
             TopicIndex index,
+            ArchiveRegistry archive,
             Tenant<?> tenant) {
         this.host = host;
         this.agent = agent;
@@ -117,6 +120,7 @@ public final class Recovery implements RootPart {
         this.checkpoints = checkpoints;
         this.log = log;
         this.index = index;
+        this.archive = archive;
         this.tenant = tenant;
     }
 
@@ -226,6 +230,7 @@ public final class Recovery implements RootPart {
                 && log.canMend(command.epochs)
                 && checkpoints.canReplace(command.buckets));
         state.change(ViewChange.FactSet.of(command.unconfirmed));
+        archive.onRecovery(command.cuts);
         catalog.losses().cut(command.cuts);
         log.mend(command.epochs);
         state.change(

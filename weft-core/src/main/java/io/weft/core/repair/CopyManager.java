@@ -1,5 +1,6 @@
 package io.weft.core.repair;
 
+import io.weft.core.catalog.CatalogMessages;
 import io.weft.core.catalog.CatalogMessages.AskCopies;
 import io.weft.core.catalog.CatalogMessages.AskFates;
 import io.weft.core.catalog.CatalogMessages.AskLeaderTerm;
@@ -25,6 +26,7 @@ import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +73,7 @@ public final class CopyManager {
     private long inventoryAt;
 
     private long[] floors = {};
+    private CatalogMessages.@Nullable DeletionMark deletions;
     private boolean inventoried;
     private boolean busy;
     private boolean tending;
@@ -225,7 +228,7 @@ public final class CopyManager {
             if (closed.length > 0 || (listed.hasSystemSegments() && nowNs - nextFloorsNs >= 0)) {
                 nextFloorsNs = nowNs + ASK_AGAIN_NS;
                 ask(
-                        new AskFates(self.node(), closed),
+                        new AskFates(self.node(), closed, deletions),
                         fates -> confirm(
                                 view,
                                 closed.length > 0 || !Arrays.equals(fates.floors(), floors),
@@ -250,6 +253,7 @@ public final class CopyManager {
 
     private void onFates(Fates fates) {
         floors = fates.floors();
+        Optional.ofNullable(fates.deletions()).ifPresent(this::onDeletions);
         LongArrayList gone = new LongArrayList(fates.gone());
         for (Kind kind : Arrays.copyOf(Kind.values(), Math.min(floors.length, Kind.values().length))) {
             gone.addAll(LongArrayList.wrap(listed.takeBelow(kind, fates.floors()[kind.ordinal()])));
@@ -260,6 +264,13 @@ public final class CopyManager {
             unlisted.add(segment);
         }
         delete(gone.toLongArray(), kept.needed(fates.gone()), () -> seal(fates.listed(), () -> busy = false));
+    }
+
+    /** This is only a hint, after which it asks for those segments' fates. */
+    private void onDeletions(CatalogMessages.Deletions news) {
+        deletions = news.mark();
+        Arrays.stream(news.complete() ? news.segments() : listed.of(Kind.ARCHIVE))
+                .forEach(this::reconsider);
     }
 
     private void reportMissing() {

@@ -64,6 +64,13 @@ final class Holdings {
                 .orElse(0);
     }
 
+    long[] of(Kind kind) {
+        return byMark.tailSet(new Closed(0, kind, 0, Long.MIN_VALUE)).stream()
+                .takeWhile(segment -> segment.kind() == kind)
+                .mapToLong(Closed::id)
+                .toArray();
+    }
+
     boolean hasSystemSegments() {
         return !byMark.isEmpty() && byMark.last().kind() != Kind.BATCHES;
     }

@@ -98,7 +98,7 @@ final class Trimmer {
         if (waiting || (target == 0 && !isRequested && waitedNs() < PERIOD_NS)) {
             return;
         }
-        long due = retention.due();
+        long due = Math.min(retention.due(), trims.archive.trimLimit());
         if (trims.forcedEnd() > start) {
             trim(retention.reach(trims.forcedEnd()), true);
         } else if (target > start && target <= due) {

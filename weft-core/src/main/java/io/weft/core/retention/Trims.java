@@ -1,6 +1,7 @@
 package io.weft.core.retention;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.core.archive.ArchiveRegistry;
 import io.weft.core.catalog.Catalog;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.front.FrontRoutes;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The root's commands for trimming. A trim has two steps: the indexers store their counts at a position, and then the log's start
  * moves there. So it reads no message, and what each topic has lost stays known. Only a forced trim leaves out the first step.
+ * Only an admin's forced trim passes what the archive has yet to copy.
  */
 public final class Trims implements RootPart {
     final RootState root;
@@ -36,6 +38,7 @@ public final class Trims implements RootPart {
     final TopicIndex index;
     final LagService lags;
     final InUpgrade inUpgrade;
+    final ArchiveRegistry archive;
 
     /** No trim up to here waits for the indexers. */
     private long forcedEnd;
@@ -64,11 +67,18 @@ public final class Trims implements RootPart {
     @Sized
     record Saved(long forcedEnd) {}
 
-    public Trims(RootState root, Catalog catalog, TopicIndex index, LagService lags, InUpgrade inUpgrade) {
+    public Trims(
+            RootState root,
+            Catalog catalog,
+            TopicIndex index,
+            LagService lags,
+            ArchiveRegistry archive,
+            InUpgrade inUpgrade) {
         this.root = root;
         this.catalog = catalog;
         this.index = index;
         this.lags = lags;
+        this.archive = archive;
         this.inUpgrade = inUpgrade;
     }
 
@@ -150,7 +160,8 @@ public final class Trims implements RootPart {
         if (command.forced && TopicRegistry.isAdopted(root.view())) {
             index.beginOffsets();
         }
-        if (command.forced || isPrepared(command.position)) {
+        if ((command.forced || isPrepared(command.position))
+                && command.position <= Math.max(forcedEnd, archive.trimLimit())) {
             catalog.retention().trim(command.position);
         }
         return new Trimmed(root.view().start());

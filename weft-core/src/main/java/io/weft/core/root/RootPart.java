@@ -6,6 +6,7 @@ import io.weft.core.epoch.Proposal;
 import io.weft.core.epoch.Propose;
 import io.weft.core.view.Member;
 import io.weft.core.view.ShardInfo;
+import io.weft.protocol.front.Status;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import java.util.List;
@@ -101,6 +102,11 @@ public interface RootPart {
     /** On the leader, for the status: the nodes whose indexers are behind the log. */
     default List<Integer> lateIndexers() {
         return List.of();
+    }
+
+    /** On the leader, for the status. It is null unless the cluster uses the archive. */
+    default Status.@Nullable Archive archiveStatus() {
+        return null;
     }
 
     /** Says why this part lets no message be ordered, for the status, or is empty. */

@@ -2,6 +2,7 @@ package io.weft.core.root;
 
 import io.weft.core.consensus.Consensus;
 import io.weft.core.membership.StatusViews;
+import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.Member;
 import io.weft.protocol.front.Status;
@@ -11,6 +12,7 @@ import io.weft.protocol.wire.Failure;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The leader's reports on the cluster. One that lists every member costs the root's loop and its link in proportion to the
@@ -96,7 +98,7 @@ final class StatusReporter {
                 node,
                 machine.faults(),
                 node,
-                view.start(),
+                ArchiveBounds.logStart(view),
                 machine.end(),
                 waitingFor.isEmpty(),
                 waitingFor,
@@ -112,7 +114,11 @@ final class StatusReporter {
                 absentVoters(view),
                 machine.parts().stream()
                         .flatMap(part -> part.lateIndexers().stream())
-                        .toList());
+                        .toList(),
+                machine.parts().stream()
+                        .flatMap(part -> Stream.ofNullable(part.archiveStatus()))
+                        .findAny()
+                        .orElse(null));
     }
 
     /** Those that store nothing, and those that are no members, as a first voter that has never joined. */

@@ -46,6 +46,9 @@ public final class StoreSettings {
             false,
             "Start although the root has forgotten segments that this broker has, and delete them");
 
+    public static final Setting<String> ARCHIVE_URL = Setting.text(
+            "archive.url", "", "s3://BUCKET/PREFIX, where the whole log is archived. The same on every node");
+
     public static final List<Setting<?>> ALL = List.of(
             SEGMENT_BYTES,
             RETENTION_BYTES,

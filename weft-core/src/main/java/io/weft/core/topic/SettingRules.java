@@ -7,7 +7,6 @@ import static io.weft.protocol.topic.TopicSettings.RETENTION_TIME;
 import static io.weft.protocol.topic.TopicSettings.UNLIMITED;
 
 import io.weft.core.host.Setting;
-import io.weft.core.host.Settings;
 import io.weft.core.segment.StoreSettings;
 import io.weft.protocol.admin.SettingsMessages.SettingText;
 import io.weft.protocol.batch.Batches;
@@ -20,7 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Which settings a topic may have, given the cluster's. One that would not hold is refused, with the cause. */
+/** Which settings a topic may have. One that would not hold is refused, with the cause. */
 final class SettingRules {
     private static final int MOST_SETTINGS = 40;
     private static final int MOST_QUOTED = 80;
@@ -28,24 +27,23 @@ final class SettingRules {
     private static final Setting<Long> BATCH_BYTES = Setting.bytes(MAX_BATCH_BYTES, "1", 1, Batches.MAX_BYTES / 2, "");
     private static final Setting<Boolean> FLAG = Setting.flag("", false, "");
     private static final Map<String, String> NOT_OFFERED = Map.of(
-            "compact",
-            "Weft does not compact topics yet, and the log's retention would delete a key's last message."
-                    + " Keep data that needs compaction elsewhere",
             "index.keys",
             "Weft does not index keys yet",
             "conditional",
             "Weft does not offer conditional publishing yet");
 
-    private final Settings cluster;
+    private static final List<String> OFFERED = List.of(
+            RETENTION_TIME, RETENTION_BYTES, TopicSettings.COMPACT, TopicSettings.DELETE_RETENTION, MAX_BATCH_BYTES);
 
-    SettingRules(Settings cluster) {
-        this.cluster = cluster;
-    }
+    private SettingRules() {}
 
     /** The settings after some changes, or an {@link Objection}. */
-    TopicSettings apply(TopicSettings before, List<SettingText> changes) {
+    static TopicSettings apply(TopicSettings before, List<SettingText> changes) {
         Map<String, String> values = before.toMap();
         for (SettingText change : changes) {
+            if (change.key().equals(TopicSettings.COMPACT)) {
+                values.remove(TopicSettings.KAFKA_POLICY);
+            }
             try {
                 values.compute(
                         change.key(), (key, old) -> stored(key, change.value().strip()));
@@ -61,50 +59,36 @@ final class SettingRules {
     }
 
     /** Null takes the setting off. */
-    private @Nullable String stored(String key, String text) {
+    private static @Nullable String stored(String key, String text) {
         boolean isKafkas =
                 key.startsWith(KAFKA_PREFIX) && KAFKA_WORD.matcher(key).matches();
         require(
-                isKafkas
-                        || NOT_OFFERED.containsKey(key)
-                        || List.of(RETENTION_TIME, RETENTION_BYTES, MAX_BATCH_BYTES)
-                                .contains(key),
-                "a topic's settings are " + RETENTION_TIME + ", " + RETENTION_BYTES + " and " + MAX_BATCH_BYTES);
+                isKafkas || NOT_OFFERED.containsKey(key) || OFFERED.contains(key),
+                "a topic's settings are " + String.join(", ", OFFERED));
         if (text.equals(TopicChange.DEFAULT_VALUE)) {
             return null;
         } else if (isKafkas) {
             require(KAFKA_WORD.matcher(text).matches(), "expected a number or a word");
             return text;
+        } else if (key.equals(TopicSettings.COMPACT)) {
+            return FLAG.parser().apply(text) ? "true" : null;
         } else if (NOT_OFFERED.containsKey(key)) {
             require(!FLAG.parser().apply(text), NOT_OFFERED.get(key));
             return null;
         }
         return Long.toString(
                 switch (key) {
-                    case RETENTION_TIME -> retentionMs(text);
-                    case RETENTION_BYTES -> retention(StoreSettings.RETENTION_BYTES, text);
+                    case RETENTION_TIME -> timeMs(text);
+                    case TopicSettings.DELETE_RETENTION -> text.matches("\\d+") ? Long.parseLong(text) : timeMs(text);
+                    case RETENTION_BYTES ->
+                        StoreSettings.RETENTION_BYTES.parser().apply(text);
                     default -> BATCH_BYTES.parser().apply(text);
                 });
     }
 
-    private long retentionMs(String text) {
-        long timeNs = retention(StoreSettings.RETENTION_TIME, text);
-        if (timeNs == UNLIMITED) {
-            retention(StoreSettings.RETENTION_BYTES, "unlimited");
-            return UNLIMITED;
-        }
-        return Math.max(1, TimeUnit.NANOSECONDS.toMillis(timeNs));
-    }
-
-    private long retention(Setting<Long> limit, String text) {
-        long wanted = limit.parser().apply(text);
-        if (wanted > cluster.get(limit)) {
-            throw new IllegalArgumentException("the whole log has " + limit.key() + "="
-                    + cluster.values().get(limit.key())
-                    + ", and a topic cannot keep messages longer than the log yet. Ask for less, or raise the log's limit"
-                    + " with `weft admin settings`");
-        }
-        return wanted;
+    private static long timeMs(String text) {
+        long timeNs = StoreSettings.RETENTION_TIME.parser().apply(text);
+        return timeNs == UNLIMITED ? UNLIMITED : Math.max(1, TimeUnit.NANOSECONDS.toMillis(timeNs));
     }
 
     private static void require(boolean valid, String cause) {

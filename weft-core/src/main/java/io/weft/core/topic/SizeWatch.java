@@ -102,8 +102,7 @@ final class SizeWatch {
             Topic topic = asked.get(i);
             Answer answer = answers.get(i);
             long[] floors = answer.places().stream().mapToLong(Place::lastEnd).toArray();
-            if (IntStream.range(0, floors.length)
-                    .anyMatch(partition -> floors[partition] > Math.max(answer.start(), topic.floor(partition)))) {
+            if (IntStream.range(0, floors.length).anyMatch(partition -> floors[partition] > topic.floor(partition))) {
                 shrinks.add(new Shrink(
                         topic.name(), topic.created(), topic.settings().retentionBytes(), floors));
             }

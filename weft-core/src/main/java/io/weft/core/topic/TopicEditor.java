@@ -9,6 +9,7 @@ import io.weft.core.cluster.SettingsInForce;
 import io.weft.core.host.Settings;
 import io.weft.core.root.RootState;
 import io.weft.core.settings.KafkaSettings;
+import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.ViewChange;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.topic.Topic;
@@ -106,7 +107,7 @@ final class TopicEditor {
             return fitted(addPartitions(topic, add.partitions()));
         } else if (change instanceof TopicChange.Configure configure) {
             TopicSettings kept = configure.replace() ? TopicSettings.NONE : topic.settings();
-            return fitted(topic.withSettings(new SettingRules(settings).apply(kept, configure.settings())));
+            return fitted(topic.withSettings(SettingRules.apply(kept, configure.settings())));
         } else if (change instanceof TopicChange.RaiseFloors raise) {
             return raiseFloors(topic, raise);
         }
@@ -127,7 +128,7 @@ final class TopicEditor {
                 ? settings.get(KafkaSettings.PARTITIONS)
                 : create.partitions();
         checkPartitions(partitions, partitions);
-        TopicSettings own = new SettingRules(settings).apply(TopicSettings.NONE, create.settings());
+        TopicSettings own = SettingRules.apply(TopicSettings.NONE, create.settings());
         unless(
                 store.liveTopics() < settings.get(BrokerSettings.TOPICS_MAX),
                 Reason.FULL,
@@ -190,7 +191,7 @@ final class TopicEditor {
         long added = TopicStore.bytes(topic) - (before == null ? 0 : TopicStore.bytes(before));
         while (added > 0 && store.bytes() + added > MOST_BYTES) {
             unless(
-                    store.dropOldest(root.view().start()),
+                    store.dropOldest(ArchiveBounds.logStart(root.view())),
                     Reason.FULL,
                     "the table of topics is full: delete topics or their settings, and trim the log");
         }
@@ -201,7 +202,7 @@ final class TopicEditor {
         while (store.deletedTopics() >= MOST_DELETED_TOPICS
                 || store.deletedPartitions() + topic.partitions() > MOST_PARTITIONS_IN_ALL) {
             unless(
-                    store.dropOldest(root.view().start()),
+                    store.dropOldest(ArchiveBounds.logStart(root.view())),
                     Reason.FULL,
                     "too many deleted topics still have messages in the log: wait for retention, or run `weft admin trim`");
         }

@@ -27,6 +27,7 @@ import io.weft.protocol.wire.Tag;
 import io.weft.protocol.wire.Wire;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,7 @@ public final class TopicRegistry implements RootPart {
     private final OldTopicList old;
     private Supplier<@Nullable Failure> unsettled = () -> null;
     private BiFunction<String, Integer, long[]> earlierLosses = (topic, partitions) -> new long[0];
+    private BiConsumer<@Nullable Topic, Topic> observer = (before, after) -> {};
     private @Nullable TopicStore store;
 
     /** Takes over the names, and the entries of the listeners' group. Only the first counts. An old cluster may have stored no settings yet. */
@@ -97,6 +99,11 @@ public final class TopicRegistry implements RootPart {
     /** {@code ends} gives, for a topic and its number of partitions, one past the last message that each has lost before the adoption. */
     public void inheritLosses(BiFunction<String, Integer, long[]> ends) {
         earlierLosses = ends;
+    }
+
+    /** The listener gets a topic's record before and after each change, within the command that makes it. */
+    public void observe(BiConsumer<@Nullable Topic, Topic> listener) {
+        observer = listener;
     }
 
     /** By name, with the deleted ones. There are none before the adoption. */
@@ -155,7 +162,7 @@ public final class TopicRegistry implements RootPart {
         int version = in.readByte();
         MalformedException.require(version == NAMES_ONLY || version == WITH_RECORDS, "unknown version of the topics");
         old.set(version == NAMES_ONLY ? Wire.read(in, ListTopics.Names.class).topics() : List.of());
-        store = version == NAMES_ONLY ? null : new TopicStore(Wire.read(in, SavedTopics.class));
+        store = version == NAMES_ONLY ? null : new TopicStore(Wire.read(in, SavedTopics.class)).observedBy(observer);
     }
 
     private ListTopics.Names list(ListTopics query) {
@@ -172,7 +179,7 @@ public final class TopicRegistry implements RootPart {
 
     private Done adopt(AdoptTopics command) {
         if (store == null) {
-            TopicStore adopted = new TopicStore();
+            TopicStore adopted = new TopicStore().observedBy(observer);
             OldTopics.deletedHashes(command.entries).forEach(adopted::markUsed);
             for (Topic topic : OldTopics.of(old.all(), command.entries, command.defaultPartitions, root.end())) {
                 adopted.put(topic.withFloors(0, earlierLosses.apply(topic.name(), topic.partitions())));
@@ -207,8 +214,7 @@ public final class TopicRegistry implements RootPart {
         return store == null ? List.of() : store.withRetention();
     }
 
-    @Nullable
-    Topic find(String name) {
+    public @Nullable Topic find(String name) {
         return store().find(name);
     }
 

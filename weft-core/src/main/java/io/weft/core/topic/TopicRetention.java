@@ -4,10 +4,12 @@ import static io.weft.protocol.topic.TopicMessages.TOPICS_AT_ONCE;
 import static io.weft.protocol.topic.TopicSettings.UNLIMITED;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.core.cluster.SettingsInForce;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.Requests;
 import io.weft.core.root.RootPart;
 import io.weft.core.root.RootState;
+import io.weft.core.segment.StoreSettings;
 import io.weft.core.topic.AgeMarks.SavedMarks;
 import io.weft.core.view.Upgrade;
 import io.weft.protocol.topic.Topic;
@@ -21,7 +23,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Raises the floors of topics that keep less than the log does. That hides messages, and frees no space.
+ * Raises the floors of topics that have a retention of their own. That hides messages in the log, and lets the archive drop them.
  *
  * <p>As for the log, age is no time of day. Each leader advances a clock by its own monotonic one, while some topic has a
  * {@code retention.time}. So a message may be hidden late, but never early. Each command goes by the settings that it finds.
@@ -82,19 +84,24 @@ public final class TopicRetention implements RootPart {
     /** A command changes only so many topics, so that epochs are not held up. Those that are furthest behind go first. */
     private Done age(AgeTopics command) {
         marks.add(command.clockMs, command.end);
+        long logMs = logRetentionMs();
         TopicEditor editor = topics.editor();
         topics.withRetention().stream()
-                .filter(topic ->
-                        due(topic) > Math.max(topic.floor(), root.view().start()))
+                .filter(topic -> due(topic, logMs) > topic.floor())
                 .sorted(Comparator.comparingLong(Topic::version))
                 .limit(TOPICS_AT_ONCE)
                 .toList()
-                .forEach(topic -> editor.put(editor.raised(topic, due(topic), new long[0])));
+                .forEach(topic -> editor.put(editor.raised(topic, due(topic, logMs), new long[0])));
         return new Done();
     }
 
-    private long due(Topic topic) {
-        long due = marks.olderThan(topic.settings().retentionMs());
+    private long logRetentionMs() {
+        long retentionNs = SettingsInForce.of(root.view()).get(StoreSettings.RETENTION_TIME);
+        return retentionNs == UNLIMITED ? UNLIMITED : TimeUnit.NANOSECONDS.toMillis(retentionNs);
+    }
+
+    private long due(Topic topic, long logMs) {
+        long due = marks.olderThan(topic.settings().retentionMs(logMs));
         return due > topic.created() ? due : 0;
     }
 
@@ -126,8 +133,9 @@ public final class TopicRetention implements RootPart {
         /** A long gap between ticks is a pause, in which nobody could read. */
         void tick() {
             long nowNs = leadership.loop().nowNs();
+            long logMs = topics.withRetention().isEmpty() ? UNLIMITED : logRetentionMs();
             if (topics.withRetention().stream()
-                    .anyMatch(topic -> topic.settings().retentionMs() != UNLIMITED)) {
+                    .anyMatch(topic -> topic.settings().retentionMs(logMs) != UNLIMITED)) {
                 clockNs += Math.min(nowNs - tickedNs, 2 * TICK_NS);
                 leadership.submit(new AgeTopics(TimeUnit.NANOSECONDS.toMillis(clockNs), root.end()));
             }

@@ -17,6 +17,7 @@ import io.weft.core.settings.KafkaSettings;
 import io.weft.core.topic.TopicRegistry.AdoptTopics;
 import io.weft.core.topic.TopicRegistry.DeleteEmptyTopics;
 import io.weft.core.topic.TopicRegistry.EditTopics;
+import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.Upgrade;
 import io.weft.protocol.admin.DeleteTopics;
 import io.weft.protocol.batch.Topics;
@@ -101,7 +102,8 @@ public final class TopicRoutes {
                         .map(table::topic)
                         .filter(Objects::nonNull)
                         .filter(topic -> !request.onlyWithFloors()
-                                || topic.highestFloor() > cluster.view().start())
+                                || topic.highestFloor()
+                                        > (topic.settings().outlivesLog() ? 0 : ArchiveBounds.logStart(cluster.view())))
                         .toList())),
                 reply::fail);
     }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +49,7 @@ final class TopicStore {
     private long partitions;
     private long deletedPartitions;
     private long bytes;
+    private BiConsumer<@Nullable Topic, Topic> observer = (before, after) -> {};
 
     @Sized
     record SavedTopics(long version, long dropped, long[] usedNames, List<Topic> topics) {}
@@ -131,6 +133,12 @@ final class TopicStore {
             remove(before);
         }
         add(topic.withVersion(++version));
+        observer.accept(before, topic);
+    }
+
+    TopicStore observedBy(BiConsumer<@Nullable Topic, Topic> listener) {
+        observer = listener;
+        return this;
     }
 
     /** Drops the oldest deleted topic, unless it hides messages at or above {@code start}. Returns whether it did. */

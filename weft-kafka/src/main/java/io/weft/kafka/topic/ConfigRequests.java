@@ -156,7 +156,7 @@ public final class ConfigRequests {
         if (topic == null) {
             throw Errors.UNKNOWN_TOPIC_OR_PARTITION.exception("there is no topic " + name);
         }
-        return entries(TopicConfigs.defaults(cluster), TopicConfigs.own(cluster, topic.settings()));
+        return entries(TopicConfigs.defaults(cluster), TopicConfigs.own(topic.settings()));
     }
 
     private static OpType operation(byte id) {
@@ -172,12 +172,12 @@ public final class ConfigRequests {
                 "only a topic's settings can be changed here: see `weft admin settings`");
         Changes.checkAdmin(caller.principal(), resource.name);
         List<SettingText> settings = new ArrayList<>();
-        byName(edits, Edit::key).values().forEach(same -> settings.addAll(toWeft(only(same))));
+        byName(edits, Edit::key).values().forEach(same -> settings.addAll(toWeft(resource.name, only(same))));
         return new TopicChange.Configure(resource.name, settings, replace);
     }
 
-    /** The only list is the policy, and that is always {@code delete}. */
-    private List<SettingText> toWeft(Edit edit) {
+    /** The only list is the policy. */
+    private List<SettingText> toWeft(String name, Edit edit) {
         if (edit.operation == OpType.DELETE) {
             return TopicConfigs.toWeft(shared.get(), edit.key, null);
         }
@@ -186,10 +186,17 @@ public final class ConfigRequests {
                 edit.operation == OpType.SET || edit.key.equals(TopicConfigs.CLEANUP_POLICY),
                 Errors.INVALID_CONFIG,
                 edit.key + " is not a list");
-        check(
-                edit.operation != OpType.SUBTRACT || !String.valueOf(edit.value).contains("delete"),
-                Errors.INVALID_CONFIG,
-                "a topic cannot keep messages longer than the log yet, so its cleanup.policy has delete");
-        return edit.operation == OpType.SUBTRACT ? List.of() : TopicConfigs.toWeft(shared.get(), edit.key, edit.value);
+        String given = String.valueOf(edit.value);
+        List<SettingText> set = TopicConfigs.toWeft(shared.get(), edit.key, given);
+        Topic topic = table.topic(name);
+        if (edit.operation == OpType.SET || topic == null) {
+            return set;
+        }
+        String now = TopicConfigs.policyOf(topic.settings());
+        return TopicConfigs.toWeft(
+                shared.get(),
+                edit.key,
+                TopicConfigs.policy(
+                        part -> given.contains(part) ? edit.operation == OpType.APPEND : now.contains(part)));
     }
 }

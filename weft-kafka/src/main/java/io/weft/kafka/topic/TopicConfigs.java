@@ -17,12 +17,14 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Translates between Kafka's settings and a topic's. Retention and the largest batch are honoured. Those that hold in this cluster
+ * Translates between Kafka's settings and a topic's. Retention, compaction and the largest batch are honoured. Those that hold in this cluster
  * anyway are kept as they were given, and the rest are refused.
  */
 final class TopicConfigs {
@@ -36,8 +38,6 @@ final class TopicConfigs {
 
     /** What every topic does. A topic may ask for it. */
     private static final Map<String, String> FIXED = Map.of(
-            CLEANUP_POLICY,
-            "delete",
             "message.timestamp.type",
             "CreateTime",
             "message.timestamp.after.max.ms",
@@ -48,7 +48,7 @@ final class TopicConfigs {
             "false");
 
     /**
-     * Each with the values that Kafka takes, all of which hold: every batch is synced, and nothing is compacted or kept in Kafka's kind
+     * Each with the values that Kafka takes, all of which hold: every batch is synced, and nothing is kept in Kafka's kind
      * of file. Clients read any compression, so they cannot tell that there is none.
      */
     private static final Map<String, String> WITHOUT_EFFECT = withoutEffect();
@@ -67,7 +67,6 @@ final class TopicConfigs {
         Stream.of(
                         "flush.messages",
                         "flush.ms",
-                        "delete.retention.ms",
                         "min.compaction.lag.ms",
                         "max.compaction.lag.ms",
                         "compression.gzip.level",
@@ -93,23 +92,43 @@ final class TopicConfigs {
             throw Errors.INVALID_CONFIG.exception("Weft cannot keep to " + key + "=" + value + ": " + objection);
         } else if (key.equals(IN_SYNC)) {
             return List.of();
-        } else if (key.equals(CLEANUP_POLICY) && value.contains("compact")) {
-            return List.of(new SettingText("compact", "true"));
+        } else if (key.equals(CLEANUP_POLICY)) {
+            return List.of(
+                    new SettingText(TopicSettings.COMPACT, "" + value.contains("compact")),
+                    new SettingText(
+                            TopicSettings.KAFKA_POLICY,
+                            given == null ? TopicChange.DEFAULT_VALUE : policy(value::contains)));
         }
         String text = given == null ? TopicChange.DEFAULT_VALUE : value;
         return List.of(
                 switch (key) {
                     case RETENTION_MS -> new SettingText(RETENTION_TIME, given == null ? text : limit(value, "ms"));
                     case RETENTION_BYTES -> new SettingText(key, given == null ? text : limit(value, ""));
-                    case MAX_BATCH_BYTES -> new SettingText(key, text);
+                    case MAX_BATCH_BYTES, TopicSettings.DELETE_RETENTION -> new SettingText(key, text);
                     default -> new SettingText(KAFKA_PREFIX + key, text.replace("+", ""));
                 });
+    }
+
+    static String policyOf(TopicSettings settings) {
+        String implied = !settings.compact() ? "delete" : settings.limitsRetention() ? "compact,delete" : "compact";
+        return settings.toMap().getOrDefault(TopicSettings.KAFKA_POLICY, implied);
+    }
+
+    /** The policy that has the wanted parts. */
+    static String policy(Predicate<String> wanted) {
+        return Stream.of("compact", "delete").filter(wanted).collect(Collectors.joining(","));
     }
 
     private static boolean isKnown(String key) {
         return FIXED.containsKey(key)
                 || WITHOUT_EFFECT.containsKey(key)
-                || List.of(RETENTION_MS, RETENTION_BYTES, MAX_BATCH_BYTES, IN_SYNC)
+                || List.of(
+                                CLEANUP_POLICY,
+                                TopicSettings.DELETE_RETENTION,
+                                RETENTION_MS,
+                                RETENTION_BYTES,
+                                MAX_BATCH_BYTES,
+                                IN_SYNC)
                         .contains(key);
     }
 
@@ -122,6 +141,7 @@ final class TopicConfigs {
         return switch (key) {
             case CLEANUP_POLICY ->
                 value.matches("(delete|compact)(\\s*,\\s*(delete|compact))*") ? null : "give delete or compact";
+            case TopicSettings.DELETE_RETENTION -> value.matches("\\d{1,19}") ? null : "give a number";
             case RETENTION_MS, RETENTION_BYTES -> value.matches("-1|\\d{1,19}") ? null : "give a number, or -1";
             case MAX_BATCH_BYTES ->
                 isWithin(value, largest(cluster)) ? null : "give a number from 1 to " + largest(cluster);
@@ -139,21 +159,22 @@ final class TopicConfigs {
         configs.put("compression.type", "uncompressed");
         configs.put("unclean.leader.election.enable", "false");
         configs.put(IN_SYNC, "1");
+        configs.put(CLEANUP_POLICY, "delete");
+        configs.put(TopicSettings.DELETE_RETENTION, "" + TopicSettings.DEFAULT_DELETE_RETENTION_MS);
         configs.put(MAX_BATCH_BYTES, "" + largest(cluster));
         configs.put(RETENTION_MS, limit(retentionMs(cluster)));
         configs.put(RETENTION_BYTES, limit(cluster.retentionBytes()));
         return configs;
     }
 
-    /** A topic's own settings. The log's retention takes the place of one that it has fallen below. */
-    static SortedMap<String, String> own(SharedSettings cluster, TopicSettings settings) {
+    /** A topic's own settings. */
+    static SortedMap<String, String> own(TopicSettings settings) {
         SortedMap<String, String> configs = new TreeMap<>();
         settings.toMap().forEach((key, value) -> {
             switch (key) {
-                case RETENTION_TIME ->
-                    configs.put(RETENTION_MS, limit(Math.min(settings.retentionMs(), retentionMs(cluster))));
-                case RETENTION_BYTES ->
-                    configs.put(key, limit(Math.min(settings.retentionBytes(), cluster.retentionBytes())));
+                case TopicSettings.COMPACT -> configs.put(CLEANUP_POLICY, policyOf(settings));
+                case RETENTION_TIME -> configs.put(RETENTION_MS, limit(Long.parseLong(value)));
+                case RETENTION_BYTES -> configs.put(key, limit(Long.parseLong(value)));
                 default ->
                     configs.put(key.startsWith(KAFKA_PREFIX) ? key.substring(KAFKA_PREFIX.length()) : key, value);
             }

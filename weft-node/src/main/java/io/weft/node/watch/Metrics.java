@@ -92,6 +92,16 @@ public final class Metrics {
                     "weft.cluster.late.indexers",
                     Tags.empty(),
                     report.lateIndexers().size());
+            constant(registry, "weft.log.local.start", Tags.empty(), report.localStart());
+            Optional.ofNullable(report.archive()).ifPresent(archive -> {
+                constant(registry, "weft.archive.end", Tags.empty(), archive.end());
+                constant(registry, "weft.archive.bytes", Tags.empty(), archive.bytes());
+                constant(
+                        registry,
+                        "weft.archive.stuck",
+                        Tags.empty(),
+                        archive.problem().isEmpty() ? 0 : 1);
+            });
             constant(registry, "weft.log.end", Tags.empty(), report.end());
             constant(
                     registry, "weft.cluster.under.replicated.segments", Tags.empty(), report.underReplicatedSegments());

@@ -69,7 +69,21 @@ class SoundnessTest {
     private static Optional<Status.Report> report(
             int leader, boolean ready, List<Status.Node> nodes, long shortOfCopies, List<Integer> absentVoters) {
         return Optional.of(new Status.Report(
-                "test", 1, 1, leader, 0, 0, ready, "", nodes, List.of(), 0, shortOfCopies, absentVoters, List.of()));
+                "test",
+                1,
+                1,
+                leader,
+                0,
+                0,
+                ready,
+                "",
+                nodes,
+                List.of(),
+                0,
+                shortOfCopies,
+                absentVoters,
+                List.of(),
+                null));
     }
 
     private static List<Status.Node> nodes(int size, IntPredicate up, int voters) {

@@ -2,8 +2,10 @@ package io.weft.protocol.front;
 
 import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Sized;
 import io.weft.protocol.wire.Tag;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Asks any node how the cluster is. It answers from the moment that it listens, also while there is no leader. */
 @Tag(0x9432BC12)
@@ -33,7 +35,13 @@ public record Status() implements Request<Status.Report> {
             int wantedShards,
             long underReplicatedSegments,
             List<Integer> absentVoters,
-            @Added List<Integer> lateIndexers) {
+            @Added List<Integer> lateIndexers,
+            @Added @Nullable Archive archive) {
+        /** The first position on the brokers' disks. */
+        public long localStart() {
+            return archive == null ? start : archive.localStart;
+        }
+
         /**
          * Without a leader, releases before 0.3 say that no voter is absent and no segment is short of copies. This takes that back.
          * They may know no voter, so then the node that answered stands for them.
@@ -70,9 +78,20 @@ public record Status() implements Request<Status.Report> {
                     wantedShards,
                     shortOfCopies,
                     absent,
-                    lateIndexers);
+                    lateIndexers,
+                    archive);
         }
     }
+
+    /**
+     * How the archive is, if the cluster uses it.
+     *
+     * @param end it has all that it needs below this position, and no trim passes that unless it is forced
+     * @param bytes the size of its files
+     * @param problem why it has not got on for some seconds, or empty
+     */
+    @Sized
+    public record Archive(long localStart, long end, long bytes, String problem) {}
 
     /** A member. {@code segments} is how many still depend on it, and is counted only while it drains. */
     public record Node(

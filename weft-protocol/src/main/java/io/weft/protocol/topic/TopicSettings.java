@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The settings that a topic has been given, by key. The root has checked them, and stores times as milliseconds and sizes as bytes. */
 @Sized
@@ -26,6 +27,14 @@ public record TopicSettings(List<SettingText> values) {
     /** Begins the keys of Kafka's settings that change nothing here. They are kept, so that Kafka's tools see what they have set. */
     public static final String KAFKA_PREFIX = "kafka.";
 
+    /** For how long a compacted topic keeps a tombstone. */
+    public static final String DELETE_RETENTION = "delete.retention.ms";
+
+    /** As a Kafka client gave it. If it is {@code compact} alone, the topic's retention does not apply, as in Kafka. */
+    public static final String KAFKA_POLICY = KAFKA_PREFIX + "cleanup.policy";
+
+    public static final long DEFAULT_DELETE_RETENTION_MS = 86_400_000;
+
     /** The value of a limit that does not apply. */
     public static final long UNLIMITED = Long.MAX_VALUE;
 
@@ -43,11 +52,25 @@ public record TopicSettings(List<SettingText> values) {
     }
 
     public long retentionMs() {
-        return limit(RETENTION_TIME);
+        return retention(RETENTION_TIME);
+    }
+
+    /** The same, but a topic that has only a size limit keeps nothing for longer than the log does. */
+    public long retentionMs(long logRetentionMs) {
+        return compact() || find(RETENTION_TIME) != null ? retentionMs() : logRetentionMs;
+    }
+
+    /** Whether its own settings say what it keeps. The archive then holds whatever of that the log drops. */
+    public boolean outlivesLog() {
+        return compact() || find(RETENTION_TIME) != null || retentionBytes() != UNLIMITED;
+    }
+
+    public long deleteRetentionMs() {
+        return find(DELETE_RETENTION) == null ? DEFAULT_DELETE_RETENTION_MS : limit(DELETE_RETENTION);
     }
 
     public long retentionBytes() {
-        return limit(RETENTION_BYTES);
+        return retention(RETENTION_BYTES);
     }
 
     public boolean limitsRetention() {
@@ -62,12 +85,21 @@ public record TopicSettings(List<SettingText> values) {
         return limit(MAX_BATCH_BYTES);
     }
 
+    private long retention(String key) {
+        return COMPACT.equals(find(KAFKA_POLICY)) ? UNLIMITED : limit(key);
+    }
+
     private long limit(String key) {
+        String value = find(key);
+        return value == null ? UNLIMITED : Long.parseLong(value);
+    }
+
+    private @Nullable String find(String key) {
         for (SettingText value : values) {
             if (value.key().equals(key)) {
-                return Long.parseLong(value.value());
+                return value.value();
             }
         }
-        return UNLIMITED;
+        return null;
     }
 }

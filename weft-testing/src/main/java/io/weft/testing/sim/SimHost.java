@@ -4,8 +4,10 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.weft.core.host.BackgroundBudget;
 import io.weft.core.host.Disk;
+import io.weft.core.host.FileStore;
 import io.weft.core.host.Host;
 import io.weft.core.host.Settings;
+import io.weft.core.segment.StoreSettings;
 import io.weft.protocol.memory.MemoryBudget;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.HistoryGate;
@@ -86,6 +88,13 @@ public final class SimHost implements Host {
     @Override
     public Disk disk() {
         return machine.disk().folder("data");
+    }
+
+    @Override
+    public @Nullable FileStore objectStore(Loop loop) {
+        return settings().get(StoreSettings.ARCHIVE_URL).isEmpty()
+                ? null
+                : world.objectStore().on(loop);
     }
 
     @Override

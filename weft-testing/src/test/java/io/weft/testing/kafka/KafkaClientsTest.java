@@ -329,10 +329,10 @@ class KafkaClientsTest extends OnThreeListeners {
         try (Admin admin = cluster.admin();
                 KafkaProducer<String, String> producer = cluster.producer();
                 KafkaProducer<String, String> transactional = cluster.producer("transactional.id=t")) {
-            NewTopic compacted = new NewTopic("compacted", 1, (short) 1).configs(Map.of("cleanup.policy", "compact"));
+            NewTopic stamped =
+                    new NewTopic("stamped", 1, (short) 1).configs(Map.of("message.timestamp.type", "LogAppendTime"));
 
-            assertThatThrownBy(
-                            () -> admin.createTopics(List.of(compacted)).all().get())
+            assertThatThrownBy(() -> admin.createTopics(List.of(stamped)).all().get())
                     .hasCauseInstanceOf(InvalidConfigurationException.class);
             assertThatThrownBy(() -> cluster.create("taken", 3)).hasCauseInstanceOf(TopicExistsException.class);
             assertThatThrownBy(() ->
@@ -342,7 +342,7 @@ class KafkaClientsTest extends OnThreeListeners {
             assertThatThrownBy(() -> producer.send(new ProducerRecord<>("__weft_log", "v"))
                             .get())
                     .hasCauseInstanceOf(InvalidTopicException.class);
-            assertThat(admin.listTopics().names().get()).contains("taken").doesNotContain("compacted", "__weft_log");
+            assertThat(admin.listTopics().names().get()).contains("taken").doesNotContain("stamped", "__weft_log");
             assertThat(admin.describeTopics(List.of("taken"))
                             .allTopicNames()
                             .get()

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.client.Publisher;
+import io.weft.protocol.topic.TopicSettings;
 import io.weft.testing.process.Cli;
 import java.util.ArrayList;
 import java.util.List;
@@ -97,7 +98,8 @@ class KafkaTopicsTest extends OnThreeListeners {
         weft.run("topics set shared --partitions 3").expect(0);
         weft.run("topics set shared").expect(2);
         weft.run("topics create other --set retention.time").expect(2);
-        assertThat(weft.run("topics set shared compact=true").expect(1).err()).contains("does not compact");
+        assertThat(weft.run("topics set shared compact=perhaps").expect(1).err())
+                .contains("cannot set compact");
         try (Admin admin = cluster.admin()) {
             assertThat(admin.describeConfigs(List.of(topic))
                             .all()
@@ -148,17 +150,43 @@ class KafkaTopicsTest extends OnThreeListeners {
     }
 
     @Test
-    void aTopicThatExistsIsReportedBeforeItsSettingsAndNoErrorAdvisesDroppingCompaction() throws Exception {
+    void retentionAppliesToACompactedTopicOnlyWhileItsPolicyHasDelete() throws Exception {
         cluster.create("there", 1);
         try (Admin admin = cluster.admin()) {
             Map<String, KafkaFuture<Void>> answers = admin.createTopics(List.of(compacted("there"), compacted("state")))
                     .values();
 
             assertThatThrownBy(answers.get("there")::get).hasCauseInstanceOf(TopicExistsException.class);
-            assertThatThrownBy(answers.get("state")::get)
-                    .hasMessageContaining("would delete a key's last message")
-                    .hasMessageNotContaining("leave it out");
+            answers.get("state").get();
+            assertThat(alter(admin, AlterConfigOp.OpType.SET, "retention.ms", "60000"))
+                    .isEqualTo("compact true false");
+            assertThat(alter(admin, AlterConfigOp.OpType.APPEND, "cleanup.policy", "delete"))
+                    .isEqualTo("compact,delete true true");
+            assertThat(alter(admin, AlterConfigOp.OpType.SUBTRACT, "cleanup.policy", "compact"))
+                    .isEqualTo("delete false true");
         }
+    }
+
+    /** The policy afterwards, whether the topic is compacted, and whether it expires. */
+    private String alter(Admin admin, AlterConfigOp.OpType operation, String key, String value) throws Exception {
+        ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, "state");
+        admin.incrementalAlterConfigs(Map.of(topic, List.of(new AlterConfigOp(new ConfigEntry(key, value), operation))))
+                .all()
+                .get();
+        TopicSettings settings = cluster.weft
+                .admin()
+                .topics()
+                .records(List.of("state"))
+                .get()
+                .get(0)
+                .settings();
+        String policy = admin.describeConfigs(List.of(topic))
+                .all()
+                .get()
+                .get(topic)
+                .get("cleanup.policy")
+                .value();
+        return policy + " " + settings.compact() + " " + settings.limitsRetention();
     }
 
     @Test

@@ -9,6 +9,7 @@ import io.weft.client.TopicAdmin;
 import io.weft.client.TopicInfo;
 import io.weft.client.Weft;
 import io.weft.protocol.net.Principal;
+import io.weft.protocol.net.Principal.Right;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topic.TopicChange;
 import io.weft.testing.cluster.SimCluster;
@@ -95,11 +96,9 @@ class TopicChangesTest {
 
     @ParameterizedTest
     @CsvSource({
-        "retention.time, 8d, retention.time=7d",
-        "retention.time, unlimited, longer than the log",
-        "retention.bytes, 2GiB, retention.bytes=1GiB",
         "retention.time, 5, with its unit",
-        "compact, true, does not compact",
+        "compact, perhaps, cannot set compact",
+        "delete.retention.ms, -1, cannot set delete",
         "index.keys, true, does not index keys",
         "conditional, true, conditional publishing",
         "colour, red, settings are"

@@ -1,0 +1,395 @@
+package io.weft.core.archive;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.weft.core.archive.JobMessages.AskJob;
+import io.weft.core.archive.JobMessages.CommitJob;
+import io.weft.core.archive.JobMessages.Copied;
+import io.weft.core.archive.JobMessages.Enlist;
+import io.weft.core.archive.JobMessages.Expired;
+import io.weft.core.archive.JobMessages.Folded;
+import io.weft.core.archive.JobMessages.GrantLease;
+import io.weft.core.archive.JobMessages.JobInput;
+import io.weft.core.archive.JobMessages.JobResult;
+import io.weft.core.archive.JobMessages.KeepRecords;
+import io.weft.core.archive.JobMessages.MoveLogStart;
+import io.weft.core.archive.JobMessages.RenewLease;
+import io.weft.core.archive.JobMessages.Replaced;
+import io.weft.core.archive.JobMessages.RevokeLease;
+import io.weft.core.archive.JobMessages.Swept;
+import io.weft.core.catalog.Catalog;
+import io.weft.core.catalog.GivenUp;
+import io.weft.core.root.Leadership;
+import io.weft.core.root.Refusal;
+import io.weft.core.root.Requests;
+import io.weft.core.root.RootPart;
+import io.weft.core.root.RootState;
+import io.weft.core.topic.TopicRegistry;
+import io.weft.core.view.ArchiveBounds;
+import io.weft.core.view.Member;
+import io.weft.core.view.ViewChange;
+import io.weft.protocol.front.Status;
+import io.weft.protocol.topic.Topic;
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Sized;
+import io.weft.protocol.wire.Wire;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The root's part of the archive. It takes the results of jobs into the manifest, and says how far the log may be trimmed.
+ *
+ * <p>It keeps true that each series has all its messages up to its end, so copies are taken in the order of their ranges. A job is fenced
+ * as soon as something changes that it went by: a topic that its range would leave out, a tidied topic's settings, or the numbering of
+ * offsets.
+ */
+public final class ArchiveRegistry implements RootPart {
+    private static final int SWEPT_AT_ONCE = 1024;
+
+    final RootState root;
+    final Catalog catalog;
+    final TopicRegistry topics;
+    final KeptTopics kept = new KeptTopics();
+    final ManifestHead manifest;
+    final Leases leases;
+
+    /** With an object store, the whole log's files reach up to here. */
+    private long logEnd;
+
+    /** None of them ends below this position. */
+    private long logFirstEnd;
+
+    private long logBytes;
+    private boolean hasObjects;
+    private @Nullable JobPlanner planner;
+
+    @Sized
+    record Saved(
+            long logEnd,
+            long logFirstEnd,
+            long logBytes,
+            boolean hasObjects,
+            KeptTopics.SavedKept kept,
+            ManifestHead.SavedHead manifest,
+            Leases.SavedLeases leases) {}
+
+    public ArchiveRegistry(RootState root, Catalog catalog, TopicRegistry topics) {
+        this.root = root;
+        this.catalog = catalog;
+        this.topics = topics;
+        this.manifest = new ManifestHead(root, catalog);
+        this.leases = new Leases(root, catalog, manifest);
+        topics.observe(this::onTopic);
+    }
+
+    /** The brokers' disks hold nothing below this position that the archive still needs. */
+    public long trimLimit() {
+        return hasWholeLog() ? logEnd : kept.end();
+    }
+
+    /** From a recovery's command, before it cuts the segments. */
+    public void onRecovery(List<GivenUp.Cut> cuts) {
+        leases.fence(lease -> true);
+        manifest.onLost(cuts.stream()
+                .mapToLong(GivenUp.Cut::segment)
+                .filter(catalog::isOfArchive)
+                .toArray());
+    }
+
+    @Override
+    public String name() {
+        return "archive";
+    }
+
+    @Override
+    public void register(Requests requests) {
+        requests.command(Enlist.class, this::enlist);
+        requests.command(GrantLease.class, leases::grant);
+        requests.command(KeepRecords.class, leases::keep);
+        requests.command(CommitJob.class, this::commit);
+        requests.command(RevokeLease.class, this::revoke);
+        requests.command(MoveLogStart.class, command -> {
+            moveLogStart(Math.min(command.position(), reachableLogStart()));
+            return new Done();
+        });
+        requests.query(RenewLease.class, renew -> {
+            Leases.Lease lease = leases.running(renew.generation());
+            tellPlanner(told -> told.onRenewed(lease));
+            return new Done();
+        });
+        requests.query(AskJob.class, ask -> inputOf(leases.running(ask.generation())));
+        requests.query(Manifest.AskManifest.class, this::describe);
+    }
+
+    @Override
+    public void onMemberLost(Member lost) {
+        leases.onLost(lost.id());
+    }
+
+    /** Only a forced trim passes the limit. */
+    @Override
+    public void onTrimmed(long from, long to) {
+        if (to > trimLimit()) {
+            leases.fence(lease -> lease.task().kind().copies());
+            kept.update(topic -> topic.end() < to ? topic.reaching(to).withLoss(to) : topic);
+            logEnd = to;
+            moveLogStart(to);
+        }
+    }
+
+    @Override
+    public Status.@Nullable Archive archiveStatus() {
+        if (planner == null || !ArchiveBounds.in(root.view()).inUse()) {
+            return null;
+        }
+        long bytes = logBytes + kept.all().stream().mapToLong(KeptTopic::bytes).sum();
+        return new Status.Archive(root.view().start(), Math.min(root.end(), trimLimit()), bytes, planner.problem());
+    }
+
+    @Override
+    public void lead(Leadership leadership) {
+        planner = new JobPlanner(leadership, this);
+        leadership.onEnd(() -> planner = null);
+    }
+
+    @Override
+    public void save(ByteBuf out) {
+        Wire.write(
+                out,
+                Saved.class,
+                new Saved(logEnd, logFirstEnd, logBytes, hasObjects, kept.save(), manifest.save(), leases.save()));
+    }
+
+    @Override
+    public void load(ByteBuf in) {
+        Saved saved = Wire.read(in, Saved.class);
+        logEnd = saved.logEnd;
+        logFirstEnd = saved.logFirstEnd;
+        logBytes = saved.logBytes;
+        hasObjects = saved.hasObjects;
+        kept.load(saved.kept);
+        manifest.load(saved.manifest);
+        leases.load(saved.leases);
+    }
+
+    boolean hasWholeLog() {
+        return ArchiveBounds.in(root.view()).hasWholeLog();
+    }
+
+    /** Up to where a kind of copy is complete, or the largest long if it has nothing to copy. */
+    long copiedEnd(Task.Kind kind) {
+        if (kind == Task.Kind.COPY_LOG) {
+            return hasWholeLog() ? logEnd : Long.MAX_VALUE;
+        }
+        return kept.copiedBy(kind).mapToLong(KeptTopic::end).min().orElse(Long.MAX_VALUE);
+    }
+
+    /** With an object store: where the log may begin now. */
+    long reachableLogStart() {
+        return Math.min(
+                catalog.retention().dueWithoutSize(), Math.min(root.view().start(), kept.end()));
+    }
+
+    boolean isEmpty() {
+        return logBytes == 0 && kept.dropped().isEmpty() && kept.all().stream().allMatch(topic -> topic.bytes() == 0);
+    }
+
+    boolean hasExpiredLogFiles() {
+        return logBytes > 0 && logFirstEnd <= ArchiveBounds.logStart(root.view());
+    }
+
+    private void onTopic(@Nullable Topic before, Topic topic) {
+        KeptTopic old = kept.find(topic.name());
+        boolean isKept = !topic.isDeleted() && topic.settings().outlivesLog();
+        if (old != null && (!isKept || before == null || !before.settings().equals(topic.settings()))) {
+            leases.fence(lease -> lease.task().series() == old.series());
+        }
+        if (!isKept) {
+            Optional.ofNullable(old).ifPresent(kept::drop);
+            return;
+        }
+        KeptTopic next = (old != null ? old : kept.begin(topic, ArchiveBounds.logStart(root.view())))
+                .withCompact(topic.settings().compact())
+                .reaching(topic.lowestFloor());
+        kept.put(next);
+        if (old == null || old.copiedBy() != next.copiedBy()) {
+            leases.fence(lease ->
+                    lease.task().kind() == next.copiedBy() && lease.task().to() > next.end());
+            if (!ArchiveBounds.in(root.view()).inUse()) {
+                root.change(ViewChange.FactSet.of(new ArchiveBounds(true, "", 0)));
+            }
+        }
+    }
+
+    /** The first store that a node names is the cluster's. Until a file is in it, it gives way once no archiver names it, so a typing error can be mended. */
+    private Done enlist(Enlist archiver) {
+        if (!root.view().isUp(archiver.node(), archiver.incarnation())) {
+            throw new Refusal(Failure.Code.FENCED, "the archiver has been declared dead");
+        }
+        leases.enlist(archiver);
+        String url = ArchiveBounds.in(root.view()).url();
+        List<String> named = leases.archivers().stream()
+                .map(Enlist::url)
+                .filter(each -> !each.isEmpty())
+                .toList();
+        String next = hasObjects || named.contains(url) ? url : named.isEmpty() ? "" : named.get(0);
+        if (!next.equals(url)) {
+            leases.fence(lease -> true);
+            manifest.garbage().clear();
+            logEnd = root.view().start();
+            root.change(ViewChange.FactSet.of(new ArchiveBounds(true, next, logEnd)));
+        }
+        return new Done();
+    }
+
+    private Done commit(CommitJob command) {
+        Leases.Lease lease = leases.running(command.generation());
+        JobResult result = command.result();
+        tellPlanner(told -> told.onDone(lease.task(), result));
+        if (result instanceof Copied copied) {
+            leases.park(lease, copied);
+            takeCopies(lease.task().kind());
+        } else if (result instanceof Replaced replaced) {
+            end(lease, replaced.added().stream().map(FileEntry::stored).toList());
+            remove(replaced.removed());
+            replaced.added().forEach(manifest::add);
+            kept.put(requireNonNull(kept.find(lease.task().series())).with(replaced.tidied()));
+        } else if (result instanceof Expired expired) {
+            end(lease, List.of());
+            onExpired(lease.task(), expired);
+        } else if (result instanceof Folded folded) {
+            end(lease, folded.pages());
+            manifest.onFolded(folded);
+            folded.tree().losses().forEach(this::noteLoss);
+        } else if (result instanceof Swept swept) {
+            end(lease, List.of());
+            swept.garbage().forEach(manifest.garbage()::remove);
+        }
+        return new Done();
+    }
+
+    private void end(Leases.Lease lease, List<StoredFile> stored) {
+        hasObjects |= lease.usesObjectStore() && !stored.isEmpty();
+        leases.commit(lease, stored.stream());
+    }
+
+    private void takeCopies(Task.Kind kind) {
+        for (Leases.Lease lease : leases.of(kind)) {
+            Copied copied = lease.copied();
+            if (copied == null || lease.task().from() > copiedEnd(kind)) {
+                return;
+            }
+            end(lease, copied.files().stream().map(FileEntry::stored).toList());
+            copied.files().forEach(file -> take(file, kind));
+            kept.update(topic -> topic.copiedBy() == kind ? topic.reaching(copied.to()) : topic);
+            logEnd = kind == Task.Kind.COPY_LOG ? copied.to() : logEnd;
+        }
+    }
+
+    private void take(FileEntry file, Task.Kind kind) {
+        KeptTopic topic = kept.find(file.series());
+        if (kind == Task.Kind.COPY_LOG) {
+            logBytes += file.info().bytes();
+        } else if (topic != null && topic.copiedBy() == kind) {
+            kept.put(topic.withFile(file.info().bytes()));
+        } else {
+            manifest.free(file.stored());
+            return;
+        }
+        manifest.add(file);
+    }
+
+    private void remove(List<FileEntry> files) {
+        boolean isFolding = !leases.of(Task.Kind.FOLD).isEmpty();
+        files.forEach(file -> manifest.remove(file, isFolding));
+    }
+
+    private void onExpired(Task task, Expired expired) {
+        remove(expired.removed());
+        if (task.series() == FileEntry.WHOLE_LOG) {
+            logBytes -= FileEntry.bytesOf(expired.removed());
+            logFirstEnd = expired.firstEnd() == 0 ? task.to() + 1 : expired.firstEnd();
+        } else if (expired.firstEnd() == 0) {
+            kept.dropped().remove(task.series());
+        }
+    }
+
+    private void noteLoss(ManifestTree.Loss loss) {
+        FileEntry.Key last = loss.last();
+        kept.update(topic -> topic.series() < loss.firstSeries() || topic.series() > last.series()
+                ? topic
+                : topic.withLoss(topic.series() == last.series() ? last.to() : topic.end()));
+    }
+
+    private Done revoke(RevokeLease command) {
+        Predicate<Leases.Lease> named = lease -> lease.generation() == command.generation();
+        leases.all().stream()
+                .filter(named.and(Leases.Lease::isRunning))
+                .forEach(lease -> tellPlanner(told -> told.onFailed(lease, command.cause())));
+        leases.fence(named);
+        return new Done();
+    }
+
+    private void moveLogStart(long position) {
+        ArchiveBounds bounds = ArchiveBounds.in(root.view());
+        if (bounds.hasWholeLog() && position > bounds.start()) {
+            root.change(ViewChange.FactSet.of(new ArchiveBounds(true, bounds.url(), position)));
+        }
+    }
+
+    /** A task may have been overtaken between its planning and its lease. */
+    private JobInput inputOf(Leases.Lease lease) {
+        Task task = lease.task();
+        Task.Kind kind = task.kind();
+        KeptTopic own = kept.find(task.series());
+        if ((kind == Task.Kind.TIDY && own == null) || (kind == Task.Kind.COPY_LOG && task.from() < copiedEnd(kind))) {
+            throw new Refusal(Failure.Code.FENCED, "the archiver's task is out of date");
+        }
+        return new JobInput(
+                task,
+                root.wallMs(),
+                lease.prefix(),
+                lease.usesObjectStore(),
+                own != null
+                        ? List.of(own)
+                        : kept.copiedBy(kind)
+                                .filter(topic -> topic.end() < task.to())
+                                .toList(),
+                manifest.version(series -> kind == Task.Kind.FOLD || (!kind.copies() && series == task.series())),
+                manifest.lostSegments(),
+                manifest.garbage().stream()
+                        .filter(file -> kind == Task.Kind.SWEEP && file.dueMs() <= root.wallMs())
+                        .limit(SWEPT_AT_ONCE)
+                        .toList());
+    }
+
+    private Manifest.State describe(Manifest.AskManifest ask) {
+        List<KeptTopic> named = ask.topics().stream()
+                .distinct()
+                .flatMap(name -> Stream.ofNullable(kept.find(name)))
+                .toList();
+        LongSet series = LongOpenHashSet.toSet(named.stream().mapToLong(KeptTopic::series));
+        series.add(FileEntry.WHOLE_LOG);
+        return new Manifest.State(
+                manifest.version(series::contains),
+                ArchiveBounds.logStart(root.view()),
+                hasWholeLog() ? logEnd : 0,
+                root.view().start(),
+                named);
+    }
+
+    /** What the planner learns is no part of the replicated state. */
+    private void tellPlanner(Consumer<JobPlanner> news) {
+        if (planner != null) {
+            news.accept(planner);
+        }
+    }
+}

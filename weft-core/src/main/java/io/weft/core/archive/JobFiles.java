@@ -1,0 +1,71 @@
+package io.weft.core.archive;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.micrometer.core.instrument.Counter;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.weft.core.archive.JobMessages.JobInput;
+import io.weft.core.archive.file.FileWriter;
+import io.weft.protocol.record.Records;
+import io.weft.protocol.segment.RecordRef;
+import io.weft.protocol.wire.Wire;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Stores a job's files and pages, one at a time, and reads each back before it counts. */
+final class JobFiles {
+    private final Job job;
+    private final JobInput input;
+    private final Counter writtenBytes;
+    private @Nullable SegmentSink segments;
+    private int stored;
+
+    JobFiles(Job job, JobInput input) {
+        this.job = job;
+        this.input = input;
+        this.writtenBytes = job.worker.host().metrics().counter("weft.archive.written.bytes");
+    }
+
+    /** Takes over the bytes. */
+    CompletableFuture<FileEntry> store(long series, FileWriter.Written file) {
+        long[] topics = TopicFilter.of(
+                series == FileEntry.WHOLE_LOG ? List.copyOf(file.after().keySet()) : List.of());
+        return put(file.bytes()).thenCompose(place -> {
+            FileEntry entry = new FileEntry(series, file.info(), place, topics);
+            return job.open(entry).check().thenApply(checked -> entry);
+        });
+    }
+
+    CompletableFuture<ManifestTree.Link> store(ManifestTree.Page page) {
+        ByteBuf bytes = Unpooled.wrappedBuffer(Wire.toBytes(ManifestTree.Page.class, page));
+        int length = bytes.readableBytes();
+        int crc = new Records().crc(bytes, 0, length);
+        return put(bytes)
+                .thenApply(place -> page.linkAt(place, length, crc))
+                .thenCompose(link -> job.worker.manifest().page(link).thenApply(checked -> link));
+    }
+
+    private CompletableFuture<StoredFile> put(ByteBuf bytes) {
+        String name = input.prefix() + stored++;
+        writtenBytes.increment(bytes.readableBytes());
+        return completedFuture(bytes)
+                .thenCompose(borrowed -> put(name, borrowed))
+                .whenComplete((runs, thrown) -> bytes.release())
+                .thenApply(runs -> new StoredFile(name, runs));
+    }
+
+    private CompletableFuture<List<RecordRef>> put(String name, ByteBuf borrowed) {
+        job.noteProgress();
+        if (input.usesObjectStore()) {
+            return job.worker
+                    .manifest()
+                    .objectStore()
+                    .thenCompose(store -> store.put(name, borrowed.retain()))
+                    .thenApply(done -> List.of());
+        }
+        segments = segments == null ? new SegmentSink(job) : segments;
+        return segments.put(borrowed);
+    }
+}

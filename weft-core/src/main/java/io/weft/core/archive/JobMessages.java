@@ -1,0 +1,105 @@
+package io.weft.core.archive;
+
+import io.weft.core.view.Upgrade;
+import io.weft.protocol.segment.RecordRef;
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Sized;
+import io.weft.protocol.wire.Tag;
+import java.util.List;
+
+/** What archivers and the root say to each other. Each request may arrive late, or more than once. */
+final class JobMessages {
+    private JobMessages() {}
+
+    /**
+     * A node offers to run jobs for as long as its incarnation lasts.
+     *
+     * @param hasRole false for a sequencer that only stands in while no archiver is up
+     * @param url its object store's, or empty
+     */
+    @Sized
+    @Tag(0x41C4B010)
+    record Enlist(int node, long incarnation, boolean hasRole, String url) implements Request<Done>, Upgrade.Format4 {}
+
+    @Sized
+    record Assignment(long generation, int node, int slot) {}
+
+    /** The view's fact that lists the running jobs. */
+    @Tag(0x41C4B011)
+    record Assignments(List<Assignment> running) {}
+
+    /** The leader's command. It is void unless its generation is the next, so a task is leased in the order of its planning. */
+    @Tag(0x41C4B012)
+    record GrantLease(Assignment assignment, Task task) implements Request<Done>, Upgrade.Format4 {}
+
+    /** Fences a generation, and frees what it has stored. */
+    @Tag(0x41C4B013)
+    record RevokeLease(long generation, Failure cause) implements Request<Done>, Upgrade.Format4 {}
+
+    /** Tells the leader that a job is still at work. */
+    @Tag(0x41C4B014)
+    record RenewLease(long generation) implements Request<Done> {}
+
+    @Tag(0x41C4B015)
+    record AskJob(long generation) implements Request<JobInput> {}
+
+    /**
+     * What a task needs of the root's state.
+     *
+     * @param wallMs the root's time of day
+     * @param prefix begins the names of its files
+     * @param lostSegments those that a recovery gave up, and the manifest may still refer to
+     */
+    record JobInput(
+            Task task,
+            long wallMs,
+            String prefix,
+            boolean usesObjectStore,
+            List<KeptTopic> topics,
+            ManifestTree.Version manifest,
+            long[] lostSegments,
+            List<Unlisted> garbage) {}
+
+    /** A file of the object store that nothing refers to, or all whose names have a prefix. It may go once the time of day is {@code dueMs}. */
+    @Sized
+    record Unlisted(String name, boolean isPrefix, long dueMs) {}
+
+    /** Refers to records that a job has stored, before their segments close. It fails as {@code NOT_FOUND} if one has. */
+    @Tag(0x41C4B016)
+    record KeepRecords(long generation, List<RecordRef> runs) implements Request<Done>, Upgrade.Format4 {}
+
+    /** Ends a job whose files are stored and have been read back. */
+    @Tag(0x41C4B017)
+    record CommitJob(long generation, JobResult result) implements Request<Done>, Upgrade.Format4 {}
+
+    /** With an object store: moves the log's start towards a position, as far as that is due and kept topics have been copied. */
+    @Tag(0x41C4B018)
+    record MoveLogStart(long position) implements Request<Done>, Upgrade.Format4 {}
+
+    sealed interface JobResult {}
+
+    /** The job may have stopped short of its task's end, at {@code to}. */
+    @Sized
+    @Tag(0x41C4B020)
+    record Copied(long to, List<FileEntry> files) implements JobResult {}
+
+    @Sized
+    @Tag(0x41C4B021)
+    record Replaced(List<FileEntry> removed, List<FileEntry> added, KeptTopic.Tidied tidied) implements JobResult {}
+
+    /** {@code firstEnd} is that of the first file that is left, or 0. */
+    @Sized
+    @Tag(0x41C4B022)
+    record Expired(List<FileEntry> removed, long firstEnd) implements JobResult {}
+
+    /** The tree has the edits up to {@code lastEdit}. */
+    @Sized
+    @Tag(0x41C4B023)
+    record Folded(long lastEdit, ManifestTree.Updated tree, List<StoredFile> pages) implements JobResult {}
+
+    @Sized
+    @Tag(0x41C4B024)
+    record Swept(List<Unlisted> garbage) implements JobResult {}
+}

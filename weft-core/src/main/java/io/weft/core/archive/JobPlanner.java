@@ -1,0 +1,310 @@
+package io.weft.core.archive;
+
+import static java.util.Objects.requireNonNull;
+
+import io.weft.core.archive.JobMessages.Assignment;
+import io.weft.core.archive.JobMessages.Copied;
+import io.weft.core.archive.JobMessages.Enlist;
+import io.weft.core.archive.JobMessages.GrantLease;
+import io.weft.core.archive.JobMessages.JobResult;
+import io.weft.core.archive.JobMessages.MoveLogStart;
+import io.weft.core.archive.JobMessages.RevokeLease;
+import io.weft.core.root.Leadership;
+import io.weft.core.view.ArchiveBounds;
+import io.weft.core.view.ClusterView;
+import io.weft.protocol.net.Backoff;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Request;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The leader's work for the archive: it finds what is due, and leases it to an archiver with a free slot, one command at a time. A job
+ * that fails or falls silent is revoked, and its task is simply due again.
+ */
+final class JobPlanner {
+    /** With so many edits in the root, they are folded into the tree. */
+    private static final int FOLDED_EDITS = 256;
+
+    /** With so many edits, or files to delete, nothing begins that would add more. */
+    private static final int MOST_EDITS = 4 * FOLDED_EDITS;
+
+    private static final int MOST_GARBAGE = 2048;
+    private static final int TOPICS_IN_A_TICK = 256;
+    private static final Logger LOG = LoggerFactory.getLogger(JobPlanner.class);
+    private static final long TICK_NS = Archiver.TICK_NS / 20;
+    private static final long SILENCE_NS = 10 * Archiver.TICK_NS;
+
+    /** Trouble shows in the status once it has lasted this long. */
+    private static final long PATIENCE_NS = 5 * Archiver.TICK_NS;
+
+    private static final Failure SILENT = new Failure(Failure.Code.UNREACHABLE, "it has stopped answering");
+    private static final Failure OUTDATED = new Failure(Failure.Code.FENCED, "its range must be copied again");
+
+    private final Leadership leadership;
+    private final Loop loop;
+    private final ArchiveRegistry archive;
+    private final Map<Task.Kind, RangeCutter> cutters = new EnumMap<>(Task.Kind.class);
+    private final Map<Long, Long> heardNs = new HashMap<>();
+    private final Map<Subject, Trouble> troubles = new LinkedHashMap<>();
+    private long tidiedSeries;
+    private long staffedNs;
+    private boolean waiting;
+
+    /** One topic's trouble holds up no other. */
+    private record Subject(Task.Kind kind, long series) {
+        static Subject of(Task task) {
+            return new Subject(task.kind(), task.series());
+        }
+    }
+
+    /** The failures since a subject's last success. */
+    private record Trouble(long sinceNs, long retryNs, Backoff backoff, Failure cause) {}
+
+    JobPlanner(Leadership leadership, ArchiveRegistry archive) {
+        this.leadership = leadership;
+        this.loop = leadership.loop();
+        this.archive = archive;
+        this.staffedNs = loop.nowNs();
+        Arrays.stream(Task.Kind.values())
+                .filter(Task.Kind::copies)
+                .forEach(kind -> cutters.put(kind, new RangeCutter(loop, archive, kind)));
+        leadership.every(TICK_NS, this::plan);
+    }
+
+    /** Why the archive does not get on, for people, or empty. */
+    String problem() {
+        if (loop.nowNs() - staffedNs > PATIENCE_NS) {
+            String url = ArchiveBounds.in(archive.root.view()).url();
+            return "no archiver is up" + (url.isEmpty() ? "" : " that has archive.url=" + url) + ": start one";
+        }
+        return troubles.values().stream()
+                .filter(trouble -> loop.nowNs() - trouble.sinceNs > PATIENCE_NS)
+                .map(trouble -> trouble.cause.message())
+                .findFirst()
+                .orElse("");
+    }
+
+    void onRenewed(Leases.Lease lease) {
+        heardNs.put(lease.generation(), loop.nowNs());
+    }
+
+    void onDone(Task task, JobResult result) {
+        // A later range's success says nothing about the one that holds it up.
+        if (!task.kind().copies() || task.from() <= archive.copiedEnd(task.kind())) {
+            troubles.remove(Subject.of(task));
+        }
+        if (result instanceof Copied copied) {
+            requireNonNull(cutters.get(task.kind()))
+                    .onCopied(copied.to() - task.from(), FileEntry.bytesOf(copied.files()));
+        }
+        loop.execute(this::plan);
+    }
+
+    void onFailed(Leases.Lease lease, Failure cause) {
+        if (cause.code() == Failure.Code.FENCED) {
+            return;
+        }
+        Task task = lease.task();
+        Trouble last = troubles.get(Subject.of(task));
+        Backoff backoff = last == null ? new Backoff(TICK_NS, PATIENCE_NS) : last.backoff;
+        Failure named = new Failure(
+                cause.code(), "the archiver on node " + lease.assignment().node() + " has failed: " + cause.message());
+        troubles.put(
+                Subject.of(task),
+                new Trouble(
+                        last == null ? loop.nowNs() : last.sinceNs,
+                        loop.nowNs() + backoff.nextNs(loop.random()),
+                        backoff,
+                        named));
+        if (last == null) {
+            LOG.warn("A job of the archive will be tried again, since {}", named.message());
+        }
+        if (cause.code() == Failure.Code.FULL && task.kind().copies()) {
+            requireNonNull(cutters.get(task.kind())).onFull(task);
+        }
+    }
+
+    private void plan() {
+        if (!ArchiveBounds.in(archive.root.view()).inUse()) {
+            staffedNs = loop.nowNs();
+            return;
+        }
+        List<Integer> nodes = archivers();
+        staffedNs = nodes.isEmpty() ? staffedNs : loop.nowNs();
+        if (!waiting && leadership.isActive()) {
+            revocation().or(this::logStart).or(() -> grant(nodes)).ifPresent(this::submit);
+        }
+    }
+
+    private void submit(Request<Done> command) {
+        long generation = archive.leases.nextGeneration();
+        waiting = true;
+        leadership.submit(
+                command,
+                done -> {
+                    waiting = false;
+                    if (archive.leases.nextGeneration() > generation) {
+                        loop.execute(this::plan);
+                    }
+                },
+                failure -> waiting = false);
+    }
+
+    private Optional<Request<Done>> revocation() {
+        List<Leases.Lease> leases = archive.leases.all();
+        heardNs.keySet().retainAll(leases.stream().map(Leases.Lease::generation).collect(Collectors.toSet()));
+        // Work that has not been tried again for so long is no longer due.
+        troubles.entrySet()
+                .removeIf(entry -> loop.nowNs() - entry.getValue().retryNs > PATIENCE_NS / 2
+                        && leases.stream()
+                                .noneMatch(lease -> Subject.of(lease.task()).equals(entry.getKey())));
+        for (Leases.Lease lease : leases) {
+            if (lease.isRunning()
+                    ? loop.nowNs() - heardNs.computeIfAbsent(lease.generation(), key -> loop.nowNs()) > SILENCE_NS
+                    : isInTheWay(lease)) {
+                return Optional.of(new RevokeLease(lease.generation(), lease.isRunning() ? SILENT : OUTDATED));
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** A finished copy may take the room that the one before it needs, or wait for one that rising floors have made needless. */
+    private boolean isInTheWay(Leases.Lease parked) {
+        Task task = parked.task();
+        Trouble trouble = troubles.get(Subject.of(task));
+        return (trouble != null && trouble.cause.code() == Failure.Code.FULL)
+                || (archive.leases.of(task.kind()).get(0).generation() == parked.generation()
+                        && task.from() <= archive.copiedEnd(task.kind()));
+    }
+
+    private Optional<Request<Done>> logStart() {
+        long position = archive.hasWholeLog() ? archive.reachableLogStart() : 0;
+        return position > ArchiveBounds.logStart(archive.root.view())
+                ? Optional.of(new MoveLogStart(position))
+                : Optional.empty();
+    }
+
+    /** Kinds take turns at going first, since they share slots. */
+    private Optional<Request<Done>> grant(List<Integer> nodes) {
+        List<Task.Kind> kinds = Arrays.asList(Task.Kind.values());
+        Collections.rotate(kinds, loop.random().nextInt(kinds.size()));
+        for (Task.Kind kind : kinds) {
+            Optional<Request<Done>> grant = freeSlot(kind, nodes)
+                    .flatMap(slot ->
+                            due(kind).filter(this::mayBegin).findFirst().map(task -> new GrantLease(slot, task)));
+            if (grant.isPresent()) {
+                return grant;
+            }
+        }
+        return Optional.empty();
+    }
+
+    private Stream<Task> due(Task.Kind kind) {
+        ManifestHead manifest = archive.manifest;
+        boolean hasRoom =
+                manifest.garbage().size() < MOST_GARBAGE && (kind == Task.Kind.FOLD || manifest.edits() < MOST_EDITS);
+        if (!hasRoom && kind != Task.Kind.SWEEP) {
+            return Stream.empty();
+        }
+        return switch (kind) {
+            case COPY_LOG, COPY_RETAINED, COPY_COMPACTED -> requireNonNull(cutters.get(kind)).next().stream();
+            case TIDY -> untidy().stream();
+            case EXPIRE ->
+                Stream.concat(
+                        when(
+                                archive.hasExpiredLogFiles(),
+                                new Task(kind, FileEntry.WHOLE_LOG, 0, ArchiveBounds.logStart(archive.root.view()))),
+                        archive.kept.dropped().stream().map(series -> new Task(kind, series, 0, Long.MAX_VALUE)));
+            case FOLD ->
+                when(
+                        manifest.edits() >= FOLDED_EDITS
+                                || (manifest.edits() > 0 && archive.isEmpty())
+                                || manifest.lostSegments().length > 0,
+                        Task.of(kind));
+            case SWEEP -> when(manifest.garbage().stream().anyMatch(file -> file.dueMs() <= wallMs()), Task.of(kind));
+        };
+    }
+
+    /** What the root's clock will show once a lease is granted. */
+    private long wallMs() {
+        return Math.max(loop.wallMs(), archive.root.wallMs());
+    }
+
+    private static Stream<Task> when(boolean isDue, Task task) {
+        return isDue ? Stream.of(task) : Stream.empty();
+    }
+
+    /** It goes round the topics, a few in each tick. */
+    private Optional<Task> untidy() {
+        List<KeptTopic> next =
+                archive.kept.after(tidiedSeries).limit(TOPICS_IN_A_TICK).toList();
+        for (KeptTopic kept : next) {
+            tidiedSeries = kept.series();
+            Task task = new Task(Task.Kind.TIDY, kept.series(), 0, 0);
+            if (new TidyRules(requireNonNull(archive.topics.find(kept.name())), kept, wallMs()).isDue()
+                    && mayBegin(task)) {
+                return Optional.of(task);
+            }
+        }
+        tidiedSeries = next.size() < TOPICS_IN_A_TICK ? 0 : tidiedSeries;
+        return Optional.empty();
+    }
+
+    /** A subject in trouble has one job at a time. */
+    private boolean mayBegin(Task task) {
+        Trouble trouble = troubles.get(Subject.of(task));
+        return (trouble == null || loop.nowNs() - trouble.retryNs >= 0)
+                && archive.leases.of(task.kind()).stream()
+                        .noneMatch(lease -> lease.task().overlaps(task)
+                                || (trouble != null
+                                        && lease.isRunning()
+                                        && lease.task().series() == task.series()));
+    }
+
+    private List<Integer> archivers() {
+        ClusterView view = archive.root.view();
+        String url = ArchiveBounds.in(view).url();
+        List<Enlist> fit = archive.leases.archivers().stream()
+                .filter(archiver -> archiver.url().equals(url)
+                        && !requireNonNull(view.members().get(archiver.node())).draining())
+                .toList();
+        boolean anyHasRole = fit.stream().anyMatch(Enlist::hasRole);
+        return fit.stream()
+                .filter(archiver -> archiver.hasRole() == anyHasRole)
+                .map(Enlist::node)
+                .toList();
+    }
+
+    private Optional<Assignment> freeSlot(Task.Kind kind, List<Integer> nodes) {
+        for (int slot = kind.firstSlot; slot < kind.endSlot; slot++) {
+            Set<Integer> free = new TreeSet<>(nodes);
+            for (Leases.Lease lease : archive.leases.all()) {
+                if (lease.isRunning() && lease.assignment().slot() == slot) {
+                    free.remove(lease.assignment().node());
+                }
+            }
+            if (!free.isEmpty()) {
+                return Optional.of(new Assignment(
+                        archive.leases.nextGeneration(),
+                        List.copyOf(free).get(loop.random().nextInt(free.size())),
+                        slot));
+            }
+        }
+        return Optional.empty();
+    }
+}

@@ -1,0 +1,93 @@
+package io.weft.core.archive;
+
+import io.weft.protocol.wire.Sized;
+
+/**
+ * The root's record of a topic that {@linkplain TopicSettings#outlivesLog outlives the log}, and so has files of its own.
+ *
+ * @param series its files' in the manifest. No number is used twice
+ * @param from its files have all that it keeps from this position
+ * @param end up to this one, which is never below the log's start
+ * @param lostTo a forced trim or a recovery may have lost messages below this position
+ * @param copiedFiles how many files have ever been copied from the log
+ * @param copiedBytes and their size
+ */
+@Sized
+public record KeptTopic(
+        String name,
+        long series,
+        boolean compact,
+        long from,
+        long end,
+        long lostTo,
+        long copiedFiles,
+        long copiedBytes,
+        Tidied tidied) {
+    /**
+     * How the last {@link TidyJob} left the files.
+     *
+     * @param firstEnd no file ends below this position
+     * @param smallFrom no file below this position is worth joining with later ones
+     * @param seenFiles the topic's {@code copiedFiles} then
+     * @param freedBytes by how much all such jobs have shrunk the files
+     */
+    @Sized
+    public record Tidied(long firstEnd, long smallFrom, long seenFiles, long freedBytes, Cleaned cleaned) {
+        static final Tidied NEVER = new Tidied(1, 0, 0, 0, new Cleaned(0, 0, 0, 0, 0, 0, 0));
+    }
+
+    /**
+     * The last time that files were rewritten from the first on, to drop messages.
+     *
+     * @param seenBytes the topic's {@code copiedBytes} when that last got through all files
+     * @param floorsHash it tells whether a floor has risen since
+     * @param cleanTo below this position no key repeats
+     * @param tombstonesFrom below this position tombstones have been dropped
+     * @param agingTo if not 0, the tombstones below this position have been their keys' only messages since {@code agingSinceMs}
+     */
+    @Sized
+    public record Cleaned(
+            long wallMs,
+            long seenBytes,
+            long floorsHash,
+            long cleanTo,
+            long tombstonesFrom,
+            long agingTo,
+            long agingSinceMs) {}
+
+    /** The size of its files. */
+    public long bytes() {
+        return copiedBytes - tidied.freedBytes;
+    }
+
+    /** Below this position tombstones have been dropped. */
+    public long tombstonesFrom() {
+        return tidied.cleaned.tombstonesFrom;
+    }
+
+    Task.Kind copiedBy() {
+        return compact ? Task.Kind.COPY_COMPACTED : Task.Kind.COPY_RETAINED;
+    }
+
+    KeptTopic reaching(long position) {
+        return new KeptTopic(
+                name, series, compact, from, Math.max(end, position), lostTo, copiedFiles, copiedBytes, tidied);
+    }
+
+    KeptTopic withLoss(long position) {
+        return new KeptTopic(
+                name, series, compact, from, end, Math.max(lostTo, position), copiedFiles, copiedBytes, tidied);
+    }
+
+    KeptTopic withCompact(boolean isCompacted) {
+        return new KeptTopic(name, series, isCompacted, from, end, lostTo, copiedFiles, copiedBytes, tidied);
+    }
+
+    KeptTopic withFile(long bytes) {
+        return new KeptTopic(name, series, compact, from, end, lostTo, copiedFiles + 1, copiedBytes + bytes, tidied);
+    }
+
+    KeptTopic with(Tidied next) {
+        return new KeptTopic(name, series, compact, from, end, lostTo, copiedFiles, copiedBytes, next);
+    }
+}

@@ -1,0 +1,14 @@
+package io.weft.core.archive;
+
+import io.weft.core.archive.file.ArchiveFile;
+import java.util.List;
+
+/**
+ * The files for a read. They may reach below its position and beyond {@code end}, and those parts must not be used.
+ *
+ * @param files by their first positions. No message is in two
+ * @param end they have all that is kept up to here. If it is not above the read's position, the archive has nothing there
+ * @param localStart the first position on the brokers' disks
+ * @param kept those of the read's topics that have files of their own
+ */
+public record Listing(List<ArchiveFile> files, long end, long logStart, long localStart, List<KeptTopic> kept) {}

@@ -1,0 +1,165 @@
+package io.weft.core.archive;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.netty.buffer.ByteBuf;
+import io.weft.core.archive.file.ArchiveFile;
+import io.weft.core.cluster.Cluster;
+import io.weft.core.host.FileStore;
+import io.weft.core.host.Host;
+import io.weft.core.host.Steps;
+import io.weft.protocol.record.Records;
+import io.weft.protocol.segment.Fetcher;
+import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Tag;
+import io.weft.protocol.wire.Wire;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One loop's way to the archive's files. It asks the root for the manifest's present version, and caches pages, which never change. */
+public final class Manifest {
+    private static final int CACHED_PAGES = 32;
+    private static final int TRIES = 3;
+    private static final Failure NO_STORE =
+            new Failure(Failure.Code.UNAVAILABLE, "this node has no archive.url: set it alike on all nodes");
+
+    final ManifestTree tree = new ManifestTree(this::page);
+
+    private final Host host;
+    private final Cluster cluster;
+    private final Fetcher fetcher;
+    private final Map<String, CompletableFuture<ManifestTree.Page>> pages = new LinkedHashMap<>(16, 0.75f, true);
+    private @Nullable FileStore objectStore;
+
+    /** Asks for the records of some topics, and the edits of their series and the whole log's. */
+    @Tag(0x41C4B002)
+    record AskManifest(List<String> topics) implements Request<State> {}
+
+    /** The whole log's files reach from {@code logStart} to {@code logEnd}. */
+    record State(ManifestTree.Version version, long logStart, long logEnd, long localStart, List<KeptTopic> kept) {}
+
+    public Manifest(Host host, Cluster cluster, Fetcher fetcher) {
+        this.host = host;
+        this.cluster = cluster;
+        this.fetcher = fetcher;
+    }
+
+    /**
+     * About {@code most} files that end above a position, for a read of some topics, or with none of the whole log. They are the topics'
+     * own if the position is below the log's start, or if all have their own there. A listed file may be replaced and deleted at any time, so
+     * a failure to read one counts only if it is listed again.
+     */
+    public CompletableFuture<Listing> files(long from, List<String> topics, int most) {
+        return files(from, topics, Math.max(1, most), TRIES);
+    }
+
+    /** A page too may have been replaced since the root answered. */
+    private CompletableFuture<Listing> files(long from, List<String> topics, int most, int tries) {
+        CompletableFuture<State> asked = new CompletableFuture<>();
+        cluster.askRoot(new AskManifest(topics), asked::complete, Steps.failing(asked));
+        return asked.thenCompose(state -> list(state, from, topics, most)
+                .exceptionallyCompose(
+                        thrown -> tries > 1 && !Steps.cause(thrown).isPassing()
+                                ? files(from, topics, most, tries - 1)
+                                : failedFuture(thrown)));
+    }
+
+    private CompletableFuture<Listing> list(State state, long from, List<String> topics, int most) {
+        long ownEnd = state.kept.size() < topics.size()
+                ? state.logStart
+                : state.kept.stream().mapToLong(KeptTopic::end).min().orElse(state.logStart);
+        List<CompletableFuture<List<FileEntry>>> scans = from < ownEnd
+                ? state.kept.stream()
+                        .map(topic -> scan(state.version, topic.series(), from, List.of(), most))
+                        .toList()
+                : List.of(scan(state.version, FileEntry.WHOLE_LOG, from, topics, most));
+        return CompletableFuture.allOf(scans.toArray(CompletableFuture<?>[]::new))
+                .thenApply(done -> {
+                    List<FileEntry> found =
+                            scans.stream().flatMap(scan -> scan.join().stream()).toList();
+                    // No scan was cut short below the end of so many files.
+                    long end = Math.min(
+                            from < ownEnd ? ownEnd : state.logEnd,
+                            found.stream()
+                                    .mapToLong(file -> file.info().to())
+                                    .sorted()
+                                    .skip(most - 1)
+                                    .findFirst()
+                                    .orElse(Long.MAX_VALUE));
+                    List<ArchiveFile> files = found.stream()
+                            .filter(file -> file.info().from() < end)
+                            .sorted(Comparator.comparingLong(file -> file.info().from()))
+                            .map(this::open)
+                            .toList();
+                    return new Listing(files, end, state.logStart, state.localStart, state.kept);
+                });
+    }
+
+    CompletableFuture<List<FileEntry>> scan(
+            ManifestTree.Version version, long series, long from, List<String> topics, int most) {
+        List<ManifestTree.Edit> edits = version.edits().stream()
+                .filter(edit -> edit.key().series() == series)
+                .toList();
+        return tree.scan(
+                new ManifestTree.Version(version.head(), edits),
+                new FileEntry.Key(series, from),
+                TopicFilter.anyOf(topics),
+                most);
+    }
+
+    ArchiveFile open(FileEntry file) {
+        return new ArchiveFile(file.stored().name(), file.info(), source(file.stored()));
+    }
+
+    CompletableFuture<FileStore> objectStore() {
+        if (objectStore == null) {
+            objectStore = host.objectStore(cluster.loop());
+        }
+        return objectStore == null ? failedFuture(new Steps.Stopped(NO_STORE)) : completedFuture(objectStore);
+    }
+
+    CompletableFuture<ManifestTree.Page> page(ManifestTree.Link link) {
+        CompletableFuture<ManifestTree.Page> page = pages.get(link.stored().name());
+        if (page == null || page.isCompletedExceptionally()) {
+            page = source(link.stored())
+                    .get(0, link.bytes())
+                    .thenApply(bytes -> decode(link, bytes))
+                    .exceptionallyCompose(thrown -> {
+                        Failure cause = Steps.cause(thrown);
+                        return failedFuture(new Steps.Stopped(new Failure(
+                                cause.code(),
+                                "cannot read the archive's manifest in "
+                                        + link.stored().name() + ": " + cause.message())));
+                    });
+            pages.put(link.stored().name(), page);
+            if (pages.size() > CACHED_PAGES) {
+                pages.remove(pages.keySet().iterator().next());
+            }
+        }
+        return page;
+    }
+
+    private static ManifestTree.Page decode(ManifestTree.Link link, ByteBuf bytes) {
+        try {
+            if (bytes.readableBytes() != link.bytes()
+                    || new Records().crc(bytes, bytes.readerIndex(), link.bytes()) != link.crc()) {
+                throw new Steps.Stopped(new Failure(Failure.Code.INVALID, "it is damaged. Put it back from a copy"));
+            }
+            return Wire.read(bytes, ManifestTree.Page.class);
+        } finally {
+            bytes.release();
+        }
+    }
+
+    private ArchiveFile.Source source(StoredFile stored) {
+        return stored.runs().isEmpty()
+                ? (offset, length) -> objectStore().thenCompose(store -> store.get(stored.name(), offset, length))
+                : new SegmentSource(cluster.loop(), fetcher, stored.runs());
+    }
+}

@@ -1,0 +1,100 @@
+package io.weft.core.archive;
+
+import io.weft.core.catalog.Retention;
+import io.weft.core.view.ArchiveBounds;
+import io.weft.protocol.net.Loop;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Cuts the log into ranges for one kind of copy. The root does not know how many bytes a range holds, so it goes by the last one.
+ *
+ * <p>The whole log and compacted topics are copied within seconds. Other topics are copied only once the log's start comes near, so one
+ * that keeps less than the log does is never copied.
+ */
+final class RangeCutter {
+    /** What a range's files should take in segments. A few such fit in the disks' reserved space. */
+    private static final long SEGMENT_RANGE_BYTES = 16L << 20;
+
+    private static final long OBJECT_RANGE_BYTES = 128L << 20;
+    private static final long FIRST_POSITIONS = 1 << 16;
+    private static final int MOST_GROWTH = 4;
+    private static final int MOST_LEASES = 256;
+    private static final long LONGEST_WAIT_NS = 5 * Archiver.TICK_NS;
+
+    /** While the log is being trimmed, copies stay between one and two such parts of it ahead. */
+    private static final int LEAD_PARTS = 8;
+
+    private final Loop loop;
+    private final ArchiveRegistry archive;
+    private final Task.Kind kind;
+    private long positions = FIRST_POSITIONS;
+
+    /** Up to here, even a short range is cut. */
+    private long wanted;
+
+    private long copiedNs;
+
+    RangeCutter(Loop loop, ArchiveRegistry archive, Task.Kind kind) {
+        this.loop = loop;
+        this.archive = archive;
+        this.kind = kind;
+        this.copiedNs = loop.nowNs();
+    }
+
+    static long rangeBytes(boolean usesObjectStore) {
+        return usesObjectStore ? OBJECT_RANGE_BYTES : SEGMENT_RANGE_BYTES;
+    }
+
+    void onCopied(long copiedPositions, long bytes) {
+        double fitting = (double) copiedPositions * rangeBytes(archive.hasWholeLog()) / Math.max(1, bytes);
+        positions = (long) Math.max(1, Math.min(fitting, (double) Math.max(positions, MOST_GROWTH * copiedPositions)));
+        copiedNs = loop.nowNs();
+    }
+
+    void onFull(Task task) {
+        positions = Math.max(1, (task.to() - task.from()) / MOST_GROWTH);
+    }
+
+    /** The first range that is due and not leased. */
+    Optional<Task> next() {
+        long from = archive.copiedEnd(kind);
+        long end = archive.root.end();
+        if (from >= end) {
+            copiedNs = loop.nowNs();
+            return Optional.empty();
+        }
+        List<Leases.Lease> leases = archive.leases.of(kind);
+        for (Leases.Lease lease : leases) {
+            if (lease.task().from() > from) {
+                return range(from, lease.task().from());
+            }
+            from = Math.max(from, lease.task().to());
+        }
+        stayAheadOfTrims(from, end);
+        boolean isEager = kind != Task.Kind.COPY_RETAINED;
+        if (isEager && leases.isEmpty() && loop.nowNs() - copiedNs > LONGEST_WAIT_NS) {
+            wanted = end;
+        }
+        return leases.size() >= MOST_LEASES
+                ? Optional.empty()
+                : range(from, isEager && end - from >= positions ? end : wanted);
+    }
+
+    private void stayAheadOfTrims(long from, long end) {
+        Retention retention = archive.catalog.retention();
+        boolean guardsDisks = kind == Task.Kind.COPY_LOG || !archive.hasWholeLog();
+        long start = guardsDisks ? archive.root.view().start() : ArchiveBounds.logStart(archive.root.view());
+        long due = guardsDisks ? retention.due() : retention.dueWithoutSize();
+        long lead = (end - due) / LEAD_PARTS;
+        if (due > start && from < due + lead && wanted < due + lead) {
+            wanted = due + 2 * lead;
+        }
+    }
+
+    private Optional<Task> range(long from, long limit) {
+        return limit > from
+                ? Optional.of(new Task(kind, 0, from, from + Math.min(positions, limit - from)))
+                : Optional.empty();
+    }
+}

@@ -1,0 +1,49 @@
+package io.weft.core.archive;
+
+import io.weft.protocol.wire.Sized;
+
+/**
+ * What a job is to do.
+ *
+ * @param series the one that it tidies or expires
+ * @param from the first position that it copies
+ * @param to the position below which it copies, or expires
+ */
+@Sized
+record Task(Kind kind, long series, long from, long to) {
+    /** An archiver runs one job in each slot. Kinds have their own slots, so that a long merge holds up no trim. The ordinal is stored. */
+    enum Kind {
+        COPY_LOG(0, 2),
+        COPY_RETAINED(0, 2),
+        COPY_COMPACTED(0, 2),
+        /** Expires, joins and compacts one topic's files. */
+        TIDY(2, 3),
+        /** Takes the first files of the whole log off the manifest, or those of a topic that is no longer kept. */
+        EXPIRE(3, 4),
+        /** Moves the root's edits into the manifest's tree. */
+        FOLD(3, 4),
+        /** Deletes from the object store what nothing refers to. */
+        SWEEP(3, 4);
+
+        final int firstSlot;
+        final int endSlot;
+
+        Kind(int firstSlot, int endSlot) {
+            this.firstSlot = firstSlot;
+            this.endSlot = endSlot;
+        }
+
+        boolean copies() {
+            return firstSlot == 0;
+        }
+    }
+
+    static Task of(Kind kind) {
+        return new Task(kind, 0, 0, 0);
+    }
+
+    /** Whether the two must not be leased at once. */
+    boolean overlaps(Task other) {
+        return kind == other.kind && series == other.series && (!kind.copies() || (from < other.to && other.from < to));
+    }
+}

@@ -1,0 +1,48 @@
+package io.weft.core.archive;
+
+import io.weft.protocol.topic.Topic;
+import java.util.Arrays;
+
+/** What is due for a kept topic's files at a time of day. The leader asks this to plan a job, and the job to know its work. */
+record TidyRules(Topic topic, KeptTopic kept, long wallMs) {
+    /** Small files are joined after so many new ones. */
+    private static final int NEW_FILES = 8;
+
+    /** A topic with little that is new is cleaned after this long, and a millisecond for every so many of its bytes. */
+    private static final long LEAST_REST_MS = 10_000;
+
+    private static final long BYTES_FOR_A_REST_MS = 1024;
+
+    boolean isDue() {
+        return kept.bytes() > 0
+                && (kept.tidied().firstEnd() <= topic.lowestFloor()
+                        || kept.copiedFiles() - kept.tidied().seenFiles() >= NEW_FILES
+                        || isCleaningDue());
+    }
+
+    /** Cleaning begins once a third of the bytes are new, which keeps a compacted topic within twice its live size. */
+    boolean isCleaningDue() {
+        KeptTopic.Cleaned last = kept.tidied().cleaned();
+        long newBytes = kept.copiedBytes() - last.seenBytes();
+        boolean mayGain = (topic.settings().compact() && newBytes > 0) || floorsHash() != last.floorsHash();
+        boolean hasRested = wallMs - last.wallMs() >= LEAST_REST_MS + kept.bytes() / BYTES_FOR_A_REST_MS;
+        return tombstonesBelow() > 0 || (mayGain && (3 * newBytes >= kept.bytes() || hasRested));
+    }
+
+    /**
+     * The tombstones below this position may go. Their time counts from when their keys' older messages went, so a reader that got one
+     * of those has all of it to reach the tombstone.
+     */
+    long tombstonesBelow() {
+        KeptTopic.Cleaned last = kept.tidied().cleaned();
+        return topic.settings().compact()
+                        && wallMs - last.agingSinceMs() >= topic.settings().deleteRetentionMs()
+                ? last.agingTo()
+                : 0;
+    }
+
+    /** Of single partitions' floors, which may never pass a whole file. They only rise, so their sum will do. */
+    long floorsHash() {
+        return Arrays.stream(topic.floors()).sum();
+    }
+}
