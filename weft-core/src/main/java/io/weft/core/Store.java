@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.Cluster;
+import io.weft.core.cluster.SettingsInForce;
 import io.weft.core.host.Disk;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
@@ -17,11 +18,7 @@ import io.weft.core.repair.PublishersRoom;
 import io.weft.core.repair.Repairer;
 import io.weft.core.repair.Scrubber;
 import io.weft.core.replica.AppendLane;
-import io.weft.core.replica.DiskLoops;
 import io.weft.core.replica.FetchLane;
-import io.weft.core.replica.FreeFiles.Use;
-import io.weft.core.replica.JournalReplay;
-import io.weft.core.replica.LocalCopies;
 import io.weft.core.replica.Pusher;
 import io.weft.core.segment.StoreMessages;
 import io.weft.core.segment.StoreMessages.AskIntact;
@@ -30,6 +27,9 @@ import io.weft.core.segment.StoreMessages.Intact;
 import io.weft.core.segment.StoreMessages.OldCheckpoints;
 import io.weft.core.segment.StoreMessages.ReadOldCheckpoints;
 import io.weft.core.segment.StoreSettings;
+import io.weft.core.store.DiskLoops;
+import io.weft.core.store.DiskStore;
+import io.weft.core.store.SegmentStore.Use;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Routes;
@@ -58,24 +58,24 @@ public final class Store {
 
     private final Host host;
     private final Agent agent;
-    private final LocalCopies localCopies;
+    private final DiskStore copies;
     private final Pusher pusher;
     private final int lanes;
     private final boolean replayed;
-    /** Why the journals have not been replayed yet. It belongs to the system loop. */
+    /** Why an earlier release's journals have not been replayed yet. It belongs to the system loop. */
     private @Nullable Failure unreplayed;
 
     private final List<Host.Lane> appendLanes = new ArrayList<>();
 
-    private Store(Host host, Agent agent, LocalCopies localCopies, Pusher pusher) {
+    private Store(Host host, Agent agent, DiskStore copies, Pusher pusher) {
         this.host = host;
         this.agent = agent;
-        this.localCopies = localCopies;
+        this.copies = copies;
         this.pusher = pusher;
         this.replayed = replayJournals();
         this.lanes = host.settings().get(NodeSettings.LANES);
-        Gauge.builder("weft.store.segments", localCopies, LocalCopies::size).register(host.metrics());
-        FunctionCounter.builder("weft.store.written.bytes", localCopies, LocalCopies::writtenBytes)
+        Gauge.builder("weft.store.segments", copies, DiskStore::size).register(host.metrics());
+        FunctionCounter.builder("weft.store.written.bytes", copies, DiskStore::writtenBytes)
                 .register(host.metrics());
     }
 
@@ -86,11 +86,11 @@ public final class Store {
         system.execute(() -> {
             try {
                 Disk folder = host.disk().folder("segments");
-                LocalCopies localCopies = new LocalCopies(folder, host.settings());
-                Store store = new Store(host, agent, localCopies, pusher);
+                DiskStore copies = new DiskStore(host, folder);
+                Store store = new Store(host, agent, copies, pusher);
                 agent.onJoined(
                         system,
-                        cluster -> new FolderCheck(host, cluster, folder, localCopies, () -> store.startSystem(cluster))
+                        cluster -> new FolderCheck(host, cluster, folder, copies, () -> store.startSystem(cluster))
                                 .start());
             } catch (IOException e) {
                 host.halt("cannot read the folder of segments: " + e.getMessage());
@@ -101,7 +101,7 @@ public final class Store {
     /** A node must start on a full disk. The copies that it could not complete count as missing until there is room. */
     private boolean replayJournals() {
         try {
-            JournalReplay.run(localCopies);
+            copies.replayOldJournals();
             return true;
         } catch (IOException e) {
             LOG.warn("Cannot replay the journal, so its copies count as missing until that works: {}", e.getMessage());
@@ -123,7 +123,7 @@ public final class Store {
                 REPLAY_AGAIN_NS,
                 () -> managerDisk.submit(
                         () -> {
-                            JournalReplay.run(localCopies);
+                            copies.replayOldJournals();
                             return new Done();
                         },
                         done -> {
@@ -140,17 +140,19 @@ public final class Store {
         Loop loop = cluster.loop();
         DiskLoops managerDisk = new DiskLoops(host, loop, "store-keeper", 1);
         DiskLoops bulkDisk = new DiskLoops(host, loop, "store-repair", 1);
-        CopyChecker checker = new CopyChecker(localCopies, loop.allocator());
+        copies.start(loop, managerDisk);
+        SettingsInForce.follow(cluster, host.settings(), copies::follow);
+        CopyChecker checker = new CopyChecker(copies, loop.allocator());
         long retentionBytes = host.settings().get(StoreSettings.RETENTION_BYTES);
-        DiskWatch watch = new DiskWatch(cluster, localCopies.probe(), new DiskLoops(host, loop, "store-probe", 1));
+        DiskWatch watch = new DiskWatch(cluster, copies.probe(), new DiskLoops(host, loop, "store-probe", 1));
         watch.start();
-        KeptCheckpoints kept = new KeptCheckpoints(cluster, localCopies);
-        CopyManager manager = new CopyManager(cluster, localCopies, checker, managerDisk, watch, kept, retentionBytes);
-        new PublishersRoom(cluster, localCopies, manager, managerDisk).start(host.settings());
+        KeptCheckpoints kept = new KeptCheckpoints(cluster, copies);
+        CopyManager manager = new CopyManager(cluster, copies, checker, managerDisk, watch, kept, retentionBytes);
+        new PublishersRoom(cluster, copies, manager, managerDisk).start(host.settings());
         new CopyOfferer(host, cluster, manager, checker, managerDisk, bulkDisk).start();
-        Scrubber scrubber = new Scrubber(host, loop, localCopies, manager, checker, bulkDisk);
-        Repairer repairer = new Repairer(host, cluster, localCopies, manager, checker, managerDisk, bulkDisk);
-        Routes routes = new AppendLane(host, cluster, localCopies, Use.SYSTEM, "store-system", AppendLane.NO_JOURNAL)
+        Scrubber scrubber = new Scrubber(host, loop, copies, manager, checker, bulkDisk);
+        Repairer repairer = new Repairer(host, cluster, copies, manager, checker, managerDisk, bulkDisk);
+        Routes routes = new AppendLane(host, cluster, copies, Use.SYSTEM, "store-system")
                 .routes()
                 .onRequest(StoreMessages.Repair.class, repairer::onOrder)
                 .onNotice(StoreMessages.CopyReplaced.class, (session, notice) -> manager.reconsider(notice.segment()))
@@ -166,7 +168,7 @@ public final class Store {
                         (ReadOldCheckpoints ask, Reply<OldCheckpoints> reply) -> bulkDisk.submit(
                                 kept.reading(ask), reply::send, failure -> reply.fail(AppendLane.failure(failure))))
                 .onRequest(AskIntact.class, (AskIntact ask, Reply<Intact> reply) -> {
-                    if (unreplayed != null && localCopies.has(ask.segment())) {
+                    if (unreplayed != null && copies.has(ask.segment())) {
                         // A recovery would cut the segment where the copy ends, and the journal may have the rest.
                         reply.fail(
                                 Failure.Code.INVALID,
@@ -192,7 +194,7 @@ public final class Store {
         List<Host.Lane> fetchLanes = new ArrayList<>();
         for (int i = 0; i < FETCH_LOOPS_FOR_A_LANE * lanes; i++) {
             Loop loop = host.newLoop("fetch-" + i);
-            Routes routes = new FetchLane(host, loop, localCopies, "fetch-" + i, onSuspect).routes();
+            Routes routes = new FetchLane(host, loop, copies, "fetch-" + i, onSuspect).routes();
             fetchLanes.add(new Host.Lane(loop, pusher.addTo(routes, loop)));
         }
         host.serve(Service.FETCH, fetchLanes);
@@ -200,10 +202,9 @@ public final class Store {
 
     private void startAppendLane(int lane, Host.Lane system) {
         String name = "store-" + lane;
-        int journal = replayed ? lane : AppendLane.NO_JOURNAL;
         Loop loop = host.newLoop(name);
         loop.execute(() -> {
-            Routes routes = new AppendLane(host, agent.cluster(loop), localCopies, Use.BATCHES, name, journal).routes();
+            Routes routes = new AppendLane(host, agent.cluster(loop), copies, Use.BATCHES, name).routes();
             system.loop().execute(() -> onAppendLane(new Host.Lane(loop, routes), system));
         });
     }

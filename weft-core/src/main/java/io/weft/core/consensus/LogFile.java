@@ -237,9 +237,9 @@ final class LogFile {
             return false;
         }
         try (Disk.Reader stored = folder.openUncached(last(logs))) {
-            int run = StoredRecords.intactRun(stored, allocator, 0, 0, 0, length);
+            int run = StoredRecords.intactRun(stored, allocator, 0, 0, length);
             for (int offset = run; run > 0 && offset < length; offset += run) {
-                run = StoredRecords.intactRun(stored, allocator, 0, salt, offset, length);
+                run = StoredRecords.intactRun(stored, allocator, salt, offset, length);
             }
             return run > 0;
         }

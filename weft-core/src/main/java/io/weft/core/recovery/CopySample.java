@@ -9,10 +9,8 @@ import io.weft.core.cluster.Cluster;
 import io.weft.core.host.Disk;
 import io.weft.core.host.Steps;
 import io.weft.core.host.StoredRecords;
-import io.weft.core.replica.Copy;
-import io.weft.core.replica.LocalCopies;
-import io.weft.core.replica.SegmentFiles;
 import io.weft.core.segment.SegmentInfo;
+import io.weft.core.store.SegmentStore;
 import io.weft.protocol.record.Records;
 import io.weft.protocol.segment.Fetcher;
 import io.weft.protocol.segment.RecordRef;
@@ -49,18 +47,18 @@ final class CopySample {
     }
 
     private final Cluster cluster;
-    private final LocalCopies localCopies;
+    private final SegmentStore store;
 
-    CopySample(Cluster cluster, LocalCopies localCopies) {
+    CopySample(Cluster cluster, SegmentStore store) {
         this.cluster = cluster;
-        this.localCopies = localCopies;
+        this.store = store;
     }
 
     /** It fails if the root does not answer. */
     CompletableFuture<Finding> compare() {
         CompletableFuture<Fates> fates = new CompletableFuture<>();
         cluster.askRoot(
-                new AskFates(cluster.self().id(), spread(localCopies.segments(), MOST_ASKED)),
+                new AskFates(cluster.self().id(), spread(store.segments(), MOST_ASKED)),
                 fates::complete,
                 Steps.failing(fates));
         return fates.thenCompose(known -> {
@@ -93,24 +91,17 @@ final class CopySample {
 
     /** A record's header has its length and checksum. A copy that is damaged or unreadable says nothing. */
     private Finding compareStart(long segment, ByteBuf theirs, boolean hasBatches) {
-        Copy copy = localCopies.pin(segment);
-        if (copy == null) {
-            return Finding.NOTHING;
-        }
-        try (Disk.Reader file = localCopies.openUncached(copy)) {
+        try (Disk.Reader file = store.readMedium(segment)) {
             ByteBuf header = Unpooled.buffer(Records.HEADER_BYTES);
-            file.read(SegmentFiles.HEADER_BYTES, header, Records.HEADER_BYTES);
+            file.read(0, header, Records.HEADER_BYTES);
             if (header.equals(theirs.slice(0, Records.HEADER_BYTES))) {
                 return hasBatches ? Finding.OWN : Finding.NOTHING;
             }
-            boolean intact = StoredRecords.intactRun(
-                            file, cluster.loop().allocator(), SegmentFiles.HEADER_BYTES, segment, 0, Records.MAX_BYTES)
-                    > 0;
+            boolean intact =
+                    StoredRecords.intactRun(file, cluster.loop().allocator(), segment, 0, Records.MAX_BYTES) > 0;
             return intact ? Finding.FOREIGN : Finding.NOTHING;
         } catch (IOException e) {
             return Finding.NOTHING;
-        } finally {
-            localCopies.unpin(copy);
         }
     }
 

@@ -5,9 +5,9 @@ import io.weft.core.host.Disk;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.membership.MemberMessages.AcceptRollback;
-import io.weft.core.replica.DiskLoops;
-import io.weft.core.replica.LocalCopies;
 import io.weft.core.segment.StoreSettings;
+import io.weft.core.store.DiskLoops;
+import io.weft.core.store.SegmentStore;
 import io.weft.core.timeline.Lineage;
 import io.weft.core.timeline.Origin;
 import io.weft.core.timeline.Rollback;
@@ -38,16 +38,16 @@ public final class FolderCheck {
     private final Host host;
     private final Cluster cluster;
     private final Disk folder;
-    private final LocalCopies localCopies;
+    private final SegmentStore store;
     private final Runnable onPassed;
     private boolean waiting;
 
     /** The cluster's loop serves nobody yet, so it may block. */
-    public FolderCheck(Host host, Cluster cluster, Disk folder, LocalCopies localCopies, Runnable onPassed) {
+    public FolderCheck(Host host, Cluster cluster, Disk folder, SegmentStore store, Runnable onPassed) {
         this.host = host;
         this.cluster = cluster;
         this.folder = folder;
-        this.localCopies = localCopies;
+        this.store = store;
         this.onPassed = onPassed;
     }
 
@@ -56,7 +56,7 @@ public final class FolderCheck {
         Origin origin = Objects.requireNonNull(Origin.of(cluster.view()));
         onDisk(() -> {
             Origin mark = FolderMark.read(folder);
-            if (localCopies.size() == 0 || (mark != null && mark.isSameAs(origin))) {
+            if (store.size() == 0 || (mark != null && mark.isSameAs(origin))) {
                 checkForRollback(origin, true);
             } else if (mark != null || origin.marked()) {
                 refuse(mark == null ? UNMARKED : mark.describe(), origin);
@@ -67,7 +67,7 @@ public final class FolderCheck {
     }
 
     private void compareCopies(Origin origin) {
-        new CopySample(cluster, localCopies)
+        new CopySample(cluster, store)
                 .compare()
                 .whenComplete((found, thrown) -> cluster.loop().execute(() -> {
                     if (thrown != null) {
@@ -101,7 +101,7 @@ public final class FolderCheck {
 
     private void checkForRollback(Origin origin, boolean isOwn) throws IOException {
         ClusterView view = cluster.view();
-        long[] forgotten = SkippedSegments.unregistered(view, localCopies.segments());
+        long[] forgotten = SkippedSegments.unregistered(view, store.segments());
         boolean accepted = host.settings().get(StoreSettings.ACCEPT_LOSS);
         Lineage lineage = view.fact(Lineage.class);
         SeenView seen = new SeenView(folder);
@@ -128,9 +128,8 @@ public final class FolderCheck {
             mark(origin, seen);
         } else if (accepted) {
             for (long segment : forgotten) {
-                localCopies.discard(segment);
+                store.delete(segment);
             }
-            localCopies.tend(0);
             mark(origin, seen);
         } else if (!isOwn) {
             host.halt("the root does not know " + forgotten.length + " segments that this broker has, in a folder that"
@@ -160,12 +159,12 @@ public final class FolderCheck {
             FolderMark.write(folder, origin);
         } catch (IOException e) {
             LOG.warn("Cannot mark the folder of segments as this cluster's: {}", e.getMessage());
-            if (localCopies.size() == 0) {
+            if (store.size() == 0) {
                 cluster.loop().schedule(MARK_AGAIN_NS, this::start);
                 return;
             }
         }
-        localCopies.probe().setMark(FolderMark.name(origin), FolderMark::isName);
+        store.probe().setMark(FolderMark.name(origin), FolderMark::isName);
         seen.follow(cluster, new DiskLoops(host, cluster.loop(), "store-seen", 1));
         onPassed.run();
     }

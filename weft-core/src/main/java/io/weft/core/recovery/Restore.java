@@ -50,7 +50,6 @@ public final class Restore {
         for (SegmentCopy segment : own) {
             store.add(segment.id(), segment.length(), sink -> backup.read(segment, sink));
         }
-        store.finish();
         if (voter) {
             String clusterId = settings.get(NodeSettings.CLUSTER_ID);
             RestoredLog.write(

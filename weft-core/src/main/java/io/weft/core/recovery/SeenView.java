@@ -2,7 +2,7 @@ package io.weft.core.recovery;
 
 import io.weft.core.cluster.Cluster;
 import io.weft.core.host.Disk;
-import io.weft.core.replica.DiskLoops;
+import io.weft.core.store.DiskLoops;
 import io.weft.core.timeline.LeaderTerms;
 import io.weft.core.timeline.Lineage;
 import io.weft.core.timeline.NotedEpoch;

@@ -4,10 +4,8 @@ import io.netty.buffer.ByteBufAllocator;
 import io.weft.core.catalog.CatalogMessages.Closed;
 import io.weft.core.host.Disk;
 import io.weft.core.host.StoredRecords;
-import io.weft.core.replica.Copy;
-import io.weft.core.replica.DiskLoops;
-import io.weft.core.replica.LocalCopies;
-import io.weft.core.replica.SegmentFiles;
+import io.weft.core.store.DiskLoops;
+import io.weft.core.store.SegmentStore;
 import io.weft.protocol.wire.Done;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -20,11 +18,11 @@ public final class CopyChecker {
     /** What {@link #check} returns for a copy that is missing, short, unreadable or damaged. */
     static final int BAD = -1;
 
-    private final LocalCopies localCopies;
+    private final SegmentStore store;
     private final ByteBufAllocator allocator;
 
-    public CopyChecker(LocalCopies localCopies, ByteBufAllocator allocator) {
-        this.localCopies = localCopies;
+    public CopyChecker(SegmentStore store, ByteBufAllocator allocator) {
+        this.store = store;
         this.allocator = allocator;
     }
 
@@ -42,7 +40,7 @@ public final class CopyChecker {
         try {
             return work.run();
         } catch (IOException first) {
-            localCopies.probe().run();
+            store.probe().run();
             try {
                 return work.run();
             } catch (IOException again) {
@@ -52,31 +50,12 @@ public final class CopyChecker {
     }
 
     private int checkOnce(long segment, int length, int offset) throws IOException {
-        if (offset == 0) {
-            localCopies.closeIfIdle(segment);
-        }
-        Copy copy = localCopies.pin(segment);
-        if (copy == null) {
-            return BAD;
-        }
-        try {
-            // Readers use this handle, so it must be the file that is checked. A file that is gone comes back empty.
-            localCopies.open(copy);
-            try (Disk.Reader file = localCopies.openUncached(copy)) {
-                return check(file, segment, length, offset);
-            }
+        try (Disk.Reader copy = store.readMedium(segment)) {
+            int intact = StoredRecords.intactRunOrThrow(copy, allocator, segment, offset, length);
+            return intact == 0 ? BAD : offset + intact;
         } catch (FileNotFoundException e) {
             return BAD;
-        } finally {
-            localCopies.unpin(copy);
         }
-    }
-
-    private int check(Disk.Reader file, long segment, int length, int offset) throws IOException {
-        int intact = offset == 0 && SegmentFiles.readHeader(file) != segment
-                ? 0
-                : StoredRecords.intactRun(file, allocator, SegmentFiles.HEADER_BYTES, segment, offset, length);
-        return intact == 0 ? BAD : offset + intact;
     }
 
     boolean isIntact(Closed segment) throws IOException {
@@ -93,45 +72,24 @@ public final class CopyChecker {
     }
 
     /**
-     * Seals the copy of a closed segment if it is all there. A file that an earlier process left open is read through,
-     * since its size says nothing: it may be from an old disk, and end in another segment's bytes.
+     * Seals the copy of a closed segment if it is all there. One that an earlier process left open is read through,
+     * since it may be from an old disk, have holes, or end in torn bytes.
      */
     boolean seal(Closed segment, boolean keepsTail) throws IOException {
         return blamingTheFile(() -> sealOnce(segment, keepsTail), false);
     }
 
-    /** Seals a copy that has been read through. What was read may have been only in memory, if its writer crashed. */
+    /** Seals a copy that has been read through. */
     Done adopt(Closed segment) throws IOException {
-        Copy copy = localCopies.pin(segment.id());
-        if (copy == null) {
-            throw new IOException("segment " + segment.id() + " was deleted meanwhile");
-        }
-        try {
-            localCopies.open(copy).sync();
-            localCopies.seal(copy, segment.length());
-            localCopies.syncFolder();
-            return new Done();
-        } finally {
-            localCopies.unpin(copy);
-        }
+        store.seal(segment.id(), segment.length(), false);
+        return new Done();
     }
 
     private boolean sealOnce(Closed segment, boolean keepsTail) throws IOException {
-        Copy copy = localCopies.pin(segment.id());
-        if (copy == null) {
-            return false;
+        boolean whole = store.isWhole(segment.id(), segment.length()) || (store.has(segment.id()) && isIntact(segment));
+        if (whole) {
+            store.seal(segment.id(), segment.length(), keepsTail);
         }
-        try {
-            localCopies.open(copy);
-            localCopies.sync(copy);
-            boolean whole =
-                    copy.readableBytes >= segment.length() && (copy.sealed || copy.writtenHere || isIntact(segment));
-            if (whole) {
-                localCopies.seal(copy, segment.length(), keepsTail);
-            }
-            return whole;
-        } finally {
-            localCopies.unpin(copy);
-        }
+        return whole;
     }
 }

@@ -12,10 +12,10 @@ import io.weft.core.catalog.CatalogMessages.Inventoried;
 import io.weft.core.catalog.CatalogMessages.ShedCopies;
 import io.weft.core.catalog.CatalogMessages.Turn;
 import io.weft.core.cluster.Cluster;
-import io.weft.core.replica.DiskLoops;
-import io.weft.core.replica.LocalCopies;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.segment.SegmentInfo.Replica;
+import io.weft.core.store.DiskLoops;
+import io.weft.core.store.SegmentStore;
 import io.weft.core.timeline.Rollback;
 import io.weft.core.view.ClusterView;
 import io.weft.protocol.wire.Done;
@@ -48,7 +48,7 @@ public final class CopyManager {
     private static final int MAX_ASKED = 4096;
 
     private final Cluster cluster;
-    private final LocalCopies localCopies;
+    private final SegmentStore store;
     private final CopyChecker checker;
     private final DiskLoops disk;
     private final DiskWatch watch;
@@ -76,7 +76,7 @@ public final class CopyManager {
     private CatalogMessages.@Nullable DeletionMark deletions;
     private boolean inventoried;
     private boolean busy;
-    private boolean tending;
+    private boolean trimming;
     private long nextFloorsNs;
     private long nextShedNs;
     private long nextWarningNs;
@@ -84,14 +84,14 @@ public final class CopyManager {
     /** {@code disk} has one loop, so files are renamed in the order of asking. */
     public CopyManager(
             Cluster cluster,
-            LocalCopies localCopies,
+            SegmentStore store,
             CopyChecker checker,
             DiskLoops disk,
             DiskWatch watch,
             KeptCheckpoints kept,
             long retentionBytes) {
         this.cluster = cluster;
-        this.localCopies = localCopies;
+        this.store = store;
         this.checker = checker;
         this.disk = disk;
         this.watch = watch;
@@ -157,14 +157,14 @@ public final class CopyManager {
 
     /** The copy stays until others have replaced it, since its other records may be the last good ones. */
     void onDamaged(long segment) {
-        localCopies.distrust(segment);
+        store.distrust(segment);
         listed.remove(segment);
         missing.add(segment);
     }
 
     /** Asks again about a listed copy, which may have been moved to another node. */
     public void reconsider(long segment) {
-        if (localCopies.has(segment)) {
+        if (store.has(segment)) {
             unsettled.add(segment);
         }
     }
@@ -174,20 +174,12 @@ public final class CopyManager {
         if (Rollback.in(cluster.view()) != null) {
             return;
         }
-        if (!tending) {
-            tending = true;
+        if (!trimming) {
             long[] trimmed = listed.takeBelow(Kind.BATCHES, cluster.view().start());
-            disk.submit(
-                    () -> {
-                        discard(trimmed);
-                        localCopies.tend(cluster.loop().nowNs());
-                        return new Done();
-                    },
-                    done -> tending = false,
-                    failure -> {
-                        tending = false;
-                        warn(failure);
-                    });
+            if (trimmed.length > 0) {
+                trimming = true;
+                disk.submit(() -> discard(trimmed), done -> trimming = false, failure -> trimming = false);
+            }
         }
         if (!busy) {
             step();
@@ -201,9 +193,9 @@ public final class CopyManager {
             inventoryAt = 0;
             listed.clear();
             unfit.clear();
-            unsettled.addAll(LongArrayList.wrap(localCopies.segments()));
+            unsettled.addAll(LongArrayList.wrap(store.segments()));
         }
-        unsettled.addAll(LongArrayList.wrap(localCopies.takeCreated()));
+        unsettled.addAll(LongArrayList.wrap(store.takeCreated()));
         long nowNs = cluster.loop().nowNs();
         ClusterView view = cluster.view();
         busy = false;
@@ -290,8 +282,8 @@ public final class CopyManager {
      * stopping leaves that for its return.
      */
     private void sortUnlisted() {
-        unlisted.removeIf((long segment) -> !localCopies.has(segment) || wanted.containsKey(segment));
-        unfit.removeIf((long segment) -> !localCopies.has(segment));
+        unlisted.removeIf((long segment) -> !store.has(segment) || wanted.containsKey(segment));
+        unfit.removeIf((long segment) -> !store.has(segment));
         long[] asked = first(unlisted, segment -> !claimed.contains(segment));
         long[] fit =
                 Arrays.stream(asked).filter(segment -> !unfit.contains(segment)).toArray();
@@ -368,8 +360,9 @@ public final class CopyManager {
                         unsettled.remove(segment.id());
                         if (whole[i]) {
                             listed.add(segment);
-                            localCopies.onClosed(
-                                    segment.id(), segment.kind(), cluster.loop().nowNs());
+                            if (segment.kind() == Kind.BATCHES) {
+                                store.onBatches(segment.id(), cluster.loop().nowNs());
+                            }
                         } else {
                             missing.add(segment.id());
                         }
@@ -392,7 +385,7 @@ public final class CopyManager {
 
     private Done discard(long[] segments) {
         for (long segment : segments) {
-            localCopies.discard(segment);
+            store.delete(segment);
         }
         return new Done();
     }

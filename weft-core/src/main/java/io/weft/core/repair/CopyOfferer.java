@@ -6,8 +6,8 @@ import io.weft.core.cluster.Cluster;
 import io.weft.core.host.BackgroundBudget;
 import io.weft.core.host.BackgroundBudget.Work;
 import io.weft.core.host.Host;
-import io.weft.core.replica.DiskLoops;
 import io.weft.core.segment.StoreSettings;
+import io.weft.core.store.DiskLoops;
 import io.weft.protocol.net.Loop;
 
 /**

@@ -2,8 +2,8 @@ package io.weft.core.repair;
 
 import io.weft.core.cluster.Cluster;
 import io.weft.core.membership.MemberMessages.DeclareDead;
-import io.weft.core.replica.DiskLoops;
-import io.weft.core.replica.DiskProbe;
+import io.weft.core.store.DiskLoops;
+import io.weft.core.store.DiskProbe;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -6,14 +6,12 @@ import io.netty.buffer.Unpooled;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.host.Disk;
 import io.weft.core.host.StoredRecords;
-import io.weft.core.replica.Copy;
-import io.weft.core.replica.DiskLoops;
-import io.weft.core.replica.LocalCopies;
-import io.weft.core.replica.SegmentFiles;
 import io.weft.core.segment.StoreMessages.OldCheckpoints;
 import io.weft.core.segment.StoreMessages.ReadOldCheckpoints;
 import io.weft.core.shard.CheckpointRecord;
 import io.weft.core.shard.Checkpoints.AskCheckpoints;
+import io.weft.core.store.DiskLoops;
+import io.weft.core.store.SegmentStore;
 import io.weft.core.timeline.Lineage;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.record.Records;
@@ -36,7 +34,7 @@ public final class KeptCheckpoints {
     private static final long ASK_AGAIN_NS = 2_000_000_000L;
 
     private final Cluster cluster;
-    private final LocalCopies localCopies;
+    private final SegmentStore store;
     private final NavigableSet<Long> kept = new ConcurrentSkipListSet<>();
     private LongConsumer onReleased = segment -> {};
     private long oldestNeeded;
@@ -47,9 +45,9 @@ public final class KeptCheckpoints {
         T run(Disk.Reader file) throws IOException;
     }
 
-    public KeptCheckpoints(Cluster cluster, LocalCopies localCopies) {
+    public KeptCheckpoints(Cluster cluster, SegmentStore store) {
         this.cluster = cluster;
-        this.localCopies = localCopies;
+        this.store = store;
     }
 
     /** Sets who hears that a copy need not be kept any longer. */
@@ -83,7 +81,7 @@ public final class KeptCheckpoints {
     /** The work, for a disk loop, that answers a request. */
     public DiskLoops.Work<OldCheckpoints> reading(ReadOldCheckpoints ask) {
         Lineage lineage = cluster.view().fact(Lineage.class);
-        long[] ahead = Arrays.stream(localCopies.segments())
+        long[] ahead = Arrays.stream(store.segments())
                 .filter(segment -> segment >= ask.segment())
                 .sorted()
                 .toArray();
@@ -126,33 +124,27 @@ public final class KeptCheckpoints {
     private static ByteBuf endOfFirstRecord(Disk.Reader file) throws IOException {
         ByteBuf header = Unpooled.buffer(Records.HEADER_BYTES);
         ByteBuf end = Unpooled.buffer(CheckpointRecord.END_BYTES);
-        if (file.read(SegmentFiles.HEADER_BYTES, header, Records.HEADER_BYTES) == Records.HEADER_BYTES) {
+        if (file.read(0, header, Records.HEADER_BYTES) == Records.HEADER_BYTES) {
             long start = (long) Records.claimedLength(header, 0) - CheckpointRecord.END_BYTES;
             if (start > 0) {
-                file.read(SegmentFiles.HEADER_BYTES + start, end, CheckpointRecord.END_BYTES);
+                file.read(start, end, CheckpointRecord.END_BYTES);
             }
         }
         return end;
     }
 
-    private static byte[] readRun(Disk.Reader file, long segment, int offset) {
+    private static byte[] readRun(Disk.Reader file, long segment, int offset) throws IOException {
         ByteBuf bytes = Unpooled.buffer();
-        int length = StoredRecords.readRun(file, bytes, SegmentFiles.HEADER_BYTES, segment, offset, Integer.MAX_VALUE);
+        int length = StoredRecords.readRun(file, bytes, segment, offset, Integer.MAX_VALUE);
         return ByteBufUtil.getBytes(bytes, 0, length);
     }
 
     /** Null if the copy is missing or cannot be read. Other brokers have copies too. */
     private <T> @Nullable T withFile(long segment, FileWork<T> work) {
-        Copy copy = localCopies.pin(segment);
-        if (copy == null) {
-            return null;
-        }
-        try (Disk.Reader file = localCopies.openUncached(copy)) {
+        try (Disk.Reader file = store.readMedium(segment)) {
             return work.run(file);
         } catch (IOException e) {
             return null;
-        } finally {
-            localCopies.unpin(copy);
         }
     }
 }

@@ -5,9 +5,9 @@ import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.SettingsInForce;
 import io.weft.core.host.Setting;
 import io.weft.core.host.Settings;
-import io.weft.core.replica.DiskLoops;
-import io.weft.core.replica.LocalCopies;
 import io.weft.core.segment.StoreSettings;
+import io.weft.core.store.DiskLoops;
+import io.weft.core.store.SegmentStore;
 
 /**
  * Keeps room for publishers on a broker that repair has taken beyond its {@code retention.bytes}. Once they have used half of
@@ -23,14 +23,14 @@ public final class PublishersRoom {
     private static final long AFTER_ASKING_NS = 200_000_000;
 
     private final Cluster cluster;
-    private final LocalCopies localCopies;
+    private final SegmentStore store;
     private final CopyManager manager;
     private final DiskLoops disk;
     private long limitBytes = Setting.UNLIMITED;
 
-    public PublishersRoom(Cluster cluster, LocalCopies localCopies, CopyManager manager, DiskLoops disk) {
+    public PublishersRoom(Cluster cluster, SegmentStore store, CopyManager manager, DiskLoops disk) {
         this.cluster = cluster;
-        this.localCopies = localCopies;
+        this.store = store;
         this.manager = manager;
         this.disk = disk;
     }
@@ -51,7 +51,7 @@ public final class PublishersRoom {
             return;
         }
         disk.submit(
-                () -> localCopies.hasSpare(heldBytes / SHARE / 2),
+                () -> store.hasSpare(heldBytes / SHARE / 2),
                 spare -> {
                     if (spare) {
                         checkAfter(TICK_NS);

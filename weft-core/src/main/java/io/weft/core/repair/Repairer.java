@@ -7,19 +7,15 @@ import io.weft.core.catalog.CatalogMessages.CopyMade;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.host.BackgroundBudget;
 import io.weft.core.host.BackgroundBudget.Work;
-import io.weft.core.host.Disk;
 import io.weft.core.host.Host;
 import io.weft.core.replica.AppendLane;
-import io.weft.core.replica.Copy;
-import io.weft.core.replica.DiskLoops;
-import io.weft.core.replica.FreeFiles;
-import io.weft.core.replica.FreeFiles.Use;
-import io.weft.core.replica.LocalCopies;
-import io.weft.core.replica.SegmentFiles;
 import io.weft.core.segment.RepairLoad;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.segment.StoreMessages;
 import io.weft.core.segment.StoreSettings;
+import io.weft.core.store.DiskLoops;
+import io.weft.core.store.SegmentStore;
+import io.weft.core.store.SegmentStore.Use;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.segment.Fetcher;
@@ -45,7 +41,7 @@ public final class Repairer {
 
     private final Cluster cluster;
     private final Loop loop;
-    private final LocalCopies localCopies;
+    private final SegmentStore store;
     private final CopyManager manager;
     private final CopyChecker checker;
     private final DiskLoops managerDisk;
@@ -61,14 +57,14 @@ public final class Repairer {
     public Repairer(
             Host host,
             Cluster cluster,
-            LocalCopies localCopies,
+            SegmentStore store,
             CopyManager manager,
             CopyChecker checker,
             DiskLoops managerDisk,
             DiskLoops bulkDisk) {
         this.cluster = cluster;
         this.loop = cluster.loop();
-        this.localCopies = localCopies;
+        this.store = store;
         this.manager = manager;
         this.checker = checker;
         this.managerDisk = managerDisk;
@@ -94,8 +90,8 @@ public final class Repairer {
         private final Closed segment;
         private final Reply<Done> reply;
         private final Use use;
-        /** The new file, until the local copies has it. */
-        private @Nullable Copy making;
+        /** The new copy, until it is being finished. */
+        private SegmentStore.@Nullable Import making;
 
         private Loop.@Nullable Timer timeout;
 
@@ -107,7 +103,7 @@ public final class Repairer {
         Task(Closed segment, Reply<Done> reply) {
             this.segment = segment;
             this.reply = reply;
-            this.use = segment.kind() == Kind.BATCHES ? Use.REPAIR : Use.SYSTEM;
+            this.use = segment.kind() == Kind.BATCHES || segment.kind() == Kind.ARCHIVE ? Use.REPAIR : Use.SYSTEM;
         }
 
         /** It passes through the keeper's disk loop first, behind any deletion that was decided before the claim. */
@@ -130,15 +126,14 @@ public final class Repairer {
         }
 
         /** A copy that replaces a damaged one here takes no more room in the end, so it may use the reserve meanwhile. */
-        private Copy create(long heldBytes, long comingBytes) throws IOException {
-            if (!localCopies.has(segment.id())
-                    && !localCopies.hasSpare(comingBytes + heldBytes / PublishersRoom.SHARE)) {
-                throw new FreeFiles.FullException();
+        private SegmentStore.Import create(long heldBytes, long comingBytes) throws IOException {
+            if (!store.has(segment.id()) && !store.hasSpare(comingBytes + heldBytes / PublishersRoom.SHARE)) {
+                throw new SegmentStore.FullException();
             }
-            return localCopies.create(segment.id(), use, true);
+            return store.beginImport(segment.id(), use);
         }
 
-        private void fetch(Copy copy, int offset) {
+        private void fetch(SegmentStore.Import copy, int offset) {
             if (offset == segment.length()) {
                 making = null;
                 onDisk(managerDisk, () -> install(copy), installed -> report());
@@ -183,7 +178,7 @@ public final class Repairer {
         }
 
         /** Each step is synced, so that no large flush gets in the way of appends. */
-        private void write(Copy copy, int offset, ByteBuf records, long askedNs) {
+        private void write(SegmentStore.Import copy, int offset, ByteBuf records, long askedNs) {
             int end = offset + records.readableBytes();
             budget.spend(Work.REPAIR, records.readableBytes(), loop.nowNs());
             dueNs = Math.max(dueNs, askedNs) + records.readableBytes() * 1_000_000_000L / bytesPerSecond;
@@ -193,12 +188,11 @@ public final class Repairer {
                     bulkDisk,
                     () -> {
                         try {
-                            localCopies.claim(copy, offset + records.readableBytes(), use);
-                            localCopies.open(copy).write((long) SegmentFiles.HEADER_BYTES + offset, records);
+                            copy.write(offset, records);
                         } finally {
                             records.release();
                         }
-                        localCopies.open(copy).sync();
+                        copy.sync();
                         return new Done();
                     },
                     done -> {
@@ -207,27 +201,9 @@ public final class Repairer {
                     });
         }
 
-        private Done install(Copy copy) throws IOException {
-            try {
-                try {
-                    Disk.File file = localCopies.open(copy);
-                    file.write(0, SegmentFiles.header(segment.id()));
-                    file.sync();
-                } catch (IOException e) {
-                    localCopies.abandon(copy);
-                    throw e;
-                }
-                localCopies.discard(segment.id());
-                localCopies.onSynced(copy, segment.length());
-                if (!localCopies.add(copy)) {
-                    throw new IOException("a late append took the place of segment " + segment.id());
-                }
-                localCopies.seal(copy, segment.length());
-                localCopies.syncFolder();
-                return new Done();
-            } finally {
-                localCopies.unpin(copy);
-            }
+        private Done install(SegmentStore.Import copy) throws IOException {
+            copy.finish(segment.length());
+            return new Done();
         }
 
         private void report() {
@@ -242,9 +218,15 @@ public final class Repairer {
         }
 
         private void fail(Failure failure) {
-            if (making != null) {
-                localCopies.abandon(making);
-                localCopies.unpin(making);
+            SegmentStore.Import copy = making;
+            if (copy != null) {
+                bulkDisk.submit(
+                        () -> {
+                            copy.abandon();
+                            return new Done();
+                        },
+                        done -> {},
+                        cause -> {});
             }
             end();
             reply.fail(failure);

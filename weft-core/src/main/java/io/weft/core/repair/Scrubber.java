@@ -5,9 +5,9 @@ import io.weft.core.catalog.CatalogMessages.Closed;
 import io.weft.core.host.BackgroundBudget;
 import io.weft.core.host.BackgroundBudget.Work;
 import io.weft.core.host.Host;
-import io.weft.core.replica.DiskLoops;
-import io.weft.core.replica.LocalCopies;
 import io.weft.core.segment.StoreSettings;
+import io.weft.core.store.DiskLoops;
+import io.weft.core.store.SegmentStore;
 import io.weft.protocol.net.Loop;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -34,7 +34,7 @@ public final class Scrubber {
     private static final int MAX_SUSPECTS = 1024;
 
     private final Loop loop;
-    private final LocalCopies localCopies;
+    private final SegmentStore store;
     private final CopyManager manager;
     private final CopyChecker checker;
     private final DiskLoops disk;
@@ -87,9 +87,9 @@ public final class Scrubber {
     }
 
     public Scrubber(
-            Host host, Loop loop, LocalCopies localCopies, CopyManager manager, CopyChecker checker, DiskLoops disk) {
+            Host host, Loop loop, SegmentStore store, CopyManager manager, CopyChecker checker, DiskLoops disk) {
         this.loop = loop;
-        this.localCopies = localCopies;
+        this.store = store;
         this.manager = manager;
         this.checker = checker;
         this.disk = disk;
@@ -130,7 +130,7 @@ public final class Scrubber {
     }
 
     private @Nullable Check nextSuspect() {
-        suspects.removeIf((long segment) -> !localCopies.has(segment));
+        suspects.removeIf((long segment) -> !store.has(segment));
         for (long segment : suspects) {
             Check check = begin(segment);
             if (check != null) {
@@ -157,7 +157,7 @@ public final class Scrubber {
                 return check;
             }
         }
-        nextPass = localCopies.openSegments();
+        nextPass = store.openSegments();
         nextPassNs = nowNs + Math.max(BETWEEN_PASSES_NS, nowNs - passSinceNs);
         return null;
     }
@@ -171,7 +171,7 @@ public final class Scrubber {
             roundAt = manager.listed().pick(loop.random()) - 1;
         }
         Closed next = manager.listed().after(roundAt);
-        if (next != null && !(isBusy() && localCopies.isRecent(next.id()))) {
+        if (next != null && !(isBusy() && store.isRecent(next.id()))) {
             roundAt = next.id();
             return begin(next.id());
         }
@@ -185,14 +185,14 @@ public final class Scrubber {
     /** Null for a copy that does not count, or whose length the keeper has yet to learn. */
     private @Nullable Check begin(long segment) {
         Closed listed = manager.listed().get(segment);
-        int length = listed != null ? listed.length() : localCopies.openBytes(segment);
+        int length = listed != null ? listed.length() : store.openBytes(segment);
         return length == 0 ? null : new Check(segment, length, listed == null);
     }
 
     /** Whether more has been written since the last call than could have been scrubbed. */
     private boolean isBusy() {
-        double rate = (localCopies.writtenBytes() - writtenBytes) * 1e9 / Math.max(1, loop.nowNs() - writtenNs);
-        writtenBytes = localCopies.writtenBytes();
+        double rate = (store.writtenBytes() - writtenBytes) * 1e9 / Math.max(1, loop.nowNs() - writtenNs);
+        writtenBytes = store.writtenBytes();
         writtenNs = loop.nowNs();
         return rate > scrubRate;
     }
@@ -203,7 +203,7 @@ public final class Scrubber {
         check.offset = reached;
         // An open copy may have been sealed and cut short meanwhile, and any copy may have been deleted.
         boolean current = check.open
-                ? localCopies.openBytes(check.segment) > 0
+                ? store.openBytes(check.segment) > 0
                 : manager.listed().get(check.segment) != null;
         if (reached == CopyChecker.BAD && current) {
             LOG.warn("The copy of segment {} is damaged, and will be made again from the others", check.segment);

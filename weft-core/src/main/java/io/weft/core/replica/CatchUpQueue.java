@@ -2,6 +2,7 @@ package io.weft.core.replica;
 
 import io.weft.core.host.BackgroundBudget;
 import io.weft.core.host.BackgroundBudget.Work;
+import io.weft.core.store.SegmentStore;
 import io.weft.protocol.net.Loop;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
@@ -48,12 +49,12 @@ final class CatchUpQueue {
     }
 
     /** Notes a fetch up to an offset, and returns whether it has to be held. */
-    boolean isBehind(Copy copy, long end) {
-        if (!copy.batches) {
+    boolean isBehind(SegmentStore.CopyState copy, long end) {
+        if (!copy.hasBatches()) {
             return false;
         }
-        long ageNs = loop.nowNs() - copy.writtenNs;
-        boolean atTail = ageNs < TAIL_NS && copy.readableBytes - end < TAIL_BYTES;
+        long ageNs = loop.nowNs() - copy.writtenNs();
+        boolean atTail = ageNs < TAIL_NS && copy.readableBytes() - end < TAIL_BYTES;
         behind = ageNs > BEHIND_NS || (!atTail && (behind || !held.isEmpty()));
         return behind;
     }

@@ -5,15 +5,15 @@ import io.netty.buffer.ByteBuf;
 import io.weft.core.host.BackgroundBudget;
 import io.weft.core.host.Disk;
 import io.weft.core.host.Host;
+import io.weft.core.store.DiskLoops;
+import io.weft.core.store.SegmentStore;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.index.DigestRows;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
-import io.weft.protocol.memory.Pace;
 import io.weft.protocol.memory.Reservation;
 import io.weft.protocol.net.Connection;
-import io.weft.protocol.net.FileRange;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
@@ -35,10 +35,10 @@ import org.jspecify.annotations.Nullable;
  * One loop of a replica's {@code FETCH} service. It sends bytes as they are on the disk, and readers check them. For
  * a filtered reader it checks them itself, and sends what that wants. Either needs the right to read every topic.
  *
- * <p>Recent bytes go from the page cache to the socket without a copy. Older ones are read by disk loops, so neither
- * appends nor readers at the tail wait behind them. A range that is sent from memory first waits for room
+ * <p>Recent bytes come from the store's tail cache. Older ones are read by disk loops, so neither
+ * appends nor readers at the tail wait behind them. A range first waits for room
  * on its connection, and then goes to its end. A reader that is behind is paced by a {@link CatchUpQueue}. A reader that stops
- * reading holds a few MiB and a queue of requests, and is closed if it keeps a deleted copy on the disk.
+ * reading holds a few MiB and a queue of requests.
  */
 public final class FetchLane {
     private static final int DISK_LOOPS = 4;
@@ -46,22 +46,16 @@ public final class FetchLane {
     /** A session's next range waits while this much is being read or sent for it. */
     private static final int MAX_BUSY_BYTES = 4 << 20;
 
-    /** What a range counts for at least, which bounds the files that a session pins. */
+    /** What a range counts for at least, which bounds the reads that a session has under way. */
     private static final int LEAST_BUSY_BYTES = 64 << 10;
 
     /** A session is not read while this many of its requests wait. */
     private static final int MAX_QUEUED = 1024;
 
-    /** A shorter range is copied, since one write of many frames costs less than two system calls for each. */
-    private static final int LEAST_ZERO_COPY_BYTES = 16 << 10;
-
     /** A longer range is filtered on a disk loop, so that pushes do not wait for it. */
     private static final int MOST_FILTERED_HERE_BYTES = 128 << 10;
 
-    /** A reader has between one and two of these to take what it has asked for of a copy that is deleted. */
-    private static final long DELETED_COPY_NS = 20 * Pace.TICK_NS;
-
-    private final LocalCopies localCopies;
+    private final SegmentStore store;
     private final Loop loop;
     private final BackgroundBudget background;
     private final MemoryShare memory;
@@ -73,8 +67,8 @@ public final class FetchLane {
     private final Counter readBytes;
 
     /** {@code onSuspect} hears, on this loop, of copies that may be damaged. */
-    public FetchLane(Host host, Loop loop, LocalCopies localCopies, String name, LongConsumer onSuspect) {
-        this.localCopies = localCopies;
+    public FetchLane(Host host, Loop loop, SegmentStore store, String name, LongConsumer onSuspect) {
+        this.store = store;
         this.loop = loop;
         this.background = host.background();
         this.memory = host.memory().share(MemoryUse.DISK_READS);
@@ -90,7 +84,7 @@ public final class FetchLane {
                 .limitMessages(Filter.MAX_MESSAGE_BYTES)
                 .onFrame(FrameType.FETCH, (session, body) -> reader(session).onFetch(body))
                 .onNotice(FetchMessages.Damaged.class, (session, damaged) -> {
-                    if (reader(session).allowed && localCopies.has(damaged.segment())) {
+                    if (reader(session).allowed && store.has(damaged.segment())) {
                         onSuspect.accept(damaged.segment());
                     }
                 })
@@ -123,10 +117,9 @@ public final class FetchLane {
         private final DefinedFilters filters;
         private final CatchUpQueue catchingUp = new CatchUpQueue(background, loop, this::serve);
 
-        /** The ranges that have their copies pinned. */
+        /** The ranges that wait for room, or are being read. */
         private final Set<Answer> answers = new LinkedHashSet<>();
 
-        private boolean watchesCopies;
         private long busyBytes;
         private boolean paused;
         private boolean serving;
@@ -205,41 +198,23 @@ public final class FetchLane {
         }
 
         private void serve(FetchRequest fetch, @Nullable Filter filter, boolean mayWait) {
-            Copy copy = fetch.filter >= 0 && filter == null ? null : localCopies.pin(fetch.segment);
+            SegmentStore.CopyState copy = fetch.filter >= 0 && filter == null ? null : store.find(fetch.segment);
             if (copy == null) {
                 sendNotHere(fetch);
                 return;
             }
             if (mayWait && !fetch.isForRepair() && catchingUp.isBehind(copy, fetch.end)) {
-                localCopies.unpin(copy);
                 catchingUp.add(() -> serve(fetch, filter, false), fetch.length);
                 return;
             }
-            if (fetch.end > copy.readableBytes || !(copy.batches || mayHaveAnyKind)) {
-                localCopies.unpin(copy);
+            if (fetch.end > copy.readableBytes() || !(copy.hasBatches() || mayHaveAnyKind)) {
                 sendNotHere(fetch);
                 return;
             }
-            Answer answer = new Answer(fetch, filter, copy);
+            Answer answer = new Answer(fetch, filter);
             answers.add(answer);
             busyBytes += cost(fetch);
-            watchCopies();
             answer.begin();
-        }
-
-        private void watchCopies() {
-            if (!watchesCopies && !answers.isEmpty()) {
-                watchesCopies = true;
-                loop.schedule(DELETED_COPY_NS, () -> {
-                    watchesCopies = false;
-                    if (answers.stream().anyMatch(answer -> answer.outlivesCopy)) {
-                        session.close();
-                    } else {
-                        answers.forEach(answer -> answer.outlivesCopy = !localCopies.has(answer.fetch.segment));
-                        watchCopies();
-                    }
-                });
-            }
         }
 
         private void sendNotHere(FetchRequest fetch) {
@@ -250,25 +225,20 @@ public final class FetchLane {
             return connection.frame(FrameType.BYTES, Integer.BYTES + bytes).writeInt(fetch.id);
         }
 
-        /** One range, from when its copy is pinned until the connection has its bytes. */
+        /** One range, from when its turn comes until the connection has its bytes. */
         private final class Answer {
             private final FetchRequest fetch;
             private final @Nullable Filter filter;
-            private final Copy copy;
             private Reservation room = Reservation.NONE;
             private boolean begun;
-            private boolean outlivesCopy;
 
-            Answer(FetchRequest fetch, @Nullable Filter filter, Copy copy) {
+            Answer(FetchRequest fetch, @Nullable Filter filter) {
                 this.fetch = fetch;
                 this.filter = filter;
-                this.copy = copy;
             }
 
             void begin() {
-                if (connection.copiesFiles() || !goesFromFile()) {
-                    room = connection.reserve(fetch.length, this::send);
-                }
+                room = connection.reserve(fetch.length, this::send);
                 if (room.isGranted()) {
                     send();
                 }
@@ -280,23 +250,11 @@ public final class FetchLane {
                 }
             }
 
-            private boolean isWarm() {
-                return copy.file != null && localCopies.isWarm(copy);
-            }
-
-            private boolean goesFromFile() {
-                return isWarm() && filter == null && fetch.offsets.length == 1 && fetch.length >= LEAST_ZERO_COPY_BYTES;
-            }
-
             private void send() {
                 begun = true;
                 readBytes.increment(fetch.length);
-                Disk.File file = copy.file;
-                if (file != null && goesFromFile()) {
-                    servedBytes.increment(fetch.length);
-                    connection.send(
-                            frame(fetch, 0), new FileRange(file, fetch.fileOffset(0), fetch.length), this::finish);
-                } else if (isWarm() && (filter == null || fetch.length <= MOST_FILTERED_HERE_BYTES)) {
+                if ((filter == null || fetch.length <= MOST_FILTERED_HERE_BYTES)
+                        && store.isCached(fetch.segment, fetch.offsets[0])) {
                     DiskLoops.runHere(new Read(this, 0));
                 } else {
                     int bytes = filter == null ? fetch.length : 2 * fetch.length;
@@ -310,7 +268,6 @@ public final class FetchLane {
             private void finish() {
                 connection.releaseWhenSent(room);
                 answers.remove(this);
-                localCopies.unpin(copy);
                 busyBytes -= cost(fetch);
                 serve();
             }
@@ -321,7 +278,7 @@ public final class FetchLane {
             private final Answer answer;
             private final FetchRequest fetch;
             private final @Nullable Filter filter;
-            private final Copy copy;
+            private final Disk.Reader copy;
             private final ByteBuf frame;
             private final int takenBytes;
             private boolean intact;
@@ -331,12 +288,18 @@ public final class FetchLane {
                 this.takenBytes = takenBytes;
                 this.fetch = answer.fetch;
                 this.filter = answer.filter;
-                this.copy = answer.copy;
+                this.copy = store.read(fetch.segment);
                 this.frame = frame(fetch, filter == null ? fetch.length : likelyBytes(filter));
             }
 
             @Override
             public void run() throws IOException {
+                try (copy) {
+                    fill();
+                }
+            }
+
+            private void fill() throws IOException {
                 if (filter == null) {
                     intact = true;
                     for (int part = 0; intact && part < fetch.offsets.length; part++) {
@@ -358,7 +321,7 @@ public final class FetchLane {
 
             private boolean readInto(ByteBuf out, int part) throws IOException {
                 int length = fetch.lengths[part];
-                return localCopies.open(copy).read(fetch.fileOffset(part), out, length) == length;
+                return copy.read(fetch.offsets[part], out, length) == length;
             }
 
             /** Returns false if a record is damaged, or holds no batch. */

@@ -64,8 +64,4 @@ final class FetchRequest {
     boolean isForRepair() {
         return id < 0;
     }
-
-    long fileOffset(int range) {
-        return (long) SegmentFiles.HEADER_BYTES + offsets[range];
-    }
 }

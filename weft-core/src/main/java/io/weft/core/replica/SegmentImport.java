@@ -1,14 +1,15 @@
 package io.weft.core.replica;
 
 import io.netty.buffer.ByteBuf;
-import io.weft.core.host.Disk;
 import io.weft.core.host.Host;
-import io.weft.core.replica.FreeFiles.Use;
+import io.weft.core.store.DiskStore;
+import io.weft.core.store.SegmentStore;
+import io.weft.core.store.SegmentStore.Use;
 import java.io.IOException;
 
 /** Puts whole copies of segments into the store of a node that is not running. Every call blocks. */
 public final class SegmentImport {
-    private final LocalCopies localCopies;
+    private final SegmentStore store;
 
     /** Takes the checked records of one segment, in order. It borrows them. */
     public interface Sink {
@@ -21,29 +22,17 @@ public final class SegmentImport {
     }
 
     public SegmentImport(Host host) throws IOException {
-        this.localCopies = new LocalCopies(host.disk().folder("segments"), host.settings());
+        this.store = new DiskStore(host, host.disk().folder("segments"));
     }
 
     public boolean isEmpty() {
-        return localCopies.size() == 0;
+        return store.size() == 0;
     }
 
+    /** The copy is durable when this returns. */
     public void add(long segment, int length, Source source) throws IOException {
-        Copy copy = localCopies.create(segment, Use.REPAIR, true);
-        Disk.File file = localCopies.open(copy);
-        localCopies.claim(copy, length, Use.REPAIR);
-        source.readInto((offset, records) -> file.write((long) SegmentFiles.HEADER_BYTES + offset, records));
-        file.write(0, SegmentFiles.header(segment));
-        file.sync();
-        localCopies.onSynced(copy, length);
-        localCopies.add(copy);
-        localCopies.seal(copy, length);
-        localCopies.unpin(copy);
-        localCopies.closeIfIdle(segment);
-    }
-
-    /** Makes all that was added durable. */
-    public void finish() throws IOException {
-        localCopies.syncFolder();
+        SegmentStore.Import copy = store.beginImport(segment, Use.REPAIR);
+        source.readInto(copy::write);
+        copy.finish(length);
     }
 }

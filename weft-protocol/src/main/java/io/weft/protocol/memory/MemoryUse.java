@@ -15,6 +15,7 @@ public enum MemoryUse {
     RINGS(Pool.BUFFERS, 6, "batches that wait for their copies"),
     APPENDS(Pool.BUFFERS, 6, "copies that wait for the disk"),
     DISK_WRITES(Pool.BUFFERS, 3, "buffers of the threads that write to the disk"),
+    TAIL_CACHE(Pool.BUFFERS, 6, "copies that were written last"),
     DISK_READS(Pool.BUFFERS, 4, "reads from the disk"),
     INDEX_CACHE(Pool.BUFFERS, 4, "cached epochs"),
     FEED_CACHE(Pool.BUFFERS, 6, "cached chunks"),

@@ -133,10 +133,10 @@ final class RandomFaults {
     /** Nodes start again at once, and some lose power once more as they replay. */
     private void cutPowerInWritesEverywhere() {
         LOG.debug("{} ms: power cuts in writes everywhere", world.nowNs() / 1_000_000);
-        // All copies of a segment rewrite a block at once, which chance alone seldom hits.
+        // All copies of a segment write a block at once, which chance alone seldom hits.
         disks().forEach(
                         random.nextBoolean()
-                                ? SimDisk::cutPowerInNextRewrite
+                                ? SimDisk::cutPowerInNextAppend
                                 : disk -> disk.cutPowerAfter(random.nextInt(8)));
         world.run(upToMs(100));
         cluster.machines().forEach(SimMachine::cutPower);

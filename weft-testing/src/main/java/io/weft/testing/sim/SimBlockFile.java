@@ -134,7 +134,7 @@ final class SimBlockFile implements BlockFile {
         }
 
         private void finish() {
-            if (host.isAlive() && !disk.cutsPowerNow()) {
+            if (host.isAlive() && !disk.cutsPowerNow(path)) {
                 require(Arrays.equals(blocks, gather(pieces)), "a buffer changed while it was being written");
                 if (failure == null) {
                     sync();

@@ -1,5 +1,6 @@
 package io.weft.testing.sim;
 
+import io.weft.core.host.BlockFile;
 import io.weft.core.host.Disk;
 import java.io.IOException;
 import java.time.Duration;
@@ -28,7 +29,7 @@ public final class SimDisk {
     private long stalledUntilNs;
     private int syncsToFail;
     private boolean failed;
-    private boolean cutsRewrite;
+    private boolean cutsAppend;
     private boolean greedy;
     private double garbledShare;
     private boolean forgets;
@@ -84,9 +85,9 @@ public final class SimDisk {
         changesUntilPowerCut = changes;
     }
 
-    /** Cuts the power in the next append that rewrites a block, before its sync. */
-    public void cutPowerInNextRewrite() {
-        cutsRewrite = true;
+    /** Cuts the power in the next write to the log of segments, or append that rewrites a block, before it is durable. */
+    public void cutPowerInNextAppend() {
+        cutsAppend = true;
     }
 
     /** From now on a power cut fills every block that was being written with noise, its synced bytes too. */
@@ -220,7 +221,7 @@ public final class SimDisk {
 
     void losePower() {
         changesUntilPowerCut = -1;
-        cutsRewrite = false;
+        cutsAppend = false;
         if (garbledShare < 1) {
             writesInFlight.forEach(write -> write.losePower(world.random()));
         }
@@ -250,8 +251,16 @@ public final class SimDisk {
         return due;
     }
 
+    /** The same for a write to a {@link BlockFile}. */
+    boolean cutsPowerNow(String path) {
+        if (cutsAppend && path.endsWith(".extent")) {
+            changesUntilPowerCut = 0;
+        }
+        return cutsPowerNow();
+    }
+
     void afterRewrite() {
-        if (cutsRewrite) {
+        if (cutsAppend) {
             cut();
         }
     }

@@ -2,9 +2,11 @@ package io.weft.testing.sim;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.weft.client.Reader;
 import io.weft.core.host.BlockFile;
 import io.weft.core.host.Disk;
 import io.weft.testing.sim.SimDisk.Operation;
+import java.io.File;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
@@ -117,6 +119,7 @@ final class SimFolder implements Disk {
     @Override
     public void rename(String from, String to) throws IOException {
         before(Operation.RENAME, from);
+        before(Operation.RENAME, to);
         requireFolder();
         existing(from);
         change(names -> names.put(to, names.remove(from)));

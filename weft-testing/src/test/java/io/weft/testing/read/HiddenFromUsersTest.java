@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.weft.client.GroupInfo;
 import io.weft.client.KafkaGroups;
 import io.weft.client.Lag;
@@ -14,8 +13,7 @@ import io.weft.client.Publisher;
 import io.weft.client.Reader;
 import io.weft.client.TrimmedException;
 import io.weft.client.Weft;
-import io.weft.core.host.Disk;
-import io.weft.core.replica.SegmentFiles;
+import io.weft.core.store.StoredCopies;
 import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.FrameType;
@@ -88,17 +86,11 @@ class HiddenFromUsersTest {
 
     private Place find(String text, Predicate<Place> suits) throws IOException {
         for (SimMachine node : cluster.machines()) {
-            Disk folder = node.disk().folder("data/segments");
-            for (String name : folder.list()) {
-                try (Disk.File file = folder.open(name)) {
-                    ByteBuf bytes = Unpooled.buffer();
-                    file.read(0, bytes, (int) file.size());
-                    int at = bytes.toString(StandardCharsets.ISO_8859_1).indexOf(text);
-                    long segment = at < 0 || name.startsWith("journal") ? 0 : SegmentFiles.readHeader(file);
-                    Place place = new Place(node, segment, at - SegmentFiles.HEADER_BYTES, text.length());
-                    if (segment != 0 && suits.test(place)) {
-                        return place;
-                    }
+            for (Map.Entry<Long, ByteBuf> copy : StoredCopies.on(node.disk()).entrySet()) {
+                int at = copy.getValue().toString(StandardCharsets.ISO_8859_1).indexOf(text);
+                Place place = new Place(node, copy.getKey(), at, text.length());
+                if (at >= 0 && suits.test(place)) {
+                    return place;
                 }
             }
         }

@@ -9,6 +9,7 @@ import io.weft.client.PlannedRecovery;
 import io.weft.client.Publisher;
 import io.weft.client.Weft;
 import io.weft.client.WeftException;
+import io.weft.core.store.OldJournals;
 import io.weft.protocol.admin.RecoveryMessages.RecoveryPlan;
 import io.weft.protocol.admin.RecoveryMessages.RootRemains;
 import io.weft.protocol.admin.RecoveryMessages.SetBack;
@@ -18,6 +19,7 @@ import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.cluster.SimLoad;
 import io.weft.testing.sim.SimDisk;
 import io.weft.testing.sim.SimMachine;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,23 +106,17 @@ class LossRecoveryTest {
         load.finish();
     }
 
-    /** A power cut leaves data in the journals alone one time in three. Every try must keep all, and one must be that case. */
-    @Test
-    void whatIsStillInAJournalIsNotGivenUp() {
-        assertThat(IntStream.rangeClosed(1, 32)
-                        .filter(LossRecoveryTest::waitsForJournalsAndKeepsAll)
-                        .count())
-                .isPositive();
-    }
-
     /** The first plan is made while the brokers that have the journals are down. */
-    private static boolean waitsForJournalsAndKeepsAll(int seed) {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+    void whatIsStillInAnEarlierReleasesJournalIsNotGivenUp(int seed) throws IOException {
         SimCluster cluster = cluster(seed).set("segment.bytes", "128MiB").start();
         Ledger ledger = new Ledger(cluster);
         cluster.world().run(Duration.ofMillis(3300));
         ledger.stop();
         for (int id : BROKERS) {
             cluster.machine(id).cutPower();
+            OldJournals.leaveOn(cluster.machine(id).disk());
             cluster.machine(id).disk().takeAllFreeSpace(true);
         }
         cluster.start(cluster.addNode("broker"));
@@ -131,18 +127,9 @@ class LossRecoveryTest {
         BROKERS.forEach(cluster::start);
         cluster.world().run(ofSeconds(5));
 
-        boolean waits = !cluster.status().ready();
         assertThatThrownBy(() -> cluster.await(early.accept())).hasMessageContaining("has changed since");
-        if (waits) {
-            assertThat(cluster.status().waitingFor()).contains("journal").doesNotContain("admin recover");
-            assertThatThrownBy(() -> recover(cluster)).hasMessageContaining("journal");
-        } else {
-            assertThat(Ledger.read(
-                            cluster,
-                            ledger.weft.reader().from(0),
-                            cluster.status().end()))
-                    .containsAllEntriesOf(ledger.acknowledged);
-        }
+        assertThat(cluster.status().waitingFor()).contains("journal").doesNotContain("admin recover");
+        assertThatThrownBy(() -> recover(cluster)).hasMessageContaining("journal");
 
         for (int id : BROKERS) {
             cluster.machine(id).disk().takeAllFreeSpace(false);
@@ -153,7 +140,6 @@ class LossRecoveryTest {
         assertThat(Ledger.read(
                         cluster, ledger.weft.reader().from(0), cluster.status().end()))
                 .containsAllEntriesOf(ledger.acknowledged);
-        return waits;
     }
 
     @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weft.client.PlannedRecovery;
 import io.weft.client.Publisher;
 import io.weft.client.Weft;
+import io.weft.core.store.StoredCopies;
 import io.weft.protocol.front.Status;
 import io.weft.testing.cluster.SimCluster;
 import java.io.IOException;
@@ -56,9 +57,7 @@ class LostCheckpointsTest {
     private void loseCheckpoints() throws IOException {
         site.killAll();
         for (int node : cluster.ids()) {
-            for (String name : site.filesWithCheckpoints(node).keySet()) {
-                site.disk(node).folder("data/segments").delete(name);
-            }
+            StoredCopies.lose(site.disk(node), site.segmentsWithCheckpoints(node));
         }
         cluster.ids().forEach(cluster::start);
         cluster.world().run(ofSeconds(5));

@@ -9,11 +9,10 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.weft.client.Publisher;
 import io.weft.client.Weft;
-import io.weft.core.host.Disk;
 import io.weft.core.recovery.Backup;
 import io.weft.core.recovery.BackupFolder;
 import io.weft.core.recovery.Restore;
-import io.weft.core.replica.SegmentFiles;
+import io.weft.core.store.StoredCopies;
 import io.weft.protocol.admin.RecoveryMessages.Snapshot;
 import io.weft.protocol.net.History;
 import io.weft.testing.cluster.SimCluster;
@@ -23,6 +22,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -82,30 +82,19 @@ final class Site {
         return cluster.machine(node).disk();
     }
 
-    /** The files that hold a node's root's log and closed segments. */
+    /** The files that hold a node's root's log and segments. */
     List<String> keptFiles(int node) {
         return disk(node).paths().stream()
-                .filter(path -> path.endsWith(".segment") || path.contains("/log-"))
+                .filter(path -> path.matches(".*\\.(segment|part|extent)") || path.contains("/log-"))
                 .toList();
     }
 
-    /** The names of a broker's files that hold checkpoints, with their segments. */
-    SortedMap<String, Long> filesWithCheckpoints(int node) throws IOException {
-        SortedMap<String, Long> found = new TreeMap<>();
-        Disk folder = disk(node).folder("data/segments");
-        for (String name : folder.list()) {
-            if (name.endsWith(".segment") || name.endsWith(".open")) {
-                try (Disk.File file = folder.open(name)) {
-                    ByteBuf bytes = Unpooled.buffer((int) file.size());
-                    file.read(0, bytes, (int) file.size());
-                    long segment = SegmentFiles.readHeader(file);
-                    if (segment != 0 && ByteBufUtil.indexOf(END_OF_A_CHECKPOINT, bytes) >= 0) {
-                        found.put(name, segment);
-                    }
-                }
-            }
-        }
-        return found;
+    /** A broker's segments that hold checkpoints. */
+    List<Long> segmentsWithCheckpoints(int node) throws IOException {
+        return StoredCopies.on(disk(node)).entrySet().stream()
+                .filter(copy -> ByteBufUtil.indexOf(END_OF_A_CHECKPOINT, copy.getValue()) >= 0)
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     /** Runs until a node that {@link SimMachine#expectHalt may halt} has, and returns why. */

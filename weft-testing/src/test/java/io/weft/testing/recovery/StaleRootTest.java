@@ -133,8 +133,8 @@ class StaleRootTest {
     @Test
     void checkpointsBeyondWhatTheOldLogKnowsOfASegmentAreKept() throws IOException {
         cluster.world().run(ofSeconds(12));
-        Collection<Long> first = site.filesWithCheckpoints(4).values();
-        while (first.containsAll(site.filesWithCheckpoints(4).values())) {
+        Collection<Long> first = site.segmentsWithCheckpoints(4);
+        while (first.containsAll(site.segmentsWithCheckpoints(4))) {
             cluster.world().run(ofMillis(100));
         }
         // The old log is from within the round in which a shard went on to its next segment, and that is still open at
@@ -212,11 +212,11 @@ class StaleRootTest {
     void brokersDeleteTheForgottenCheckpointsAfterwards() throws IOException {
         copyVotersAfter(12);
         cluster.world().run(ofSeconds(150));
-        Collection<Long> forgotten = site.filesWithCheckpoints(4).values();
+        Collection<Long> forgotten = site.segmentsWithCheckpoints(4);
         goBackAfter(0, false);
 
         cluster.world().run(ofSeconds(20));
 
-        assertThat(site.filesWithCheckpoints(4).values()).isNotEmpty().doesNotContainAnyElementsOf(forgotten);
+        assertThat(site.segmentsWithCheckpoints(4)).isNotEmpty().doesNotContainAnyElementsOf(forgotten);
     }
 }

@@ -93,11 +93,14 @@ final class TrimRig {
         cluster.awaitStatus("the log begins at " + position, report -> report.start() == position);
     }
 
+    /** Also takes the space that brokers give up when they run short. */
     void fillDisks(long freeBytes) {
-        BROKERS.stream()
-                .map(id -> cluster.machine(id).disk())
-                .forEach(disk -> disk.setCapacity(disk.usedBytes() + freeBytes));
-        cluster.awaitStatus("the disks are full", report -> !report.ready());
+        cluster.awaitStatus("the disks are full", report -> {
+            BROKERS.stream()
+                    .map(id -> cluster.machine(id).disk())
+                    .forEach(disk -> disk.setCapacity(disk.usedBytes() + freeBytes));
+            return !report.ready();
+        });
     }
 
     void loseBrokersDisks() {

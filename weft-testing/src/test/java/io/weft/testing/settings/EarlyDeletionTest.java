@@ -9,10 +9,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.weft.client.Admin;
 import io.weft.client.Publisher;
 import io.weft.core.cluster.SettingsInForce;
-import io.weft.core.host.Disk;
 import io.weft.core.host.Settings;
-import io.weft.core.replica.SegmentFiles;
 import io.weft.core.segment.StoreSettings;
+import io.weft.core.store.SegmentFiles;
+import io.weft.core.store.StoredCopies;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.ViewChange;
 import io.weft.protocol.admin.SettingsMessages.ClusterSetting;
@@ -222,16 +222,11 @@ class EarlyDeletionTest {
         assertThat(startAfter(cluster, 30)).isBetween(1L, 1500L - 200);
     }
 
-    /** Without the journal, and the free files that wait to be used again. */
+    /** Without padding, and the extents that wait to be used again. */
     private static long segmentBytesOn(SimCluster cluster, int node) throws IOException {
-        Disk folder = cluster.machine(node).disk().folder("data/segments");
-        long bytes = 0;
-        for (String name : folder.list()) {
-            try (Disk.File file = folder.open(name)) {
-                bytes += name.startsWith("journal.") || SegmentFiles.readHeader(file) == 0 ? 0 : file.size();
-            }
-        }
-        return bytes;
+        return StoredCopies.on(cluster.machine(node).disk()).values().stream()
+                .mapToLong(copy -> SegmentFiles.HEADER_BYTES + copy.readableBytes())
+                .sum();
     }
 
     @ParameterizedTest

@@ -3,7 +3,7 @@ package io.weft.testing.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.core.host.Disk;
-import io.weft.core.replica.SegmentFiles;
+import io.weft.core.store.SegmentFiles;
 import io.weft.testing.sim.SimMachine;
 import java.io.IOException;
 import java.time.Duration;

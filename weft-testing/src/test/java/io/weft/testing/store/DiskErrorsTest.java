@@ -70,16 +70,17 @@ class DiskErrorsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {".open", "journal.0.0", "journal.0.1"})
-    void aBadBlockKeepsNoNodeFromStartingOrFromUsingItsJournal(String suffix) {
+    @ValueSource(strings = {".part", ".extent"})
+    void aBadBlockKeepsNoNodeFromStartingOrFromUsingItsLog(String suffix) {
         FilledCluster filled = filled(2);
         filled.cluster.machines().forEach(machine -> machine.kill());
 
+        assertThat(filled.files(4, suffix)).isNotEmpty();
         filled.files(4, suffix).forEach(path -> filled.disk(4).spoilBlock(path, 0));
         filled.cluster.ids().forEach(filled.cluster::start);
         filled.settle();
 
-        assertUsesItsJournal(filled);
+        assertUsesItsLog(filled);
         filled.destroy(5);
         filled.readAll();
     }
@@ -100,16 +101,23 @@ class DiskErrorsTest {
     }
 
     @Test
-    void aDeletedJournalIsMadeAgain() throws IOException {
+    void deletedExtentsAreMadeAgainAndCostOneCopy() throws IOException {
         FilledCluster filled = filled(2);
         Disk folder = filled.disk(4).folder("data/segments");
 
-        folder.delete("journal.0.0");
-        folder.delete("journal.0.1");
+        for (String name : folder.list()) {
+            if (name.endsWith(".extent")) {
+                folder.delete(name);
+            }
+        }
         filled.publish(40).run(2);
 
-        assertThat(folder.list()).contains("journal.0.0", "journal.0.1");
-        assertUsesItsJournal(filled);
+        assertThat(filled.files(4, ".extent")).isNotEmpty();
+        assertUsesItsLog(filled);
+        filled.settle().settle().destroy(5);
+        filled.cluster.machine(4).cutPower();
+        filled.cluster.start(4);
+        filled.readAll();
     }
 
     @Test
@@ -135,10 +143,10 @@ class DiskErrorsTest {
         assertThat(found).isPositive();
     }
 
-    private static void assertUsesItsJournal(FilledCluster filled) {
+    private static void assertUsesItsLog(FilledCluster filled) {
         int[] commits = {0};
         filled.disk(4).failWhere((operation, path) -> {
-            commits[0] += operation == Operation.WRITE && path.contains("journal") ? 1 : 0;
+            commits[0] += operation == Operation.WRITE && path.endsWith(".extent") ? 1 : 0;
             return false;
         });
         filled.publish(20);

@@ -68,7 +68,7 @@ class EmptyLogTest {
         long bytes = 0;
         for (SimMachine node : cluster.machines()) {
             for (String path : node.disk().paths()) {
-                if (path.endsWith(".open")) {
+                if (path.endsWith(".part")) {
                     int slash = path.lastIndexOf('/');
                     try (Disk.File file =
                             node.disk().folder(path.substring(0, slash)).open(path.substring(slash + 1))) {

@@ -12,6 +12,8 @@ import io.weft.testing.sim.SimMachine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -31,10 +33,23 @@ class FetcherTest {
     }
 
     @Test
-    void asksOnlyTheReplicaThatHasTheBytesInMemory() {
+    void asksOnlyTheFirstReplica() {
         rig.verify();
 
-        assertThat(served(1)).isEqualTo(reader.traffic().bytesReceived(Service.FETCH));
+        // That is the writer's node, unless a record took a detour around it.
+        List<String> held = rig.machine(1).disk().paths();
+        Map<Boolean, Integer> bytes = rig.log.stream()
+                .map(StoreRig.Ordered::ref)
+                .collect(Collectors.partitioningBy(
+                        ref -> held.contains("data/segments/" + ref.segment() + ".segment"),
+                        Collectors.summingInt(RecordRef::length)));
+        assertThat(rig.machine(1)
+                        .host()
+                        .metrics()
+                        .counter("weft.store.read.bytes")
+                        .count())
+                .isEqualTo((double) bytes.get(true));
+        assertThat(rig.counter("weft.store.read.bytes")).isEqualTo(bytes.get(true) + bytes.get(false));
     }
 
     @Test

@@ -88,11 +88,13 @@ final class FilledCluster {
                 .toList();
     }
 
-    /** The nodes that have each closed segment's file. */
+    /** The nodes that have each closed segment's file, by the name that it gets once it has left the log. */
     Map<String, List<Integer>> holders() {
         Map<String, List<Integer>> holders = new TreeMap<>();
         for (int node : cluster.ids()) {
-            files(node, ".segment")
+            files(node, "").stream()
+                    .map(path -> path.replaceFirst("\\.\\d+\\.part$", ".segment"))
+                    .filter(path -> path.endsWith(".segment"))
                     .forEach(path -> holders.computeIfAbsent(path, key -> new ArrayList<>())
                             .add(node));
         }

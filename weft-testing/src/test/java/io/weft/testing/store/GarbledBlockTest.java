@@ -21,7 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** The power fails on all copies while each appends to a block that holds acknowledged bytes. */
+/** The power fails on all copies while each appends right after acknowledged bytes. */
 class GarbledBlockTest {
     private static final byte[] VALUE = "acknowledged".getBytes(UTF_8);
 
@@ -37,9 +37,9 @@ class GarbledBlockTest {
         assertThat(readAfterPowerCut(true)).first().extracting(Message::value).isEqualTo(VALUE);
     }
 
-    /** The large message is synced in the segment's own file, between two commits to one file of the journal. */
+    /** The large message ends inside a block, and a small one follows. */
     @Test
-    void theJournalKeepsTheEndOfAnAppendThatPassedItBy() {
+    void smallAndLargeAppendsOutliveACut() {
         SimCluster lone = new SimCluster(1, 0).set("segment.bytes", "64MiB").start();
         Publisher publisher = lone.await(lone.client("publisher").publisher().openAsync());
         List<Integer> sizes = List.of(10, 10, 10, 300_000, 10);
@@ -54,7 +54,7 @@ class GarbledBlockTest {
     }
 
     static Stream<Arguments> seedsAndSegments() {
-        // The smallest segments have no journal, and the next have one that is often full.
+        // Extents are sized by segments, so the smaller ones are often full.
         return LongStream.range(0, Long.getLong("weft.seeds", 4))
                 .boxed()
                 .flatMap(seed -> Stream.of("16KiB", "128KiB", "8MiB").map(bytes -> Arguments.of(seed, bytes)));
@@ -79,7 +79,7 @@ class GarbledBlockTest {
             // A short round ends within the block that has a file's header.
             rig.run(random.nextBoolean() ? 5 + random.nextInt(20) : random.nextInt(1500));
             if (random.nextBoolean()) {
-                disk.cutPowerInNextRewrite();
+                disk.cutPowerInNextAppend();
             } else {
                 disk.cutPowerAfter(random.nextInt(30));
             }
@@ -116,7 +116,7 @@ class GarbledBlockTest {
         }
         // The writer must live until its append has reached the replica, with its own write not yet on the medium.
         brokers.get(0).disk().failNextSyncs(Integer.MAX_VALUE);
-        brokers.get(1).disk().cutPowerInNextRewrite();
+        brokers.get(1).disk().cutPowerInNextAppend();
         assertThat(publisher.publish("topic", new byte[0], "next".getBytes(UTF_8)))
                 .isNotDone();
         cluster.world()

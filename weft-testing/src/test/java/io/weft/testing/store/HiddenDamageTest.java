@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.core.host.Disk;
-import io.weft.core.replica.SegmentFiles;
+import io.weft.core.store.SegmentFiles;
 import io.weft.protocol.record.Records;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.cluster.SimLoad;
@@ -25,7 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Damage that no reader meets: under the page cache, in open segments, and in blocks that were being rewritten. */
+/** Damage that no reader meets: under the page cache, in open segments, and in blocks that were being written. */
 class HiddenDamageTest {
     private static final String CASES = "io.weft.testing.store.StorageFaultsTest#cases";
     private static final int IN_HEADER = 20;
@@ -78,7 +78,6 @@ class HiddenDamageTest {
         assertThat(rig.counter("weft.store.damaged")).isEqualTo(1);
     }
 
-    /** A file whose header is damaged names no segment, so a start would delete it. */
     @ParameterizedTest
     @ValueSource(ints = {IN_HEADER, IN_FIRST_RECORD})
     void twoDamagedCopiesOfAnOpenSegmentAreCountedAndRepaired(int offset) {
@@ -88,7 +87,7 @@ class HiddenDamageTest {
         rig.shardsConfirm = false;
         for (int node : List.of(1, 2)) {
             SimDisk disk = rig.machine(node).disk();
-            files(disk, ".open").forEach(path -> disk.flipBitUnderCache(path, offset));
+            files(disk, ".part").forEach(path -> disk.flipBitUnderCache(path, offset));
         }
         rig.run(11_000);
         assertThat(rig.counter("weft.store.damaged")).isEqualTo(2);
@@ -115,7 +114,7 @@ class HiddenDamageTest {
         SimLoad load = new SimLoad(cluster);
         cluster.world().run(ofSeconds(2));
         for (SimMachine machine : cluster.machines().subList(0, faults)) {
-            files(machine.disk(), ".open").forEach(path -> machine.disk().flipBitUnderCache(path, IN_FIRST_RECORD));
+            files(machine.disk(), ".part").forEach(path -> machine.disk().flipBitUnderCache(path, IN_FIRST_RECORD));
         }
         cluster.awaitStatus("status shows the damage", report -> report.underReplicatedSegments() > 0);
         cluster.world().run(ofSeconds(11));
@@ -133,7 +132,7 @@ class HiddenDamageTest {
 
     @ParameterizedTest
     @MethodSource(CASES)
-    void disksThatAllGarbleWhatTheyWereRewritingLoseNothing(long seed, int faults) {
+    void disksThatAllGarbleWhatTheyWereWritingLoseNothing(long seed, int faults) {
         SimCluster cluster = new SimCluster(seed, faults).start();
         List<SimMachine> first = cluster.machines().subList(0, faults);
         cluster.machines().forEach(machine -> machine.disk().garbleTornBlocks());
@@ -148,7 +147,7 @@ class HiddenDamageTest {
                 cluster.world().run(ofMillis(20));
             } else {
                 // Chance alone may never hit a segment's block.
-                first.forEach(machine -> machine.disk().cutPowerInNextRewrite());
+                first.forEach(machine -> machine.disk().cutPowerInNextAppend());
                 cluster.world()
                         .runUntil(
                                 "the cuts", ofSeconds(10), () -> first.stream().noneMatch(SimMachine::isRunning));

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Small appends, which are durable in a replica's journal before they are in their segment's file. */
+/** Small appends, which are durable in a replica's log before they are in their segment's file. */
 class JournalTest {
     static LongStream seeds() {
         return LongStream.range(0, Long.getLong("weft.seeds", 6));
@@ -35,7 +35,7 @@ class JournalTest {
     /** With one copy of everything, no other replica can make up for a mistake. Segments close and are sealed throughout. */
     @ParameterizedTest
     @MethodSource("seeds")
-    void aLoneCopyOutlivesPowerCutsInCommitsCheckpointsAndReplays(long seed) {
+    void aLoneCopyOutlivesPowerCutsInCommitsEvacuationsAndStarts(long seed) {
         StoreRig rig = new StoreRig(seed, 0, 1, "segment.bytes", seed % 2 == 0 ? "32KiB" : "1MiB");
         SimMachine machine = rig.machine(1);
         for (int round = 0; round < 8; round++) {
@@ -55,7 +55,7 @@ class JournalTest {
         rig.verify();
     }
 
-    /** The failure may hit a commit, a checkpoint or a seal. The journal must keep what a segment's file then lacks. */
+    /** The failure may hit a commit, an evacuation or a seal. The log must keep what a segment's file then lacks. */
     @ParameterizedTest
     @MethodSource("seeds")
     void aFailedWriteBackLosesNothingThatWasConfirmed(long seed) {
@@ -77,13 +77,13 @@ class JournalTest {
     }
 
     @Test
-    void aDamagedJournalCostsOneCopyAndIsRepaired() {
+    void aDamagedExtentCostsOneCopyAndIsRepaired() {
         StoreRig rig = new StoreRig(1, 1, 2, "segment.bytes", "128MiB");
         rig.new Load(1);
         rig.run(1300);
         rig.ids().forEach(node -> rig.machine(node).cutPower());
         SimDisk disk = rig.machine(1).disk();
-        disk.paths().stream().filter(path -> path.contains("journal")).forEach(path -> disk.flipBit(path, 30));
+        disk.paths().stream().filter(path -> path.endsWith(".extent")).forEach(path -> disk.flipBit(path, 30));
         rig.ids().forEach(rig::start);
         rig.awaitWhole();
         assertThat(rig.counter("weft.store.repaired.bytes")).isPositive();
@@ -93,7 +93,7 @@ class JournalTest {
     }
 
     @Test
-    void aReplayThatFindsTheDiskFullIsFinishedOnceThereIsRoom() {
+    void aStartOnAFullDiskFindsEverything() {
         StoreRig rig = new StoreRig(1, 0, 1, "segment.bytes", "128MiB");
         rig.new Load(1);
         rig.run(1300);
@@ -101,7 +101,8 @@ class JournalTest {
         rig.machine(1).disk().takeAllFreeSpace(true);
         rig.start(1);
         rig.run(5000);
-        assertThat(rig.root.catalog().underReplicatedSegments()).isPositive();
+        assertThat(rig.root.catalog().underReplicatedSegments()).isZero();
+        rig.verify();
 
         rig.machine(1).disk().takeAllFreeSpace(false);
         rig.machine(1).disk().setCapacity(Long.MAX_VALUE);
@@ -122,7 +123,7 @@ class JournalTest {
     }
 
     @Test
-    void aDiskThatStallsInItsLanesOwnSyncIsLeftAtOnce() {
+    void aDiskThatStallsIsLeftAtOnce() {
         StoreRig rig = new StoreRig(1, 2, 5, "segment.bytes", "128MiB");
         StoreRig.Load load = rig.new Load(1);
         rig.run(1000);

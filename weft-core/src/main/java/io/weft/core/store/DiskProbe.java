@@ -1,9 +1,8 @@
-package io.weft.core.replica;
+package io.weft.core.store;
 
 import io.netty.buffer.Unpooled;
 import io.weft.core.host.Disk;
 import io.weft.protocol.wire.Done;
-import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
@@ -73,7 +72,9 @@ public final class DiskProbe {
     void keepMark() {
         String name = mark;
         try {
-            if (name != null && !exists(name) && folder.list().stream().noneMatch(this::isForeign)) {
+            if (name != null
+                    && !StoreFiles.exists(folder, name)
+                    && folder.list().stream().noneMatch(this::isForeign)) {
                 folder.open(name).close();
                 folder.syncFolder();
             }
@@ -91,21 +92,14 @@ public final class DiskProbe {
     /** A start passes over an open file that it cannot read, too. */
     private long segmentIn(String name) {
         if (!SegmentFiles.isOpenName(name)) {
-            return SegmentFiles.isSealedName(name) ? SegmentFiles.number(name) : SegmentFiles.NO_SEGMENT;
+            return SegmentFiles.isSealedName(name) || SegmentFiles.isPartName(name)
+                    ? SegmentFiles.number(name)
+                    : SegmentFiles.NO_SEGMENT;
         }
         try (Disk.Reader file = folder.openUncached(name)) {
             return SegmentFiles.readHeader(file);
         } catch (IOException e) {
             return SegmentFiles.NO_SEGMENT;
-        }
-    }
-
-    private boolean exists(String name) throws IOException {
-        try {
-            folder.openUncached(name).close();
-            return true;
-        } catch (FileNotFoundException e) {
-            return false;
         }
     }
 
@@ -115,8 +109,7 @@ public final class DiskProbe {
     }
 
     /** Why nothing can be stored just now, or null. A hang shows here long before it counts as a fault. It never blocks. */
-    @Nullable
-    String obstacle() {
+    public @Nullable String obstacle() {
         String cause = fault;
         return cause == null && writes.hang() ? "no write has ended for seconds" : cause;
     }
@@ -130,7 +123,7 @@ public final class DiskProbe {
     }
 
     /** Notes that something has failed which the whole disk may be to blame for. */
-    void doubt() {
+    public void doubt() {
         doubted = true;
     }
 

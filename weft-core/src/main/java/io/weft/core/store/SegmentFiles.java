@@ -1,4 +1,4 @@
-package io.weft.core.replica;
+package io.weft.core.store;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -8,22 +8,23 @@ import java.io.IOException;
 import java.util.regex.Pattern;
 
 /**
- * How segments lie in files.
+ * How a copy lies in a file of its own: a header, and then the segment's bytes at their offsets.
  *
- * <p>A file is a header and then the segment's bytes. {@code N.open} is created ahead of need, and its header says which
- * segment it has been taken for, if any. So the first sync of a segment's bytes makes it findable, with no sync of the
- * folder. Once closed it is renamed {@code SEGMENT.segment}, so a start reads no header of a closed segment.
+ * <p>{@code SEGMENT.segment} has all of a sealed copy. {@code SEGMENT.part} lacks the bytes that are still in the log. Once sealed
+ * it is {@code SEGMENT.BYTES.part}, with the number of those, by which a start sees that no extent is missing. {@code N.open} is being
+ * imported, or was open under an earlier release, and only its header says which segment it has, if any.
  */
 public final class SegmentFiles {
     /** A record, as in {@link Records}, whose payload is the version (4 bytes), the segment (8) and 8 zero bytes. */
     public static final int HEADER_BYTES = 32;
 
-    /** What the header of a free file holds. No segment has this id. */
+    /** What a missing header names. No segment has this id. */
     static final long NO_SEGMENT = 0;
 
     private static final int VERSION = 1;
     private static final Pattern OPEN = Pattern.compile("\\d{1,18}\\.open");
     private static final Pattern SEALED = Pattern.compile("\\d{1,18}\\.segment");
+    private static final Pattern PART = Pattern.compile("\\d{1,18}(\\.\\d{1,10})?\\.part");
 
     /** The file is whole, and this release cannot read it. */
     static final class LaterVersionException extends IOException {
@@ -42,6 +43,23 @@ public final class SegmentFiles {
 
     static String sealedName(long segment) {
         return segment + ".segment";
+    }
+
+    static String partName(long segment) {
+        return segment + ".part";
+    }
+
+    static String sealedPartName(long segment, int bytesInLog) {
+        return segment + "." + bytesInLog + ".part";
+    }
+
+    /** The segment's first offset in the block of the file that has this one. */
+    static int blockStart(int offset) {
+        return (int) Math.max(0, (((long) offset + HEADER_BYTES) & -Disk.BLOCK_BYTES) - HEADER_BYTES);
+    }
+
+    static boolean isPartName(String name) {
+        return PART.matcher(name).matches();
     }
 
     static boolean isOpenName(String name) {

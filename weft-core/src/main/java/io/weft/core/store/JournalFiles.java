@@ -1,4 +1,4 @@
-package io.weft.core.replica;
+package io.weft.core.store;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -12,22 +12,22 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How a {@link Journal} lies in its files, as do the {@link TailFiles}.
+ * Reads the journals that releases up to 0.3 left, and their tail files, which are journals of one entry.
  *
  * <p>A file is a header and then entries. The header is a record, as in {@link Records}, of the version (4 bytes) and a random
  * key (8). An entry is a record of a segment (8), an offset (4) and a length (4), and then so many bytes of the segment's own
  * records. Its checksum is mixed with the key, so nothing that is left from the file's last use passes for an entry.
  *
- * <p>From version 2, each commit begins a block, and an entry's record may go on with a {@link LastBlock}: the number of the
+ * <p>From version 2, each commit begins a block, and an entry's record may go on with the number of the
  * copy's file (8), and its bytes from the start of a block up to the offset.
  */
 final class JournalFiles {
-    static final int HEADER_BYTES = Records.HEADER_BYTES + 12;
+    private static final int HEADER_BYTES = Records.HEADER_BYTES + 12;
 
     private static final int ENTRY_BYTES = Records.HEADER_BYTES + 16;
     private static final int VERSION = 2;
     private static final long HEADER_KEY = 0;
-    private static final Pattern NAME = Pattern.compile("journal\\.\\d\\.[01]");
+    private static final Pattern NAME = Pattern.compile("journal\\.\\d\\.[01]|tail\\.\\d{1,18}");
 
     private final Records records = new Records();
 
@@ -38,41 +38,12 @@ final class JournalFiles {
      */
     record Piece(long segment, @Nullable String fileName, long fileOffset, ByteBuf bytes) {}
 
-    static String name(int lane, int half) {
-        return "journal." + lane + "." + half;
-    }
-
     static boolean isName(String name) {
         return NAME.matcher(name).matches();
     }
 
-    /** The most that an entry takes besides the segment's records. */
-    static int entryBytes(int lastBlockBytes) {
-        return ENTRY_BYTES + Long.BYTES + lastBlockBytes;
-    }
-
-    /** Makes a file hold nothing, once it is synced. */
-    static void empty(Disk.File file) throws IOException {
-        file.write(0, Unpooled.wrappedBuffer(new byte[HEADER_BYTES]));
-    }
-
-    void addHeader(ByteBuf out, long key) {
-        int at = out.writerIndex();
-        out.writeZero(Records.HEADER_BYTES).writeInt(VERSION).writeLong(key);
-        finishRecord(out, at, HEADER_KEY, 0);
-    }
-
-    /** Adds what goes before a segment's records, for a position in the file. */
-    void addEntry(ByteBuf out, long key, int position, Copy copy, ByteBuf lastBlock, int offset, int length) {
-        int at = out.writerIndex();
-        out.writeZero(Records.HEADER_BYTES)
-                .writeLong(copy.segment)
-                .writeInt(offset)
-                .writeInt(length);
-        if (lastBlock.isReadable()) {
-            out.writeLong(copy.fileNumber).writeBytes(lastBlock.slice());
-        }
-        finishRecord(out, at, key, position);
+    static boolean isTail(String name) {
+        return name.startsWith("tail.");
     }
 
     /** What a file holds up to its first damage, in order. It blocks. */
@@ -90,7 +61,7 @@ final class JournalFiles {
         long key = bytes.getLong(Records.HEADER_BYTES + Integer.BYTES);
         bytes.readerIndex(HEADER_BYTES);
         // A tail file has no random key, so what follows its one entry could be made to pass for another.
-        for (boolean more = true; more && findEntry(bytes, key); more = !TailFiles.isName(name)) {
+        for (boolean more = true; more && findEntry(bytes, key); more = !isTail(name)) {
             ByteBuf entry = bytes.readSlice(Records.claimedLength(bytes, bytes.readerIndex()));
             long segment = entry.skipBytes(Records.HEADER_BYTES).readLong();
             int offset = entry.readInt();
@@ -118,11 +89,5 @@ final class JournalFiles {
         return bytes.readableBytes() >= ENTRY_BYTES
                 && Records.claimedLength(bytes, at) >= ENTRY_BYTES
                 && records.isIntact(bytes, at, Records.claimedLength(bytes, at), key, at);
-    }
-
-    private void finishRecord(ByteBuf out, int at, long key, int position) {
-        int payloadBytes = out.writerIndex() - at - Records.HEADER_BYTES;
-        int crc = records.crc(out, at + Records.HEADER_BYTES, payloadBytes);
-        Records.setHeader(out, at, key, position, payloadBytes, crc);
     }
 }

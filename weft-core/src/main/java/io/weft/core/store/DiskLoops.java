@@ -1,4 +1,4 @@
-package io.weft.core.replica;
+package io.weft.core.store;
 
 import io.weft.core.host.Host;
 import io.weft.protocol.net.Loop;
@@ -21,10 +21,7 @@ public final class DiskLoops {
     private int started;
 
     /** Work for a disk loop. The object may be used again once it is done. */
-    interface Job {
-        /** Runs on the owner, at the moment that a disk loop is free. */
-        default void onStart() {}
-
+    public interface Job {
         void run() throws IOException;
 
         /** Runs on the owner, with what {@link #run} threw. */
@@ -44,8 +41,7 @@ public final class DiskLoops {
     }
 
     /** For a job that is not expected to wait for long. */
-    static void runHere(Job job) {
-        job.onStart();
+    public static void runHere(Job job) {
         IOException failure = null;
         try {
             job.run();
@@ -101,7 +97,6 @@ public final class DiskLoops {
         void start(Job job) {
             running.add(job);
             failure = null;
-            job.onStart();
             loop.execute(work);
         }
 

@@ -1,4 +1,4 @@
-package io.weft.core.replica;
+package io.weft.core.store;
 
 import java.util.concurrent.atomic.AtomicLong;
 

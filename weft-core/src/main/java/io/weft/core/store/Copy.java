@@ -1,0 +1,70 @@
+package io.weft.core.store;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** This node's copy of one segment. A byte is in the span that covers it, and otherwise in the copy's file. */
+final class Copy implements SegmentStore.CopyState {
+    static final int GROWING = Integer.MAX_VALUE;
+
+    final long segment;
+
+    /** What is in the log, in rising order and without overlaps. The {@link CopyTable}'s lock guards it. */
+    final List<CopySpan> spans = new ArrayList<>(0);
+
+    /** Whether this process wrote all of it. */
+    final boolean writtenHere;
+
+    /** Whether it was written here, and no damage has been found in it since. */
+    volatile boolean trusted;
+
+    /** Null while it has no file. It changes under this object's lock, which is also held while the file is opened. */
+    volatile @Nullable String fileName;
+
+    volatile int readableBytes;
+    volatile boolean sealed;
+
+    /** Once it takes no more appends, where the bytes end that it keeps. */
+    int keptBytes = GROWING;
+
+    /** The table's count of written bytes when this copy was last written. */
+    long writtenAt;
+
+    /** How long this process has made the file. This and the next belong to the keeper's disk loop. */
+    long fileBytes;
+
+    boolean hasDurableName;
+
+    /** Set after an evacuation has failed. */
+    volatile long evacuateAfterNs = Long.MIN_VALUE;
+
+    private volatile boolean batches;
+    private volatile long writtenNs;
+
+    Copy(long segment, boolean writtenHere) {
+        this.segment = segment;
+        this.writtenHere = writtenHere;
+        this.trusted = writtenHere;
+    }
+
+    @Override
+    public int readableBytes() {
+        return readableBytes;
+    }
+
+    @Override
+    public boolean hasBatches() {
+        return batches;
+    }
+
+    @Override
+    public long writtenNs() {
+        return writtenNs;
+    }
+
+    void onBatches(long nowNs) {
+        writtenNs = nowNs;
+        batches = true;
+    }
+}

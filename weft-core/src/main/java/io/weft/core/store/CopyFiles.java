@@ -1,0 +1,140 @@
+package io.weft.core.store;
+
+import io.weft.core.host.Disk;
+import java.io.IOException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Opens, names and deletes the copies' own files. Every call blocks, and those that change a name belong to the keeper's disk loop. */
+final class CopyFiles {
+    private static final Logger LOG = LoggerFactory.getLogger(CopyFiles.class);
+
+    private final Disk folder;
+    private final CopyTable table;
+    private final DiskProbe probe;
+
+    CopyFiles(Disk folder, CopyTable table, DiskProbe probe) {
+        this.folder = folder;
+        this.table = table;
+        this.probe = probe;
+    }
+
+    /** Opens a copy's file to add to it, and makes one if it has none. */
+    Disk.File openToWrite(Copy copy) throws IOException {
+        String name = copy.fileName;
+        if (name == null) {
+            probe.keepMark();
+            name = SegmentFiles.partName(copy.segment);
+        }
+        Disk.File file = folder.open(name);
+        copy.fileName = name;
+        return file;
+    }
+
+    void syncNames() throws IOException {
+        folder.syncFolder();
+    }
+
+    /** See {@link SegmentStore#isWhole}. Somebody may have deleted or shortened a file, so it looks at each. */
+    boolean isWhole(Copy copy, int length) throws IOException {
+        List<CopySpan> spans = table.spans(copy);
+        int fileEnd = length;
+        for (int i = spans.size() - 1; i >= 0; i--) {
+            CopySpan span = spans.get(i);
+            fileEnd = span.end() >= fileEnd ? Math.min(fileEnd, span.start()) : fileEnd;
+            if (!StoreFiles.exists(folder, span.extent().name)) {
+                return false;
+            }
+        }
+        String name = copy.fileName;
+        if (copy.readableBytes < length || (fileEnd > 0 && (name == null || storedBytes(name) < fileEnd))) {
+            return false;
+        }
+        if (copy.sealed || copy.trusted) {
+            return true;
+        }
+        return spans.stream().allMatch(span -> span.extent().hasFooter)
+                && (fileEnd == 0 || sealedName(copy, length).equals(name));
+    }
+
+    /**
+     * See {@link SegmentStore#seal}. A file is shortened only to the end of a block, since the kernel would write a partial one
+     * again.
+     */
+    void seal(Copy copy, int length, boolean keepsTail) throws IOException {
+        String name = copy.fileName;
+        int keptBytes = length;
+        if (keepsTail) {
+            int logEnd =
+                    table.spans(copy).stream().mapToInt(CopySpan::end).max().orElse(length);
+            keptBytes = Math.max(Math.max(length, logEnd), name == null ? 0 : storedBytes(name));
+        }
+        if (name != null) {
+            try (Disk.File file = folder.open(name)) {
+                // What a killed process wrote may be right, and not be durable yet.
+                if (!copy.writtenHere && !copy.sealed) {
+                    file.sync();
+                }
+                long size = (long) SegmentFiles.HEADER_BYTES + keptBytes;
+                if (file.size() > size + Math.max(size / 8, Disk.restOfBlock(size))) {
+                    file.truncate(size + Disk.restOfBlock(size));
+                }
+                copy.fileBytes = file.size();
+            }
+        }
+        table.seal(copy, length, keptBytes);
+        rename(copy);
+    }
+
+    /**
+     * Gives a sealed copy's file the name that spares the next start from reading it through. If the name cannot be had, as on
+     * a full disk, the copy counts under its old one.
+     */
+    void rename(Copy copy) {
+        String name = sealedName(copy, copy.readableBytes);
+        synchronized (copy) {
+            String before = copy.fileName;
+            try {
+                if (before != null && !before.equals(name)) {
+                    folder.rename(before, name);
+                    copy.fileName = name;
+                }
+            } catch (IOException e) {
+                LOG.warn("Cannot rename the file of segment {}: {}", copy.segment, e.toString());
+            }
+        }
+    }
+
+    /** A reader that has the file open reads on. */
+    void delete(Copy copy) {
+        String name;
+        synchronized (copy) {
+            name = copy.fileName;
+            copy.fileName = null;
+        }
+        if (name != null) {
+            StoreFiles.delete(folder, name);
+        }
+    }
+
+    private String sealedName(Copy copy, int length) {
+        List<CopySpan> spans = table.spans(copy);
+        return spans.isEmpty()
+                ? SegmentFiles.sealedName(copy.segment)
+                : SegmentFiles.sealedPartName(
+                        copy.segment,
+                        spans.stream()
+                                .mapToInt(span -> span.ownBlocks(length).length())
+                                .sum());
+    }
+
+    private int storedBytes(String name) throws IOException {
+        if (!StoreFiles.exists(folder, name)) {
+            return 0;
+        }
+        try (Disk.File file = folder.open(name)) {
+            return (int) Math.min(Integer.MAX_VALUE, file.size() - SegmentFiles.HEADER_BYTES);
+        }
+    }
+}

@@ -1,0 +1,89 @@
+package io.weft.core.store;
+
+import io.weft.core.host.Disk;
+import io.weft.core.host.Settings;
+import io.weft.core.segment.SegmentInfo.Kind;
+import io.weft.core.segment.StoreSettings;
+import io.weft.core.store.SegmentStore.FullException;
+import io.weft.core.store.SegmentStore.Use;
+import io.weft.core.writer.SegmentWriter;
+import java.io.IOException;
+
+/** Decides who may take the disk's free space. Any loop may call it. It blocks only to delete spare extents when space is short. */
+final class DiskSpace {
+    private static final long MAX_MARGIN_BYTES = 4 << 20;
+    private static final long MAX_UNMEASURED_BYTES = 16 << 20;
+
+    private final Disk disk;
+    private final ExtentPool pool;
+    private final long reservedBytes;
+    /** It is less than a segment, so trimming a single one lets writers back. */
+    private final long marginBytes;
+    /** By use: 0, or the room that must be there again before anything more is let in. */
+    private final long[] awaitedBytes = new long[Use.values().length];
+    /** How much files may grow before the disk is asked again. */
+    private long unmeasuredBytes;
+
+    DiskSpace(Disk disk, ExtentPool pool, Settings settings) {
+        this.disk = disk;
+        this.pool = pool;
+        this.reservedBytes = settings.get(StoreSettings.RESERVED_BYTES);
+        this.marginBytes = Math.min(MAX_MARGIN_BYTES, SegmentWriter.segmentBytes(settings, Kind.BATCHES) / 2);
+    }
+
+    /** Has the next claim ask the disk, which others fill too. */
+    synchronized void forgetMeasure() {
+        unmeasuredBytes = 0;
+    }
+
+    /** Whether batches are being refused. */
+    synchronized boolean isShort() {
+        return awaitedBytes[Use.BATCHES.ordinal()] > 0;
+    }
+
+    /**
+     * Makes sure that a file may be written and grow by so much, or throws {@link FullException}. After one refusal the
+     * disk is full for all of that use until it has a margin, so no writer is let back for a single append.
+     */
+    void claim(long bytes, Use use) throws IOException {
+        long wantedBytes;
+        synchronized (this) {
+            unmeasuredBytes -= bytes;
+            if (unmeasuredBytes > 0 && awaitedBytes[use.ordinal()] == 0) {
+                return;
+            }
+            wantedBytes = Math.max(bytes, awaitedBytes[use.ordinal()]);
+        }
+        long keptBytes = use == Use.BATCHES ? reservedBytes : use == Use.REPAIR ? reservedBytes / 2 : reservedBytes / 4;
+        long freeBytes = disk.freeBytes();
+        pool.onRoom(freeBytes - reservedBytes);
+        while (freeBytes - wantedBytes < keptBytes) {
+            if (!pool.deleteOne()) {
+                synchronized (this) {
+                    awaitedBytes[use.ordinal()] = Math.max(wantedBytes, marginBytes);
+                }
+                throw new FullException();
+            }
+            freeBytes = disk.freeBytes();
+        }
+        synchronized (this) {
+            awaitedBytes[use.ordinal()] = 0;
+            unmeasuredBytes = Math.min(MAX_UNMEASURED_BYTES, (freeBytes - bytes - reservedBytes) / 16);
+        }
+    }
+
+    /** Why a file could not be made: a full disk may have no room even for a name, and has not failed. */
+    IOException blame(IOException failure, Use use) {
+        try {
+            claim(Disk.BLOCK_BYTES, use);
+            return failure;
+        } catch (IOException e) {
+            return e;
+        }
+    }
+
+    /** Whether so many more bytes would leave publishers room beyond the reserve. It claims nothing. */
+    boolean hasSpare(long bytes) throws IOException {
+        return disk.freeBytes() + pool.spareBytes() - bytes >= reservedBytes + 2 * marginBytes;
+    }
+}

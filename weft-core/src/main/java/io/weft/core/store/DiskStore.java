@@ -1,0 +1,272 @@
+package io.weft.core.store;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.weft.core.host.Disk;
+import io.weft.core.host.Host;
+import io.weft.core.host.NodeSettings;
+import io.weft.core.host.Settings;
+import io.weft.protocol.memory.MemoryShare;
+import io.weft.protocol.memory.MemoryUse;
+import io.weft.protocol.net.Loop;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link SegmentStore} of one disk. Every append goes to the disk's log, through the {@link LogHead} of its loop. A heavy load
+ * stays there, and is written once. The {@link Evacuator} moves all else into a file for each copy, which is also how imported
+ * copies and those of earlier releases lie.
+ */
+public final class DiskStore implements SegmentStore {
+    private static final long MAX_CACHE_BYTES = 1 << 30;
+
+    /** The head for all that is not batches gets this fraction of the tail cache. */
+    private static final int SYSTEM_CACHE_SHARE = 8;
+
+    private final Host host;
+    private final Disk folder;
+    private final ByteBufAllocator allocator;
+    private final DiskProbe probe;
+    private final ExtentPool pool;
+    private final DiskSpace space;
+    private final CopyTable table;
+    private final CopyFiles files;
+    private final AtomicLong lastFileNumber;
+    private volatile @Nullable Evacuator evacuator;
+
+    /** Reads the folder. */
+    public DiskStore(Host host, Disk folder) throws IOException {
+        Loop poolLoop = host.newLoop("store-extents");
+        List<String> names = folder.list();
+        this.host = host;
+        this.folder = folder;
+        this.allocator = poolLoop.allocator();
+        this.probe = new DiskProbe(folder, this::has);
+        this.pool = new ExtentPool(folder, probe, poolLoop, host.settings());
+        this.space = new DiskSpace(folder, pool, host.settings());
+        this.table = new CopyTable(pool::give);
+        this.files = new CopyFiles(folder, table, probe);
+        this.lastFileNumber =
+                new AtomicLong(Stream.concat(names.stream(), JournalReplay.owners(folder, names).keySet().stream())
+                        .filter(SegmentFiles::isOpenName)
+                        .mapToLong(SegmentFiles::number)
+                        .max()
+                        .orElse(0));
+        new FolderScan(folder, table).run(names);
+    }
+
+    /** Completes the copies that an earlier release was writing. After a failure it may be called again, on the keeper's disk loop. */
+    public void replayOldJournals() throws IOException {
+        JournalReplay.run(folder, table);
+    }
+
+    /** Begins to recycle and evacuate extents, once the folder is known to be this cluster's. Call it on the loop that owns {@code keeper}. */
+    public void start(Loop loop, DiskLoops keeper) {
+        evacuator = new Evacuator(
+                loop, keeper, this, table, files, space, host.metrics().counter("weft.store.evacuated.bytes"));
+        loop.every(Evacuator.TICK_NS, space::forgetMeasure);
+        pool.start();
+    }
+
+    /** Takes the cluster's settings as they are now. */
+    public void follow(Settings inForce) {
+        pool.follow(inForce);
+    }
+
+    @Override
+    public Lane lane(Loop loop, Use use) {
+        MemoryShare memory = host.memory().share(MemoryUse.TAIL_CACHE);
+        long allBytes = Math.min(MAX_CACHE_BYTES, memory.limitBytes());
+        long systemBytes = allBytes / SYSTEM_CACHE_SHARE;
+        long bytes =
+                use == Use.BATCHES ? (allBytes - systemBytes) / host.settings().get(NodeSettings.LANES) : systemBytes;
+        return new LogHead(
+                loop,
+                use,
+                new TailCache(folder, memory, bytes),
+                new LogHead.Shared(table, pool, space, probe.writes(), Objects.requireNonNull(evacuator)::wake));
+    }
+
+    @Override
+    public @Nullable CopyState find(long segment) {
+        return table.find(segment);
+    }
+
+    @Override
+    public boolean isCached(long segment, int offset) {
+        return CopyReader.isCached(table, copyOrEmpty(segment), offset);
+    }
+
+    @Override
+    public Disk.Reader read(long segment) {
+        return new CopyReader(folder, table, allocator, copyOrEmpty(segment), false);
+    }
+
+    @Override
+    public Disk.Reader readMedium(long segment) {
+        return new CopyReader(folder, table, allocator, copyOrEmpty(segment), true);
+    }
+
+    @Override
+    public boolean isWhole(long segment, int length) throws IOException {
+        Copy copy = table.find(segment);
+        return copy != null && files.isWhole(copy, length);
+    }
+
+    @Override
+    public void distrust(long segment) {
+        copyOrEmpty(segment).trusted = false;
+    }
+
+    @Override
+    public void seal(long segment, int length, boolean keepsTail) throws IOException {
+        Copy copy = table.find(segment);
+        if (copy == null) {
+            throw new IOException("segment " + segment + " was deleted meanwhile");
+        }
+        files.seal(copy, length, keepsTail);
+    }
+
+    @Override
+    public void onBatches(long segment, long nowNs) {
+        Copy copy = copyOrEmpty(segment);
+        if (!copy.hasBatches()) {
+            copy.onBatches(nowNs);
+        }
+    }
+
+    @Override
+    public Import beginImport(long segment, Use use) throws IOException {
+        probe.keepMark();
+        return new FileImport(segment, use, SegmentFiles.openName(lastFileNumber.incrementAndGet()));
+    }
+
+    @Override
+    public void delete(long segment) {
+        Copy copy = table.remove(segment);
+        if (copy != null) {
+            files.delete(copy);
+        }
+    }
+
+    @Override
+    public long[] segments() {
+        return table.segments();
+    }
+
+    @Override
+    public int size() {
+        return table.size();
+    }
+
+    @Override
+    public long[] takeCreated() {
+        return table.takeCreated();
+    }
+
+    @Override
+    public int openBytes(long segment) {
+        Copy copy = copyOrEmpty(segment);
+        return copy.trusted && !copy.sealed ? copy.readableBytes : 0;
+    }
+
+    @Override
+    public long[] openSegments() {
+        return Arrays.stream(table.unsealedSegments())
+                .filter(segment -> openBytes(segment) > 0)
+                .toArray();
+    }
+
+    @Override
+    public boolean isRecent(long segment) {
+        return table.isRecent(segment);
+    }
+
+    @Override
+    public long writtenBytes() {
+        return table.writtenBytes();
+    }
+
+    @Override
+    public void requireRoom(Use use) throws IOException {
+        space.claim(0, use);
+        probe.runIfDoubted();
+    }
+
+    @Override
+    public boolean hasSpare(long bytes) throws IOException {
+        return space.hasSpare(bytes);
+    }
+
+    @Override
+    public DiskProbe probe() {
+        return probe;
+    }
+
+    private Copy copyOrEmpty(long segment) {
+        Copy copy = table.find(segment);
+        return copy != null ? copy : new Copy(segment, false);
+    }
+
+    /** Its header is written last, so a start takes the file for a copy only if all of it was durable. */
+    private final class FileImport implements Import {
+        private final long segment;
+        private final Use use;
+        private final String name;
+        private final Disk.File file;
+
+        FileImport(long segment, Use use, String name) throws IOException {
+            this.segment = segment;
+            this.use = use;
+            this.name = name;
+            this.file = folder.open(name);
+        }
+
+        @Override
+        public void write(int offset, ByteBuf records) throws IOException {
+            space.claim(records.readableBytes(), use);
+            file.write((long) SegmentFiles.HEADER_BYTES + offset, records);
+        }
+
+        @Override
+        public void sync() throws IOException {
+            file.sync();
+        }
+
+        @Override
+        public void finish(int length) throws IOException {
+            Copy copy = new Copy(segment, true);
+            copy.fileName = name;
+            copy.readableBytes = length;
+            try (file) {
+                file.write(0, SegmentFiles.header(segment));
+                file.sync();
+                // The old copy may have the last good bytes of some records, and must not go before a start would find
+                // this one.
+                if (has(segment)) {
+                    folder.syncFolder();
+                    delete(segment);
+                }
+                if (!table.add(copy)) {
+                    throw new IOException("a late append took the place of segment " + segment);
+                }
+            } catch (IOException e) {
+                abandon();
+                throw e;
+            }
+            files.seal(copy, length, false);
+            folder.syncFolder();
+        }
+
+        @Override
+        public void abandon() {
+            StoreFiles.close(file);
+            StoreFiles.delete(folder, name);
+        }
+    }
+}

@@ -1,0 +1,265 @@
+package io.weft.core.store;
+
+import io.weft.core.host.BlockFile;
+import io.weft.core.host.Disk;
+import io.weft.core.host.Settings;
+import io.weft.core.segment.StoreSettings;
+import io.weft.protocol.net.Loop;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The extents that wait for a head. A spare one has a durable name, with a key under which nothing has been written. Any loop may
+ * call it, and it does its blocking work on one of its own.
+ *
+ * <p>Used files are kept, because overwriting one is several times faster than growing a new one, and deleting one can hold up the
+ * whole disk. Nothing is written ahead of need: a log that is never trimmed would pay for that with half of its disk's speed.
+ */
+final class ExtentPool {
+    private static final Logger LOG = LoggerFactory.getLogger(ExtentPool.class);
+    private static final int LEAST_EXTENT_BYTES = 128 << 10;
+    private static final int MOST_EXTENT_BYTES = 128 << 20;
+    private static final int LEAST_PASSING_BYTES = 2 * Disk.BLOCK_BYTES;
+    private static final int MOST_PASSING_BYTES = 4 << 20;
+
+    /** So many are ready for light loads, which leave the large files alone. One of them is empty. */
+    private static final int LEAST_SMALL_SPARES = 4;
+
+    private static final int MOST_SPARES = 32 + LEAST_SMALL_SPARES;
+
+    /** A spare is deleted after this long, unless it is large and the load is heavy. */
+    private static final long IDLE_NS = 8 * LogHead.TICK_NS;
+
+    private static final long BUSY_NS = 15 * IDLE_NS;
+
+    private final Disk folder;
+    private final DiskProbe probe;
+    private final Loop loop;
+
+    /** The latest last. Empty files come first, so that they are the last choice. */
+    private final List<Spare> spares = new ArrayList<>();
+
+    private final List<Extent> freed = new ArrayList<>();
+    private volatile long fittingBytes;
+    private volatile long roomBytes = Long.MAX_VALUE;
+    private boolean started;
+    private long heavyNs;
+
+    /** @param amidLoad whether a heavy load freed it. Such files go one at a time, to spare the load that follows */
+    record Spare(Extent extent, BlockFile file, long sinceNs, boolean amidLoad) {
+        boolean isLarge() {
+            return extent.fileBytes > MOST_PASSING_BYTES + ExtentFormat.MAX_COMMIT_BYTES;
+        }
+
+        boolean isUsed() {
+            return extent.fileBytes > 0;
+        }
+    }
+
+    ExtentPool(Disk folder, DiskProbe probe, Loop loop, Settings settings) {
+        this.folder = folder;
+        this.probe = probe;
+        this.loop = loop;
+        this.heavyNs = loop.nowNs() - IDLE_NS;
+        follow(settings);
+    }
+
+    /** Until then it changes no file. */
+    void start() {
+        loop.execute(() -> {
+            started = true;
+            tend();
+            loop.every(LogHead.TICK_NS, this::deleteUnwanted);
+        });
+    }
+
+    /** A trim frees whole extents, so they are as small as the segments that it takes. */
+    void follow(Settings settings) {
+        fittingBytes =
+                Math.min(StoreSettings.mostSegmentBytes(settings), 4 * settings.get(StoreSettings.SEGMENT_BYTES));
+    }
+
+    int extentBytes() {
+        return (int) Math.max(LEAST_EXTENT_BYTES, Math.min(MOST_EXTENT_BYTES, fittingBytes));
+    }
+
+    /** How much an extent that is not worth keeping takes after its first commit. It bounds the space that padding takes. */
+    int passingBytes() {
+        return (int) Math.max(LEAST_PASSING_BYTES, Math.min(MOST_PASSING_BYTES, Math.min(fittingBytes, roomBytes / 8)));
+    }
+
+    /** Notes how much more the disk can take of batches. Padding must not make it seem full. */
+    void onRoom(long bytes) {
+        roomBytes = bytes + spareBytes();
+    }
+
+    /** The latest is taken first, so that those beyond what the load needs grow old. Null if none is ready. */
+    synchronized @Nullable Spare take(boolean heavy) {
+        heavyNs = heavy ? loop.nowNs() : heavyNs;
+        Spare spare = heavy ? pollLast(Spare::isLarge) : null;
+        if (spare == null) {
+            spare = pollLast(other -> !other.isLarge());
+            loop.execute(this::tend);
+        }
+        return spare;
+    }
+
+    synchronized @Nullable Spare takeEmpty() {
+        loop.execute(this::tend);
+        return pollLast(spare -> !spare.isUsed());
+    }
+
+    /** Makes more ready, and then says, on its own loop, what failed if anything did. */
+    void refill(Consumer<@Nullable IOException> onDone) {
+        loop.execute(() -> onDone.accept(tend()));
+    }
+
+    /** Takes back an extent that holds nothing any more. */
+    synchronized void give(Extent extent) {
+        freed.add(extent);
+        if (freed.size() == 1) {
+            loop.execute(this::tend);
+        }
+    }
+
+    synchronized long spareBytes() {
+        return spares.stream().mapToLong(spare -> spare.extent.fileBytes).sum();
+    }
+
+    /** Makes room on the disk, if there is a spare to delete. It blocks. */
+    boolean deleteOne() {
+        return delete(pollLast(Spare::isUsed));
+    }
+
+    private @Nullable IOException tend() {
+        if (!started) {
+            return null;
+        }
+        List<Spare> made = new ArrayList<>();
+        List<Extent> unwanted = new ArrayList<>();
+        for (Extent extent : takeFreed()) {
+            Spare spare = isWanted(extent, made.size()) ? recycle(extent) : null;
+            if (spare == null) {
+                unwanted.add(extent);
+            } else {
+                made.add(spare);
+            }
+        }
+        try {
+            for (long missing = missingSmall(made); missing > 0; missing--) {
+                made.add(create());
+            }
+            if (!made.isEmpty()) {
+                folder.syncFolder();
+            }
+            add(made);
+            return null;
+        } catch (IOException e) {
+            LOG.debug("Cannot prepare extents: {}", e.toString());
+            made.forEach(this::delete);
+            return e;
+        } finally {
+            // A large trim frees many, and no head should wait for them all.
+            deleteInTurn(unwanted.iterator());
+        }
+    }
+
+    private void deleteInTurn(Iterator<Extent> extents) {
+        if (extents.hasNext()) {
+            StoreFiles.delete(folder, extents.next().name);
+            loop.execute(() -> deleteInTurn(extents));
+        }
+    }
+
+    private Spare create() throws IOException {
+        probe.keepMark();
+        Extent extent = new Extent(loop.random().nextLong(), 0);
+        folder.open(extent.name).close();
+        return open(extent);
+    }
+
+    private @Nullable Spare recycle(Extent used) {
+        Extent extent = new Extent(loop.random().nextLong(), used.fileBytes);
+        try {
+            folder.rename(used.name, extent.name);
+            return open(extent);
+        } catch (IOException e) {
+            LOG.debug("Cannot use {} again: {}", used.name, e.toString());
+            return null;
+        }
+    }
+
+    private Spare open(Extent extent) throws IOException {
+        try {
+            return new Spare(extent, folder.openBlocks(extent.name), loop.nowNs(), isBusy());
+        } catch (IOException e) {
+            StoreFiles.delete(folder, extent.name);
+            throw e;
+        }
+    }
+
+    private void deleteUnwanted() {
+        long beforeNs = loop.nowNs() - (isBusy() ? BUSY_NS : IDLE_NS);
+        Predicate<Spare> isOld = spare -> spare.isUsed() && spare.sinceNs - beforeNs < 0;
+        Spare spare;
+        do {
+            spare = pollLast(isOld);
+            delete(spare);
+        } while (spare != null && !(spare.amidLoad && spare.isLarge()));
+    }
+
+    private boolean delete(@Nullable Spare spare) {
+        if (spare != null) {
+            StoreFiles.close(spare.file);
+            StoreFiles.delete(folder, spare.extent.name);
+        }
+        return spare != null;
+    }
+
+    private synchronized boolean isBusy() {
+        return loop.nowNs() - heavyNs < IDLE_NS;
+    }
+
+    private synchronized boolean isWanted(Extent extent, int coming) {
+        boolean crowds =
+                !extent.hasFooter && passingBytes() < MOST_PASSING_BYTES && extent.fileBytes > 2L * passingBytes();
+        return !extent.unfit
+                && !crowds
+                && spares.size() + coming < MOST_SPARES
+                && extent.fileBytes <= extentBytes() + 2L * ExtentFormat.MAX_COMMIT_BYTES;
+    }
+
+    private synchronized long missingSmall(List<Spare> coming) {
+        List<Spare> small = Stream.concat(spares.stream(), coming.stream())
+                .filter(spare -> !spare.isLarge())
+                .toList();
+        return Math.max(LEAST_SMALL_SPARES - small.size(), small.stream().allMatch(Spare::isUsed) ? 1 : 0);
+    }
+
+    private synchronized void add(List<Spare> made) {
+        made.forEach(spare -> spares.add(spare.isUsed() ? spares.size() : 0, spare));
+    }
+
+    private synchronized List<Extent> takeFreed() {
+        List<Extent> taken = List.copyOf(freed);
+        freed.clear();
+        return taken;
+    }
+
+    private synchronized @Nullable Spare pollLast(Predicate<Spare> wanted) {
+        for (int i = spares.size() - 1; i >= 0; i--) {
+            if (wanted.test(spares.get(i))) {
+                return spares.remove(i);
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,153 @@
+package io.weft.core.store;
+
+import io.weft.core.host.Disk;
+import io.weft.core.store.RunIndex.Run;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds the copies in a folder at a start. It blocks, and writes no block.
+ *
+ * <p>A whole file has all of its copy, so what else there is of that segment is left over. A file that cannot be read is left alone,
+ * and what it holds is missing.
+ */
+final class FolderScan {
+    private static final Logger LOG = LoggerFactory.getLogger(FolderScan.class);
+
+    private final Disk folder;
+    private final CopyTable table;
+    private final Map<Long, List<CopySpan>> spans = new LinkedHashMap<>();
+    private final List<Extent> extents = new ArrayList<>();
+    private final List<Extent> unsynced = new ArrayList<>();
+
+    FolderScan(Disk folder, CopyTable table) {
+        this.folder = folder;
+        this.table = table;
+    }
+
+    void run(List<String> names) throws IOException {
+        for (String name : names.stream().filter(SegmentFiles::isSealedName).toList()) {
+            addCopy(SegmentFiles.number(name), name).sealed = true;
+        }
+        Map<String, Long> owners = JournalReplay.owners(folder, names);
+        for (String name : names) {
+            try {
+                if (SegmentFiles.isOpenName(name)) {
+                    addOpenFile(name, owners);
+                } else if (Extent.isName(name)) {
+                    addExtent(name);
+                }
+            } catch (SegmentFiles.LaterVersionException e) {
+                throw e;
+            } catch (IOException e) {
+                LOG.warn(
+                        "Cannot read the file {}, so what it holds will be made again from the others: {}",
+                        name,
+                        e.toString());
+            }
+        }
+        spans.keySet().removeIf(segment -> table.find(segment) != null);
+        names.stream().filter(SegmentFiles::isPartName).forEach(name -> addFile(SegmentFiles.number(name), name));
+        spans.forEach(this::addSpans);
+        extents.forEach(table::onClosed);
+    }
+
+    private void addOpenFile(String name, Map<String, Long> owners) throws IOException {
+        long segment;
+        try (Disk.File file = folder.open(name)) {
+            segment = SegmentFiles.readHeader(file);
+        }
+        // Under an earlier release, a power cut may have garbled the header with the rest of its block.
+        addFile(segment == SegmentFiles.NO_SEGMENT ? owners.getOrDefault(name, segment) : segment, name);
+    }
+
+    private void addFile(long segment, String name) {
+        if (segment == SegmentFiles.NO_SEGMENT || table.find(segment) != null) {
+            StoreFiles.delete(folder, name);
+        } else {
+            addCopy(segment, name);
+        }
+    }
+
+    private Copy addCopy(long segment, @Nullable String fileName) {
+        Copy copy = new Copy(segment, false);
+        copy.fileName = fileName;
+        copy.readableBytes = fileName == null ? 0 : Integer.MAX_VALUE;
+        table.add(copy);
+        return copy;
+    }
+
+    private void addExtent(String name) throws IOException {
+        try (Disk.File file = folder.open(name);
+                Disk.Reader medium = folder.openUncached(name)) {
+            Extent extent = new Extent(Extent.keyIn(name), file.size());
+            ExtentScan scan = new ExtentScan(medium, extent);
+            RunIndex index = scan.footer();
+            extent.hasFooter = index != null;
+            if (index == null) {
+                index = scan.entries();
+                extent.index = index;
+                extent.stays = !scan.hasReadAll();
+                sync(file, extent);
+            }
+            extents.add(extent);
+            for (long segment : index.segments()) {
+                collectSpans(
+                        extent,
+                        index.runs(segment, 0, Integer.MAX_VALUE),
+                        spans.computeIfAbsent(segment, absent -> new ArrayList<>()));
+            }
+        }
+    }
+
+    /** A killed process's last commit may be readable and not durable, and the bytes that it carries over replace others. */
+    private void sync(Disk.File file, Extent extent) {
+        try {
+            file.sync();
+        } catch (IOException e) {
+            LOG.warn("Cannot sync {}: {}", extent.name, e.toString());
+            extent.unfit = true;
+            unsynced.add(extent);
+        }
+    }
+
+    private static void collectSpans(Extent extent, List<Run> runs, List<CopySpan> into) {
+        int start = runs.get(0).offset();
+        for (int i = 1; i <= runs.size(); i++) {
+            int end = runs.get(i - 1).end();
+            if (i == runs.size() || runs.get(i).offset() != end) {
+                // Only damage or a torn commit leaves a stretch that starts inside a block.
+                int whole = SegmentFiles.blockStart(start) == start
+                        ? start
+                        : SegmentFiles.blockStart(start + Disk.BLOCK_BYTES);
+                if (whole < end) {
+                    into.add(new CopySpan(extent, whole, end));
+                }
+                start = i == runs.size() ? end : runs.get(i).offset();
+            }
+        }
+    }
+
+    private void addSpans(long segment, List<CopySpan> found) {
+        Copy copy = Objects.requireNonNullElseGet(table.find(segment), () -> addCopy(segment, null));
+        found.sort(Comparator.comparingInt(CopySpan::start).thenComparingInt(CopySpan::end));
+        for (int i = 1; i < found.size(); i++) {
+            found.get(i - 1).extent().stays |= unsynced.contains(found.get(i).extent());
+        }
+        int end = 0;
+        for (CopySpan span : found) {
+            if (span.end() > end) {
+                table.addSpan(copy, span);
+                end = span.end();
+            }
+        }
+    }
+}

@@ -1,0 +1,147 @@
+package io.weft.core.store;
+
+import io.netty.buffer.ByteBuf;
+import io.weft.core.host.Disk;
+import io.weft.protocol.memory.MemoryShare;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.locks.StampedLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The buffers that one head's commits are written from. Direct writes leave nothing in the page cache, so readers at the tail are
+ * served from these. A byte's <em>place</em> is the count of all that the head wrote before it.
+ *
+ * <p>It grows by slabs until it holds a few seconds or reaches its limit, and shrinks when the load falls. Any loop may read.
+ * The rest belongs to the head's loop.
+ */
+final class TailCache {
+    private static final int LEAST_SLAB_BYTES = 128 << 10;
+    private static final int MOST_SLAB_BYTES = 16 << 20;
+
+    /** A reader that is further behind is catching up, which is paced anyway. */
+    private static final long KEEP_NS = 4 * LogHead.TICK_NS;
+
+    private final Disk disk;
+    private final MemoryShare memory;
+    private final long limitBytes;
+    private final int mostSlabBytes;
+
+    /** By their first places. The last is being filled. */
+    private final ConcurrentSkipListMap<Long, Slab> slabs = new ConcurrentSkipListMap<>();
+
+    private @Nullable Slab current;
+    private long heldBytes;
+    private long end;
+
+    /** One use of a buffer. Readers hold its read lock. The head takes the write lock for good when it takes the buffer away. */
+    private static final class Slab {
+        final ByteBuf bytes;
+        final ByteBuffer view;
+        final long start;
+        final StampedLock lock = new StampedLock();
+        long writtenNs;
+
+        Slab(ByteBuf bytes, long start) {
+            this.bytes = bytes;
+            this.view = bytes.nioBuffer(0, bytes.capacity());
+            this.start = start;
+        }
+    }
+
+    TailCache(Disk disk, MemoryShare memory, long limitBytes) {
+        this.disk = disk;
+        this.memory = memory;
+        this.limitBytes = limitBytes;
+        this.mostSlabBytes =
+                (int) Math.max(LEAST_SLAB_BYTES, Math.min(MOST_SLAB_BYTES, Long.highestOneBit(limitBytes / 4)));
+    }
+
+    int mostCommitBytes() {
+        return Math.min(mostSlabBytes, ExtentFormat.MAX_COMMIT_BYTES);
+    }
+
+    /** The place of the next commit. */
+    long end() {
+        return end;
+    }
+
+    /** An empty buffer for the next commit. The one before may still be in flight, and no earlier one. */
+    ByteBuf reserve(int bytes, long nowNs) {
+        Slab slab = current;
+        if (slab == null || end - slab.start + bytes > slab.bytes.capacity()) {
+            slab = new Slab(nextBuffer(bytes, nowNs), end);
+            slabs.put(end, slab);
+            current = slab;
+        }
+        slab.writtenNs = nowNs;
+        return slab.bytes.slice((int) (end - slab.start), bytes).clear();
+    }
+
+    /** Says how much of the reserved buffer the commit took. */
+    void advance(int bytes) {
+        end += bytes;
+    }
+
+    /** Gives back a slab that the load no longer needs, if there is one. */
+    void shrink(long nowNs) {
+        if (oldestIsOver(2 * KEEP_NS, nowNs)) {
+            release(takeOldest());
+        }
+    }
+
+    boolean has(long place) {
+        return slabs.floorKey(place) != null;
+    }
+
+    /** Adds bytes of one commit to a buffer, unless they have gone. */
+    boolean read(long place, ByteBuf into, int length) {
+        Map.Entry<Long, Slab> found = slabs.floorEntry(place);
+        long stamp = found == null ? 0 : found.getValue().lock.tryReadLock();
+        if (found == null || stamp == 0) {
+            return false;
+        }
+        Slab slab = found.getValue();
+        try {
+            into.writeBytes(slab.view.slice(slab.view.position() + (int) (place - slab.start), length));
+            return true;
+        } finally {
+            slab.lock.unlockRead(stamp);
+        }
+    }
+
+    private ByteBuf nextBuffer(int leastBytes, long nowNs) {
+        long wanted = Math.max(LEAST_SLAB_BYTES, Math.max(8L * leastBytes, heldBytes / 2));
+        int bytes = (int) Math.min(mostSlabBytes, Long.highestOneBit(wanted));
+        while (oldestIsOver(heldBytes + bytes > limitBytes ? 0 : KEEP_NS, nowNs)) {
+            ByteBuf oldest = takeOldest();
+            if (oldest.capacity() >= leastBytes) {
+                return oldest;
+            }
+            release(oldest);
+        }
+        ByteBuf fresh = disk.blockBuffer(bytes);
+        heldBytes += fresh.capacity();
+        memory.take(fresh.capacity());
+        return fresh;
+    }
+
+    private boolean oldestIsOver(long ageNs, long nowNs) {
+        Map.Entry<Long, Slab> oldest = slabs.firstEntry();
+        return oldest != null && oldest.getValue() != current && nowNs - oldest.getValue().writtenNs >= ageNs;
+    }
+
+    private ByteBuf takeOldest() {
+        Slab oldest = Objects.requireNonNull(slabs.pollFirstEntry()).getValue();
+        oldest.lock.asWriteLock().lock();
+        return oldest.bytes;
+    }
+
+    private void release(ByteBuf buffer) {
+        heldBytes -= buffer.capacity();
+        memory.giveBack(buffer.capacity());
+        buffer.release();
+    }
+}

@@ -1,0 +1,301 @@
+package io.weft.core.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.weft.core.host.Disk;
+import io.weft.core.host.StoredRecords;
+import io.weft.core.store.SegmentStore.Use;
+import io.weft.testing.formats.StoredCluster;
+import io.weft.testing.sim.SimDisk;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The log of one disk, under loads that stay in it and loads that pass through it. No other copy can make up for a mistake. */
+class DiskStoreTest {
+    private static final int HEAVY_BYTES = 100_000;
+
+    /** Its extents have 1 MiB. */
+    private final LoneStore lone = new LoneStore(1, "256KiB");
+
+    static LongStream seeds() {
+        return LongStream.range(0, Long.getLong("weft.seeds", 16));
+    }
+
+    /** Commits overlap, loads change, and segments are sealed and deleted throughout. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void confirmedBytesOutliveKillsAndGarblingCutsAtAnyStep(long seed) {
+        LoneStore one = new LoneStore(seed, seed % 2 == 0 ? "32KiB" : "256KiB");
+        RandomGenerator random = one.world.random();
+        one.disk.garbleSomeTornBlocks();
+        one.disk.forgetFailedWrites();
+        long first = 1;
+        for (int round = 0; round < 40; round++, first += 3) {
+            one.restart();
+            one.assertConfirmedBytesAreThere();
+            one.disk.cutPowerAfter(random.nextInt(random.nextBoolean() ? 20 : 200));
+            for (long segment : one.store.segments()) {
+                if (!one.confirmed.containsKey(segment) || random.nextInt(3) == 0) {
+                    one.delete(segment);
+                } else if (random.nextBoolean()) {
+                    one.seal(segment);
+                }
+            }
+            int most = 1;
+            for (int step = 0; step < 80 && one.machine.isRunning(); step++) {
+                most = step % 20 == 0 ? List.of(100, 9000, 300_000).get(random.nextInt(3)) : most;
+                one.send(1 + random.nextInt(most), first + random.nextInt(3));
+                one.world.run(Duration.ofNanos(random.nextInt(random.nextInt(30) == 0 ? 1_500_000_000 : 400_000)));
+                if (random.nextInt(20) == 0) {
+                    one.seal(first++);
+                }
+                one.disk.failNextSyncs(seed % 4 == 3 && random.nextInt(20) == 0 ? 1 : 0);
+            }
+            one.disk.failNextSyncs(0);
+            if (one.machine.isRunning()) {
+                one.machine.kill();
+                one.start();
+                one.idle(random.nextInt(5));
+            }
+        }
+    }
+
+    @Test
+    void aHeavyLoadIsWrittenOnceAndIsNotReadThroughAtAStart() {
+        fillHeavily();
+        assertThat(lone.evacuatedBytes()).as("of 12 MB").isLessThan(1 << 20);
+        assertThat(lone.disk.usedBytes()).isBetween(12_000_000L, 12_000_000L + 3 * 4_000_100);
+
+        lone.restart();
+        assertThat(List.of(1L, 2L, 3L)).allMatch(lone::isWhole);
+        lone.assertConfirmedBytesAreThere();
+    }
+
+    @Test
+    void aLightLoadEndsInFilesOfItsOwnSizeWhateverItsPadding() {
+        lone.start();
+        long most = 0;
+        for (int i = 0; i < 100; i++) {
+            lone.append(100, 20, 1, 2);
+            most = Math.max(most, lone.disk.usedBytes());
+        }
+        lone.seal(1, 2);
+        lone.idle(7000);
+
+        assertThat(most).as("of 40 MB written").isLessThan(4 << 20);
+        assertThat(lone.files(".segment")).containsExactly("1.segment", "2.segment");
+        assertThat(lone.disk.usedBytes()).isEqualTo(2 * (SegmentFiles.HEADER_BYTES + 200_000));
+        lone.assertConfirmedBytesAreThere();
+    }
+
+    @Test
+    void anIdleOpenSegmentKeepsNoLargeExtent() {
+        lone.start();
+        lone.append(200, 100, 1);
+        lone.idle(8000);
+
+        assertThat(lone.disk.usedBytes()).isLessThan(32 << 10);
+        lone.append(1, 100, 1);
+        lone.restart();
+        lone.assertConfirmedBytesAreThere();
+    }
+
+    @Test
+    void aSteadyHeavyLoadNeitherDeletesNorGrowsFilesHoweverUnevenItsTrims() {
+        lone.start();
+        long trimmed = 0;
+        int[] deletions = {0};
+        long usedBytes = 0;
+        for (long segment = 1; segment <= 200; segment++) {
+            lone.append(3, 300_000, segment);
+            lone.seal(segment);
+            lone.idle(20);
+            while (segment % 20 % 15 == 0 && trimmed < segment - 10) {
+                lone.delete(++trimmed);
+            }
+            if (segment == 100) {
+                usedBytes = lone.disk.usedBytes();
+                lone.disk.failWhere((operation, path) -> operation == SimDisk.Operation.DELETE && deletions[0]++ < 0);
+            }
+        }
+        assertThat(deletions[0]).isZero();
+        assertThat(lone.evacuatedBytes()).isZero();
+        assertThat(lone.disk.usedBytes()).isLessThanOrEqualTo(usedBytes + (1 << 20));
+        lone.assertConfirmedBytesAreThere();
+    }
+
+    @Test
+    void aSlowSegmentDoesNotKeepTheExtentsOfDeletedOnes() {
+        lone.start();
+        for (int i = 0; i < 40; i++) {
+            lone.send(5000, 2);
+            lone.append(1, 300_000, 1);
+        }
+        lone.seal(1, 2);
+        lone.delete(1);
+        lone.idle(15_000);
+
+        assertThat(lone.disk.usedBytes()).isEqualTo(SegmentFiles.HEADER_BYTES + 200_000);
+        lone.restart();
+        lone.assertConfirmedBytesAreThere();
+    }
+
+    @Test
+    void aStartNoticesAnyExtentThatIsMissing() throws IOException {
+        fillHeavily();
+        lone.machine.kill();
+        SimDisk.Backup whole = lone.disk.backUp();
+        List<String> extents = usedExtents();
+        assertThat(extents).hasSizeGreaterThan(10);
+        for (String extent : extents) {
+            lone.disk.restore(whole);
+            lone.folder().delete(extent);
+            lone.start();
+            assertThat(List.of(1L, 2L, 3L)).noneMatch(lone::isWhole);
+            lone.machine.kill();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {8, (1 << 20) - 8})
+    void aFooterAndTheEntriesStandInForEachOther(int damagedAt) throws IOException {
+        fillHeavily();
+        usedExtents().forEach(name -> lone.disk.flipBit("data/segments/" + name, damagedAt));
+
+        lone.restart();
+        lone.assertConfirmedBytesAreThere();
+    }
+
+    @Test
+    void aCheckSeesDamageToAnEntryThatAStartWouldNeed() throws IOException {
+        lone.start();
+        lone.append(3, 100, 1);
+        lone.disk.flipBitUnderCache("data/segments/" + usedExtents().get(0), Disk.BLOCK_BYTES + 8);
+
+        lone.run(() -> assertThat(lone.store.readMedium(1).read(0, Unpooled.buffer(300), 300))
+                .isEqualTo(100));
+    }
+
+    @Test
+    void aBadBlockCostsOnlyWhatItHolds() throws IOException {
+        lone.start();
+        lone.append(1, 100, 1);
+        lone.append(1, 100, 2);
+        lone.disk.spoilBlock("data/segments/" + usedExtents().get(0), 0);
+
+        lone.restart();
+        assertThat(lone.store.segments()).containsExactly(2);
+    }
+
+    @Test
+    void extentsThatAStartCouldNotReadAreThereForTheNext() {
+        fillHeavily();
+        lone.disk.failWhere((operation, path) -> operation == SimDisk.Operation.READ);
+        lone.restart();
+        lone.append(40, HEAVY_BYTES, 4);
+        lone.idle(10_000);
+
+        lone.disk.failWhere((operation, path) -> false);
+        lone.restart();
+        lone.assertConfirmedBytesAreThere();
+    }
+
+    @Test
+    void aFullDiskStartsServesAndFreesWithoutWriting() {
+        fillHeavily();
+        lone.append(10, 100, 4);
+        lone.machine.cutPower();
+        lone.disk.takeAllFreeSpace(true);
+        lone.start();
+        lone.seal(1, 2, 3, 4);
+        lone.idle(2000);
+        lone.assertConfirmedBytesAreThere();
+
+        lone.delete(1, 2, 3);
+        lone.idle(6000);
+        assertThat(lone.disk.usedBytes()).isLessThan(2 << 20);
+        lone.assertConfirmedBytesAreThere();
+    }
+
+    /** Each folder is what release 0.3 left when the power garbled the block that it was appending to. */
+    @ParameterizedTest
+    @ValueSource(strings = {"journal", "journal-header", "tail", "tail-header"})
+    void whatAnEarlierReleaseConfirmedOutlivesACutAtEveryStepOfItsReplay(String folder) throws IOException {
+        SortedMap<String, byte[]> files = StoredCluster.files(StoredCluster.FOLDER.resolve("cut/0.3.0.zip"))
+                .subMap(folder + "/", folder + "0");
+        String[] confirmed = files.tailMap(folder + "/confirmed.").firstKey().split("\\.");
+        long segment = Long.parseLong(confirmed[1]);
+        int length = Integer.parseInt(confirmed[2]);
+        int step = 0;
+        for (boolean lasted = false; !lasted; step++) {
+            LoneStore one = new LoneStore(step, "1MiB");
+            for (Map.Entry<String, byte[]> file : files.entrySet()) {
+                StoredCopies.plant(
+                        one.folder(),
+                        file.getKey().substring(folder.length() + 1),
+                        Unpooled.wrappedBuffer(file.getValue()));
+            }
+            one.disk.garbleTornBlocks();
+            one.disk.cutPowerAfter(step);
+            lasted = one.start();
+            one.restart();
+            one.run(() -> assertThat(StoredRecords.intactRun(
+                            one.store.readMedium(segment), ByteBufAllocator.DEFAULT, segment, 0, length))
+                    .isEqualTo(length));
+            assertThat(one.files("")).noneMatch(JournalFiles::isName);
+        }
+        assertThat(step).isGreaterThan(2);
+    }
+
+    /** A tail file may have saved bytes that were damaged, and outlast the copy's repair. */
+    @Test
+    void anOldTailFileIsNotReplayedOverIntactRecords() {
+        ByteBuf record = OldJournals.record(7, 0, LoneStore.bytesOf(7, 0, 100));
+        ByteBuf damaged = SegmentFiles.header(7).writeZero(record.readableBytes());
+        lone.start();
+        lone.run(() -> {
+            SegmentStore.Import mended = lone.store.beginImport(7, Use.REPAIR);
+            mended.write(0, record);
+            mended.finish(record.readableBytes());
+            StoredCopies.plant(lone.folder(), "tail.0", OldJournals.tail(7, record.readableBytes(), damaged));
+        });
+
+        lone.restart();
+        lone.run(
+                () -> assertThat(StoredRecords.intactRun(lone.store.readMedium(7), ByteBufAllocator.DEFAULT, 7, 0, 112))
+                        .isEqualTo(112));
+    }
+
+    private void fillHeavily() {
+        lone.start();
+        lone.append(40, HEAVY_BYTES, 1, 2, 3);
+        lone.seal(1, 2, 3);
+        lone.idle(7000);
+        lone.run(lone.folder()::syncFolder);
+    }
+
+    private List<String> usedExtents() throws IOException {
+        List<String> used = new ArrayList<>();
+        for (String name : lone.files(".extent")) {
+            try (Disk.File file = lone.folder().open(name)) {
+                if (file.size() > 0) {
+                    used.add(name);
+                }
+            }
+        }
+        return used;
+    }
+}

@@ -1,0 +1,81 @@
+package io.weft.core.store;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.weft.core.host.Disk;
+import io.weft.testing.sim.SimDisk;
+import io.weft.testing.sim.SimWorld;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Lets a test see the copies in a broker's folder, wherever their bytes lie. */
+public final class StoredCopies {
+    private StoredCopies() {}
+
+    /** Takes some segments from a stopped broker. The others that were in its log get files of their own. */
+    public static void lose(SimDisk disk, Collection<Long> lost) throws IOException {
+        SortedMap<Long, ByteBuf> unsealed = takeOutUnsealed(disk);
+        Disk folder = disk.folder("data/segments");
+        for (long segment : lost) {
+            unsealed.remove(segment);
+            folder.delete(SegmentFiles.sealedName(segment));
+        }
+        for (Map.Entry<Long, ByteBuf> copy : unsealed.entrySet()) {
+            plantOpenFile(folder, copy.getKey(), copy.getValue());
+        }
+    }
+
+    /** Deletes all copies that have no sealed, whole file, and returns their bytes. */
+    static SortedMap<Long, ByteBuf> takeOutUnsealed(SimDisk disk) throws IOException {
+        SortedMap<Long, ByteBuf> copies = on(disk);
+        Disk folder = disk.folder("data/segments");
+        for (String name : folder.list()) {
+            if (SegmentFiles.isSealedName(name)) {
+                copies.remove(SegmentFiles.number(name));
+            } else if (Extent.isName(name) || SegmentFiles.isPartName(name) || SegmentFiles.isOpenName(name)) {
+                folder.delete(name);
+            }
+        }
+        return copies;
+    }
+
+    static void plantOpenFile(Disk folder, long segment, ByteBuf records) throws IOException {
+        plant(
+                folder,
+                SegmentFiles.openName(segment),
+                SegmentFiles.header(segment).writeBytes(records));
+    }
+
+    static void plant(Disk folder, String name, ByteBuf bytes) throws IOException {
+        try (Disk.File file = folder.open(name)) {
+            file.write(0, bytes);
+            file.sync();
+        }
+        folder.syncFolder();
+    }
+
+    /** The bytes of each segment, as a start would find them. It works on a snapshot of the disk. */
+    public static SortedMap<Long, ByteBuf> on(SimDisk disk) throws IOException {
+        SimDisk snapshot = new SimWorld(1).machine("snapshot:1").disk();
+        snapshot.restore(disk.backUp());
+        Disk folder = snapshot.folder("data/segments");
+        CopyTable table = new CopyTable(extent -> {});
+        new FolderScan(folder, table).run(folder.list());
+        SortedMap<Long, ByteBuf> copies = new TreeMap<>();
+        for (long segment : table.segments()) {
+            ByteBuf bytes = Unpooled.buffer();
+            try (Disk.Reader reader =
+                    new CopyReader(folder, table, ByteBufAllocator.DEFAULT, table.find(segment), false)) {
+                for (int read = 1; read > 0; ) {
+                    read = reader.read(bytes.writerIndex(), bytes.ensureWritable(64 << 10), 64 << 10);
+                }
+            }
+            copies.put(segment, bytes);
+        }
+        return copies;
+    }
+}
