@@ -138,8 +138,13 @@ public final class Groups {
         }
         return turns.take(
                 checkName(group),
-                () -> log.boundsAsync()
-                        .thenAccept(bounds -> bounds.check(position))
+                () -> log.boundsFor(List.of())
+                        .thenCompose(bounds -> position >= bounds.start()
+                                ? CompletableFuture.completedFuture(bounds)
+                                : stateOf(group)
+                                        .thenCompose(state -> log.boundsFor(
+                                                state.map(GroupState::topics).orElse(List.of()))))
+                        .thenAccept(bounds -> new Bounds(bounds.start(), bounds.end()).check(position))
                         .thenCompose(checked -> change(revision -> new ResetGroup(group, position, revision))));
     }
 
@@ -157,7 +162,9 @@ public final class Groups {
                 () -> stateOf(group).thenCompose(state -> {
                     List<String> topics = state.map(GroupState::topics).orElse(List.of());
                     return Weft.start(home.loop(), new Floors(home, topics).load())
-                            .thenCompose(floors -> log.boundsAsync().thenCompose(bounds -> {
+                            .thenCompose(floors -> log.boundsFor(topics).thenCompose(found -> {
+                                floors.beginWithin(found);
+                                Bounds bounds = new Bounds(found.start(), found.end());
                                 long position = bounds.check(Math.max(from, Math.max(bounds.start(), floors.lowest())));
                                 List<Offset> marks =
                                         topics.isEmpty() ? List.of(PassedFloors.PENDING) : floors.marks(position);

@@ -1,6 +1,9 @@
 package io.weft.client;
 
+import io.weft.client.read.ReadBounds;
 import io.weft.client.read.ReadLoop;
+import io.weft.protocol.archive.ArchiveMessages;
+import io.weft.protocol.feed.Filter;
 import io.weft.protocol.index.IndexMessages.AskBounds;
 import io.weft.protocol.index.IndexMessages.Found;
 import io.weft.protocol.index.IndexMessages.SeekTime;
@@ -15,6 +18,7 @@ import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -41,9 +45,19 @@ public final class Log {
     }
 
     public CompletableFuture<Bounds> boundsAsync() {
-        return ask(new AskBounds()).thenApply(bounds -> {
+        return boundsFor(List.of()).thenApply(bounds -> new Bounds(bounds.start(), bounds.end()));
+    }
+
+    /** The same for a reader of some topics. The start is lower than the log's if one of them keeps its messages for longer. */
+    public Bounds bounds(Collection<String> topics) {
+        ReadBounds bounds = weft.await(boundsFor(Filter.checkTopics(List.copyOf(topics))));
+        return new Bounds(bounds.start(), bounds.end());
+    }
+
+    CompletableFuture<ReadBounds> boundsFor(List<String> topics) {
+        return Weft.start(home.loop(), ReadBounds.find(home, topics)).thenApply(bounds -> {
             weft.lastEnd.accumulateAndGet(bounds.end(), Math::max);
-            return new Bounds(bounds.start(), bounds.end());
+            return bounds;
         });
     }
 
@@ -52,9 +66,29 @@ public final class Log {
         return weft.await(positionAtAsync(time));
     }
 
+    /** The same for a reader of some topics, which may keep messages below the log's start. */
+    public long positionAt(Instant time, Collection<String> topics) {
+        return weft.await(positionFor(time, Filter.checkTopics(List.copyOf(topics))));
+    }
+
     public CompletableFuture<Long> positionAtAsync(Instant time) {
+        return positionFor(time, List.of());
+    }
+
+    CompletableFuture<Long> positionFor(Instant time, List<String> topics) {
         long wallMs = TimeUnit.MILLISECONDS.convert(Duration.ofSeconds(time.getEpochSecond(), time.getNano()));
-        return ask(new SeekTime(wallMs)).thenApply(Found::position);
+        return ask(new SeekTime(wallMs))
+                .thenCompose(found -> ask(new AskBounds())
+                        .thenCompose(bounds -> bounds.hasArchive() && found.position() <= bounds.start()
+                                ? Weft.start(
+                                        home.loop(),
+                                        home.archive()
+                                                .call(
+                                                        new ArchiveMessages.SeekArchive(
+                                                                topics, wallMs, found.position()),
+                                                        topics.hashCode()))
+                                : CompletableFuture.completedFuture(found)))
+                .thenApply(Found::position);
     }
 
     /**

@@ -249,14 +249,13 @@ public final class Reader implements AutoCloseable {
      * committed. The same holds for a seek to what is kept after a {@link TrimmedException}.
      */
     public void seek(long position) {
-        if (toldPosition != NOWHERE && position == toldPosition) {
+        if (toldPosition != NOWHERE && position == toldPosition && position != keptPosition) {
             checkIdle();
             share.repeatUncommitted(position);
             subscribe(position, true);
         } else {
             boolean pastTrim = keptPosition != NOWHERE && position >= keptPosition;
-            seek(share.slots(), position, pastTrim);
-            floors.onSeek(pastTrim, inbox);
+            seek(share.slots(), position, pastTrim, pastTrim);
             share.tell(position);
         }
     }
@@ -267,14 +266,12 @@ public final class Reader implements AutoCloseable {
         if (moved.size() != slots.size()) {
             throw new IllegalArgumentException("this reader does not have all of those slots: see slots()");
         }
-        seek(moved, position, false);
-        floors.onSeek(false, inbox);
+        seek(moved, position, false, false);
     }
 
     /** Goes on from the first message that was ordered at or after a time. */
     public void seek(Instant time) {
-        seek(share.slots(), weft.log().positionAt(time), false);
-        floors.onSeek(true, inbox);
+        seek(share.slots(), weft.log().positionAt(time, floors.topics()), false, true);
     }
 
     /**
@@ -368,7 +365,7 @@ public final class Reader implements AutoCloseable {
         return left.handle((done, failure) -> true);
     }
 
-    private void seek(Slots moved, long position, boolean pastTrim) {
+    private void seek(Slots moved, long position, boolean pastTrim, boolean toKept) {
         checkOpen();
         if (!announcer.isCalling()) {
             checkNotPolling();
@@ -376,6 +373,7 @@ public final class Reader implements AutoCloseable {
         checkPosition(position);
         toldPosition = NOWHERE;
         keptPosition = NOWHERE;
+        floors.onSeek(toKept, inbox);
         if (!moved.isEmpty()) {
             soughtPosition = moved.equals(share.slots()) ? position : Math.max(soughtPosition, position);
             if (pastTrim) {
@@ -423,7 +421,7 @@ public final class Reader implements AutoCloseable {
             cursor.use(filter);
             long readScope = membership == null ? Principal.UNKNOWN_SCOPE : membership.readScope();
             subscription = new Subscription(home, options, filter, readScope, position, until, inbox);
-            subscription.open(check, share);
+            subscription.open(check, share, floors);
         }
     }
 
@@ -440,6 +438,9 @@ public final class Reader implements AutoCloseable {
         Ending ending = inbox.ending();
         if (ending instanceof Ending.Failed failed) {
             throw new WeftException(failed.cause());
+        } else if (ending instanceof Ending.Lost lost) {
+            keptPosition = lost.position();
+            throw new TrimmedException(lost.what(), lost.position());
         } else if (ending instanceof Ending.Outside outside) {
             keptPosition = outside.position() < outside.start() ? outside.start() : NOWHERE;
             new Bounds(outside.start(), outside.end()).check(outside.position());

@@ -112,7 +112,7 @@ public final class ReaderBuilder {
 
     /** Starts at the first message that was ordered at or after a time, or at the end if there is none yet. */
     public ReaderBuilder from(Instant time) {
-        this.from = (log, bounds) -> log.positionAtAsync(time);
+        this.from = (log, named, bounds) -> log.positionFor(time, named);
         this.fromKept = true;
         return this;
     }
@@ -180,9 +180,12 @@ public final class ReaderBuilder {
         Log log = new Log(weft, home);
         CompletableFuture<Reader> opened = new CompletableFuture<>();
         Floors floors = new Floors(home, weft.isInNode() ? List.of() : topics);
-        log.boundsAsync()
-                .thenCombine(Weft.start(home.loop(), floors.load()), (bounds, loaded) -> bounds)
-                .thenCompose(bounds -> first.find(log, bounds)
+        log.boundsFor(floors.topics())
+                .thenCombine(Weft.start(home.loop(), floors.load()), (found, loaded) -> {
+                    floors.beginWithin(found);
+                    return new Bounds(found.start(), found.end());
+                })
+                .thenCompose(bounds -> first.find(log, floors.topics(), bounds)
                         .thenCompose(position -> kept
                                 ? CompletableFuture.completedFuture(
                                         Math.max(position, Math.min(floors.lowest(), bounds.end())))
@@ -203,7 +206,7 @@ public final class ReaderBuilder {
 
     /** A reader that begins with whatever is kept has lost nothing. One whose group has a position goes on from there, and may have. */
     private CompletableFuture<Void> passHidden(Floors floors, String groupName, long position, boolean kept) {
-        if (!groupName.isEmpty() && floors.end() > 0) {
+        if (!groupName.isEmpty() && (floors.end() > 0 || floors.archiveEnd() > 0)) {
             return weft.groups().passHidden(groupName, floors, position, kept);
         } else if (kept) {
             floors.accept();
@@ -232,7 +235,7 @@ public final class ReaderBuilder {
     }
 
     private static Start at(ToLongFunction<Bounds> position) {
-        return (log, bounds) -> CompletableFuture.completedFuture(position.applyAsLong(bounds));
+        return (log, named, bounds) -> CompletableFuture.completedFuture(position.applyAsLong(bounds));
     }
 
     private static void check(boolean valid, String message) {
@@ -242,6 +245,6 @@ public final class ReaderBuilder {
     }
 
     private interface Start {
-        CompletableFuture<Long> find(Log log, Bounds bounds);
+        CompletableFuture<Long> find(Log log, List<String> named, Bounds bounds);
     }
 }

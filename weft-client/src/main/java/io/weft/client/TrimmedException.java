@@ -16,6 +16,14 @@ public final class TrimmedException extends WeftException {
         this.start = start;
     }
 
+    TrimmedException(String what, long position) {
+        super(
+                Failure.Code.TRIMMED,
+                what + " at or after position " + position + ": seek to " + position
+                        + " to go on with what is kept, or begin again from the start");
+        this.start = position;
+    }
+
     TrimmedException(String topic, long position, long start, long hiddenEnd) {
         super(
                 Failure.Code.TRIMMED,

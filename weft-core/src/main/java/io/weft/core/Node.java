@@ -6,6 +6,7 @@ import io.weft.core.access.NodeKeys;
 import io.weft.core.access.UserTable;
 import io.weft.core.archive.ArchiveRegistry;
 import io.weft.core.archive.Archiver;
+import io.weft.core.archive.read.ArchiveServer;
 import io.weft.core.broker.Broker;
 import io.weft.core.broker.BrokerSettings;
 import io.weft.core.catalog.Catalog;
@@ -104,6 +105,7 @@ public final class Node {
     public void start() {
         Set<Role> roles = host.settings().get(NodeSettings.ROLES);
         LocalIndex epochs = IndexServer.start(host, agent);
+        ArchiveServer archive = new ArchiveServer(host, agent, epochs, front.loop());
         LagService lags = new LagService(host, agent);
         Root root = roles.contains(Role.ROOT) ? startRoot(lags) : null;
         if (roles.contains(Role.BROKER)) {
@@ -113,7 +115,7 @@ public final class Node {
         }
         if (roles.contains(Role.SEQUENCER)) {
             Sequencer.start(host, agent, epochs, groups(), root);
-            Indexers.start(host, agent, epochs);
+            Indexers.start(host, agent, epochs, archive);
         }
         if (roles.contains(Role.ARCHIVER) || roles.contains(Role.SEQUENCER)) {
             Archiver.start(host, agent, epochs, front.loop());

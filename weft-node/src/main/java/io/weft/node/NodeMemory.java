@@ -3,6 +3,7 @@ package io.weft.node;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.weft.core.archive.read.ArchiveServer;
 import io.weft.core.broker.BrokerSettings;
 import io.weft.core.cluster.ClusterSettings;
 import io.weft.core.consensus.RaftConsensus;
@@ -101,6 +102,7 @@ final class NodeMemory {
             case RINGS, APPENDS, DISK_WRITES, TAIL_CACHE, DISK_READS, PARKED -> roles.contains(Role.BROKER);
             case FEED_CACHE, FEED_READS, FILTERS -> roles.contains(Role.BROKER) || roles.contains(Role.RELAY);
             case ARCHIVE_WRITES, COMPACTION_KEYS -> roles.contains(Role.ARCHIVER) || roles.contains(Role.SEQUENCER);
+            case ARCHIVE_CACHE, ARCHIVE_PAGES -> ArchiveServer.runsWith(roles);
             case ROOT_LOG, EPOCHS, CATALOG -> roles.contains(Role.ROOT);
             case HOLDS, PUBLISHERS, NAME_HISTORY, GROUPS, TOPIC_INDEX -> roles.contains(Role.SEQUENCER);
             case KAFKA_CACHE,

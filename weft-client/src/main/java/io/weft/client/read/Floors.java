@@ -12,10 +12,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which messages of a reader's topics are hidden. They are still in the log, so the reader finds out what it has lost by meeting
@@ -34,6 +36,10 @@ public final class Floors {
     private volatile Table latest = Table.NONE;
     private volatile Table accepted = Table.NONE;
     private volatile long dueNs;
+    private volatile ReadBounds bounds = new ReadBounds(0, 0, 0, List.of());
+
+    /** What it has accepted, for the archive's servers. It holds null until one has said what was gone at a seek to what is kept. */
+    private volatile AtomicReference<@Nullable List<Offset>> passedMarks = new AtomicReference<>(List.of());
 
     /** What a reader must do with a message. */
     public enum Fate {
@@ -85,11 +91,32 @@ public final class Floors {
         return accepted.hides(topic, position, partitioning) ? Fate.PASSED : Fate.LOST;
     }
 
+    public List<String> topics() {
+        return topics;
+    }
+
+    /** Takes the bounds with which the reader opens. */
+    public void beginWithin(ReadBounds found) {
+        bounds = found;
+    }
+
+    /** Below this position it began by reading from the archive. */
+    public long archiveEnd() {
+        return bounds.start() < bounds.archiveEnd() ? bounds.archiveEnd() : 0;
+    }
+
+    /** A seek replaces it, so an earlier source's answer changes nothing. */
+    AtomicReference<@Nullable List<Offset>> passedMarks() {
+        return passedMarks;
+    }
+
     public void accept() {
         accepted = latest;
+        passedMarks = new AtomicReference<>(marks(0));
     }
 
     public void accept(PassedFloors passed) {
+        passedMarks = new AtomicReference<>(passed.marks());
         Table table = latest;
         accepted =
                 new Table(table.topics.values().stream().collect(Collectors.toMap(Topic::name, passed::in)), table.end);
@@ -97,7 +124,8 @@ public final class Floors {
 
     /** Those of {@link PassedFloors}, for a group that begins at a position now. */
     public List<Offset> marks(long position) {
-        return PassedFloors.marks(new TreeMap<>(latest.topics).values(), position);
+        return PassedFloors.joined(
+                List.of(bounds.gone(), PassedFloors.marks(new TreeMap<>(latest.topics).values(), position)), position);
     }
 
     /** Whether nothing may be delivered until an answer has come. */
@@ -107,6 +135,7 @@ public final class Floors {
 
     /** A seek may go back to what has just been hidden. {@code toKept} is for one that asks for whatever is kept from there. */
     public void onSeek(boolean toKept, Inbox inbox) {
+        passedMarks = new AtomicReference<>(toKept ? null : List.of());
         await(() -> accepted = toKept ? latest : Table.NONE, inbox);
     }
 

@@ -53,6 +53,7 @@ public final class ReadLoop {
 
     private final List<Fanout> fanouts;
     private final TopicIndexClient topicIndex;
+    private final ArchiveClient archive;
     private volatile boolean sharing = true;
     private long refreshedNs;
 
@@ -69,6 +70,7 @@ public final class ReadLoop {
                 .toList();
         this.client = client;
         this.topicIndex = new TopicIndexClient(client.loop(), this::findIndexers);
+        this.archive = new ArchiveClient(client.loop(), this::indexServers);
         this.servers = servers;
         this.context = new ReadContext(client.loop(), this::indexServers, () -> {
             firstLane.compareAndSet(-1, loop().random().nextInt(1 << 20));
@@ -138,6 +140,11 @@ public final class ReadLoop {
         List.copyOf(closeListeners).forEach(listener -> listener.accept(CLOSED));
         context.close();
         topicIndex.close();
+        archive.close();
+    }
+
+    public ArchiveClient archive() {
+        return archive;
     }
 
     /** Asks the topic index, as {@link TopicIndexClient#ask} does. During an upgrade it fails as {@link AskIndexers#NOT_COUNTED}. */

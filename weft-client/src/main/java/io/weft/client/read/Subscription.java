@@ -1,18 +1,20 @@
 package io.weft.client.read;
 
+import io.weft.protocol.archive.ArchiveMessages;
 import io.weft.protocol.feed.Filter;
-import io.weft.protocol.index.IndexMessages.AskBounds;
-import io.weft.protocol.index.IndexMessages.Bounds;
+import io.weft.protocol.group.GroupMessages;
 import io.weft.protocol.net.Backoff;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Fills a reader's inbox with one range of the log under one filter, on the reader's loop. It begins with a source of its
- * own. Once it is at the tail with other readers of its client it joins their {@link SharedTail}, and it leaves that if the
+ * own, which is the archive for what the brokers have trimmed. Once it is at the tail with other readers of its client it joins their {@link SharedTail}, and it leaves that if the
  * application falls behind. Wherever chunks come from, each one in the inbox begins exactly where the last one ended.
  */
 public final class Subscription implements ChunkSource.Listener {
@@ -43,6 +45,15 @@ public final class Subscription implements ChunkSource.Listener {
     /** By slot, if it passes over trimmed positions that held nothing for it. */
     private long @Nullable [] floors;
 
+    /** Null for a feed server's, whose reader goes to the archive itself. */
+    private @Nullable Floors hidden;
+
+    /** Below this position it reads from the archive. */
+    private long archiveEnd;
+
+    private AtomicReference<@Nullable List<GroupMessages.Offset>> passed = new AtomicReference<>();
+
+    private @Nullable ArchiveSource archived;
     private @Nullable PlannedSource source;
     private Loop.@Nullable Timer watcher;
     private Runnable forgetClose = () -> {};
@@ -73,7 +84,10 @@ public final class Subscription implements ChunkSource.Listener {
     }
 
     /** The same for a reader's slots, some of which may begin further on. A trim that takes none of their messages does not end it. */
-    public void open(boolean check, Share share) {
+    public void open(boolean check, Share share, Floors topicFloors) {
+        hidden = topicFloors;
+        passed = topicFloors.passedMarks();
+        archiveEnd = topicFloors.archiveEnd();
         floors = share.copyFloors();
         begin(check, Math.max(nextPosition, share.highest()));
     }
@@ -124,6 +138,8 @@ public final class Subscription implements ChunkSource.Listener {
 
     @Override
     public void onFailure(Failure failure) {
+        boolean wasArchived = archived != null;
+        archived = null;
         source = null;
         leaveTail();
         if (failure.code() != Failure.Code.TRIMMED) {
@@ -133,6 +149,11 @@ public final class Subscription implements ChunkSource.Listener {
         askBounds(bounds -> {
             if (nextPosition < bounds.start()) {
                 passTrimmed(bounds, this::readAlone);
+            } else if (wasArchived) {
+                stop();
+                inbox.fail(round, new Ending.Lost(nextPosition, failure.message()));
+            } else if (nextPosition < archiveEnd) {
+                readAlone();
             } else if (!closed) {
                 home.loop().schedule(PlannedSource.WATCH_NS, this::readAlone);
             }
@@ -194,7 +215,7 @@ public final class Subscription implements ChunkSource.Listener {
         }
     }
 
-    private void startWithin(Bounds bounds, long highest) {
+    private void startWithin(ReadBounds bounds, long highest) {
         if (highest > bounds.end()) {
             endOutside(highest, bounds);
         } else if (nextPosition < bounds.start()) {
@@ -205,7 +226,7 @@ public final class Subscription implements ChunkSource.Listener {
     }
 
     /** Moves up to the log's start and goes on, unless that passes a message which it wants. */
-    private void passTrimmed(Bounds bounds, Runnable goOn) {
+    private void passTrimmed(ReadBounds bounds, Runnable goOn) {
         long[] bySlot = floors;
         if (bySlot == null || closed) {
             endOutside(nextPosition, bounds);
@@ -235,8 +256,26 @@ public final class Subscription implements ChunkSource.Listener {
         readAlone();
     }
 
+    private void readArchive(Floors topicFloors) {
+        ArchiveMessages.Wanted wanted = new ArchiveMessages.Wanted(
+                wish.filter(),
+                wish.readScope(),
+                topicFloors.topics().isEmpty(),
+                ArchiveMessages.ALL_PARTITIONS,
+                passed.get());
+        Runnable onEnd = () -> {
+            archived = null;
+            archiveEnd = 0;
+            readAlone();
+        };
+        archived = new ArchiveSource(home, wanted, nextPosition, to, options.bufferBytes(), this, onEnd)
+                .onPassed(passed::set);
+    }
+
     private void readAlone() {
-        if (!closed) {
+        if (!closed && hidden != null && nextPosition < archiveEnd) {
+            readArchive(hidden);
+        } else if (!closed) {
             source = new PlannedSource(
                     home, wish, nextPosition, to, () -> tail == null || !tail.hasCompany() || unsuited, this);
             lookForTailLater();
@@ -288,8 +327,9 @@ public final class Subscription implements ChunkSource.Listener {
 
     private void watch() {
         long nowNs = home.loop().nowNs();
-        boolean moving = source != null
-                ? source.stalledTicks() <= PlannedSource.STALLED_TICKS
+        ChunkSource own = archived != null ? archived : source;
+        boolean moving = own != null
+                ? own.stalledTicks() <= PlannedSource.STALLED_TICKS
                 : joined && tail != null && tail.isMoving();
         if (moving) {
             movingNs = nowNs;
@@ -299,8 +339,10 @@ public final class Subscription implements ChunkSource.Listener {
         if (nowNs - movingNs > options.stallTimeoutNs()) {
             fail(new Failure(
                     Failure.Code.UNREACHABLE,
-                    "could not read position " + nextPosition + " for " + (nowNs - movingNs) / 1_000_000_000
-                            + " s: check the cluster with `weft status`"));
+                    "could not read position " + nextPosition + " for " + (nowNs - movingNs) / 1_000_000_000 + " s: "
+                            + (archived == null || archived.trouble().isEmpty()
+                                    ? "check the cluster with `weft status`"
+                                    : archived.trouble())));
         }
     }
 
@@ -316,8 +358,12 @@ public final class Subscription implements ChunkSource.Listener {
     }
 
     /** Asks until it is answered, the cluster refuses, or the subscription ends. */
-    private void askBounds(Consumer<Bounds> then) {
-        home.askIndex(new AskBounds(), then, failure -> {
+    private void askBounds(Consumer<ReadBounds> then) {
+        Consumer<ReadBounds> take = found -> {
+            archiveEnd = found.archiveEnd();
+            then.accept(hidden != null ? found : new ReadBounds(archiveEnd, archiveEnd, found.end(), List.of()));
+        };
+        ReadBounds.find(home, hidden == null ? List.of() : hidden.topics()).start(take, failure -> {
             if (!failure.isPassing()) {
                 fail(failure);
             } else if (!closed) {
@@ -331,7 +377,7 @@ public final class Subscription implements ChunkSource.Listener {
         inbox.fail(round, new Ending.Failed(cause));
     }
 
-    private void endOutside(long position, Bounds bounds) {
+    private void endOutside(long position, ReadBounds bounds) {
         stop();
         inbox.fail(round, new Ending.Outside(position, bounds.start(), bounds.end()));
     }
@@ -344,6 +390,9 @@ public final class Subscription implements ChunkSource.Listener {
             tail.count(-1);
         }
         counted = false;
+        if (archived != null) {
+            archived.close();
+        }
         if (watcher != null) {
             watcher.cancel();
         }

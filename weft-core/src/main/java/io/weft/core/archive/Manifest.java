@@ -56,17 +56,31 @@ public final class Manifest {
      * a failure to read one counts only if it is listed again.
      */
     public CompletableFuture<Listing> files(long from, List<String> topics, int most) {
-        return files(from, topics, Math.max(1, most), TRIES);
+        return files(from, topics, topics, Math.max(1, most), TRIES);
+    }
+
+    /** The same with only the whole log's files. */
+    public CompletableFuture<Listing> logFiles(long from, List<String> topics, int most) {
+        return files(from, topics, List.of(), Math.max(1, most), TRIES);
+    }
+
+    /** A listing with no files, for which only the root must answer. */
+    public CompletableFuture<Listing> bounds(List<String> topics) {
+        return ask(topics).thenApply(state -> new Listing(List.of(), 0, state.logStart, state.localStart, state.kept));
+    }
+
+    private CompletableFuture<State> ask(List<String> own) {
+        CompletableFuture<State> state = new CompletableFuture<>();
+        cluster.askRoot(new AskManifest(own), state::complete, Steps.failing(state));
+        return state;
     }
 
     /** A page too may have been replaced since the root answered. */
-    private CompletableFuture<Listing> files(long from, List<String> topics, int most, int tries) {
-        CompletableFuture<State> asked = new CompletableFuture<>();
-        cluster.askRoot(new AskManifest(topics), asked::complete, Steps.failing(asked));
-        return asked.thenCompose(state -> list(state, from, topics, most)
+    private CompletableFuture<Listing> files(long from, List<String> topics, List<String> own, int most, int tries) {
+        return ask(own).thenCompose(state -> list(state, from, topics, most)
                 .exceptionallyCompose(
                         thrown -> tries > 1 && !Steps.cause(thrown).isPassing()
-                                ? files(from, topics, most, tries - 1)
+                                ? files(from, topics, own, most, tries - 1)
                                 : failedFuture(thrown)));
     }
 

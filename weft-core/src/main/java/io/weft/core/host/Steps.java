@@ -8,6 +8,7 @@ import io.weft.protocol.segment.Fetcher;
 import io.weft.protocol.segment.RecordRef;
 import io.weft.protocol.wire.Failure;
 import java.util.Iterator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
@@ -51,6 +52,27 @@ public final class Steps {
             failing(records).accept(new Failure(Failure.Code.UNAVAILABLE, "no broker serves segment " + run.segment()));
         });
         return records.whenComplete((bytes, thrown) -> timeout.cancel());
+    }
+
+    /** Ends when all have, even if one fails. */
+    public static <T> CompletableFuture<List<T>> all(List<? extends CompletableFuture<? extends T>> parts) {
+        return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
+                .thenApply(
+                        done -> parts.stream().<T>map(CompletableFuture::join).toList());
+    }
+
+    /** Runs one of two callbacks in a later task. An exception that is no {@link Failure} escapes there, like any other bug. */
+    public static <T> void await(
+            Loop loop, CompletableFuture<T> future, Consumer<T> onValue, Consumer<Failure> onFailure) {
+        future.whenComplete((value, thrown) -> loop.execute(() -> {
+            if (thrown == null) {
+                onValue.accept(value);
+            } else if (thrown instanceof Stopped || thrown.getCause() instanceof Stopped) {
+                onFailure.accept(cause(thrown));
+            } else {
+                throw new IllegalStateException("a chain of steps has failed", thrown);
+            }
+        }));
     }
 
     /** Fails a future with a {@link Stopped}. */

@@ -67,7 +67,10 @@ final class BoundsQueries {
     }
 
     private void onAskBounds(AskBounds ask, Reply<Bounds> reply) {
-        withProgress(reply, progress -> reply.send(new Bounds(progress.start(), progress.end())));
+        withProgress(
+                reply,
+                progress -> reply.send(
+                        new Bounds(progress.start(), progress.end(), progress.hasArchive(), progress.onlyArchived())));
     }
 
     private void onSeekTime(SeekTime seek, Reply<Found> reply) {

@@ -23,6 +23,7 @@ import io.weft.core.root.Root;
 import io.weft.core.root.RootPart;
 import io.weft.core.root.RootState;
 import io.weft.core.segment.SegmentInfo.Kind;
+import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.ShardInfo;
 import io.weft.core.view.Shortage;
 import io.weft.protocol.memory.MemoryShare;
@@ -97,7 +98,14 @@ public final class EpochLog implements RootPart {
     public void register(Requests requests) {
         feed = new EpochFeed(unarchived, requests.routes());
         requests.routes().onRequest(EpochMessages.StoreBlock.class, followerArchiver::onRequest);
-        requests.query(AskProgress.class, ask -> new Progress(state.view().start(), state.end(), state.nextEpoch()));
+        requests.query(
+                AskProgress.class,
+                ask -> new Progress(
+                        state.view().start(),
+                        state.end(),
+                        state.nextEpoch(),
+                        ArchiveBounds.in(state.view()).inUse(),
+                        state.view().start() - ArchiveBounds.logStart(state.view())));
         requests.query(AskDirectory.class, ask -> directory());
         requests.query(AskUnarchived.class, this::findUnarchived);
         requests.command(AddSpan.class, add -> add(add.span()));

@@ -1,6 +1,7 @@
 package io.weft.core.index;
 
 import io.weft.core.epoch.Epoch;
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
@@ -26,7 +27,13 @@ final class EpochMessages {
     @Tag(0x4BD8BFA6)
     record AskProgress() implements Request<Progress> {}
 
-    record Progress(long start, long end, long nextEpoch) {}
+    /** The additions are those of a reader's bounds. */
+    record Progress(
+            long start,
+            long end,
+            long nextEpoch,
+            @Added boolean hasArchive,
+            @Added long onlyArchived) {}
 
     @Tag(0x2F9BD014)
     record AskDirectory() implements Request<Directory> {}

@@ -8,6 +8,7 @@ import io.weft.core.lag.CommitCounts.AskCounts;
 import io.weft.core.lag.CommitCounts.Noted;
 import io.weft.core.lag.CommitCounts.Notes;
 import io.weft.core.topicindex.IndexPlan;
+import io.weft.core.view.ArchiveBounds;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.PassedFloors;
 import io.weft.protocol.topic.Topic;
@@ -65,6 +66,8 @@ final class BacklogCounter {
             long[] positions,
             @Nullable PassedFloors passed) {
         List<Bookmark> marks = new ArrayList<>();
+        // A reader of the whole log does not get what topics keep below its start.
+        long logStart = ArchiveBounds.logStart(sources.cluster().view());
         // Below this, some positions hold no message.
         long givenUpEnd = GivenUp.of(sources.cluster().view()).endPosition();
         for (long at : Arrays.stream(positions).filter(at -> at >= 0).distinct().toArray()) {
@@ -72,11 +75,11 @@ final class BacklogCounter {
             if (!named.isEmpty()) {
                 named.forEach(topic -> markNamed(topic, slots, at, passed, marks));
             } else if (readable != null && readable.known()) {
-                readable.topics().forEach(topic -> add(inTopic(topic, slots, at, 0), marks));
+                readable.topics().forEach(topic -> add(inTopic(topic, slots, at, logStart), marks));
             } else if (slots.equals(Slots.ALL) && at >= givenUpEnd) {
                 add(Bookmark.inWholeLog(at), marks);
             } else {
-                sources.topics().all().forEach(topic -> add(inTopic(topic.name(), slots, at, 0), marks));
+                sources.topics().all().forEach(topic -> add(inTopic(topic.name(), slots, at, logStart), marks));
             }
         }
         return marks;
@@ -262,8 +265,9 @@ final class BacklogCounter {
         Consumer<Noted> take = noted -> {
             Map<Bookmark, Long> before = new LinkedHashMap<>();
             IntStream.range(0, forgotten.size()).forEach(i -> before.put(forgotten.get(i), noted.counts()[i]));
-            start = found.values().stream()
-                    .mapToLong(each -> each.answer().start())
+            start = found.entrySet().stream()
+                    .mapToLong(each -> Math.max(
+                            each.getKey().floor(), each.getValue().answer().keptFrom()))
                     .reduce(noted.start(), Math::min);
             for (Bookmark mark : bookmarks) {
                 Found places = found.get(mark);

@@ -70,7 +70,10 @@ record Bookmark(String topic, int partition, Slots slots, long at, Kind kind, lo
         if (kind == Kind.HIDDEN || kind == Kind.PASSED) {
             return found.reader.messages();
         } else if (kind == Kind.POSITION) {
-            return at >= found.answer.start()
+            if (isBound(found.reader) || (isBound(found.firstKept) && at < found.answer.keptFrom())) {
+                return -1;
+            }
+            return at >= found.answer.keptFrom()
                     ? found.reader.messages()
                     : mayHaveLost(found) ? belowCounted(found) : trimmed(found);
         } else if (!mayHaveLost(found)) {
@@ -95,24 +98,28 @@ record Bookmark(String topic, int partition, Slots slots, long at, Kind kind, lo
         if (kind == Kind.HIDDEN || kind == Kind.PASSED) {
             return hidden(found);
         }
-        long unread = Math.max(0, found.end.messages() - Math.max(found.reader.messages(), trimmed(found)));
+        long read = isBound(found.reader) && before >= 0 ? before : found.reader.messages();
+        long unread = Math.max(0, found.end.messages() - Math.max(read, trimmed(found)));
+        boolean isExact = !isBound(found.end)
+                && (mayHaveLost(found) ? !isBound(found.firstKept) : before >= 0 || !isBound(found.reader));
         if (!mayHaveLost(found)) {
-            return new Backlog(unread, true, 0, true);
+            return new Backlog(unread, isExact, 0, true);
         }
-        if (at >= found.uncountedEnd && before >= 0 && before < trimmed(found)) {
+        if (isExact && at >= found.uncountedEnd && before >= 0 && before < trimmed(found)) {
             return new Backlog(unread, true, trimmed(found) - before, true);
         }
         long most = endOfLoss(found) - at;
-        return new Backlog(unread, true, at >= found.uncountedEnd ? Math.min(most, trimmed(found)) : most, false);
+        return new Backlog(
+                unread, isExact, isExact && at >= found.uncountedEnd ? Math.min(most, trimmed(found)) : most, false);
     }
 
     /** What to add to the backlog in the whole topic. */
     private Backlog hidden(Found found) {
         long hidden = trimmed(found) - found.reader.messages();
         long notUnread = Math.max(0, Math.min(hidden, found.end.messages() - found.reader.messages()));
-        boolean isExact = found.firstKept.position() != Place.BOUND;
+        boolean isExact = !isBound(found.firstKept);
         if (kind == Kind.PASSED) {
-            return new Backlog(0, true, isExact ? -hidden : 0, isExact && at >= found.answer.start());
+            return new Backlog(0, true, isExact ? -hidden : 0, isExact && at >= found.answer.keptFrom());
         }
         return new Backlog(isExact ? -notUnread : 0, isExact || notUnread == 0, hidden, isExact);
     }
@@ -124,7 +131,11 @@ record Bookmark(String topic, int partition, Slots slots, long at, Kind kind, lo
     private long endOfLoss(Found found) {
         Place first = found.firstKept;
         long counted = kind == Kind.OFFSET ? first.offsetAfterLast() : first.lastEnd();
-        return Math.max(found.uncountedEnd, first.messages() == 0 ? 0 : counted);
+        return Math.max(found.uncountedEnd, first.messages() == 0 && !isBound(first) ? 0 : counted);
+    }
+
+    private static boolean isBound(Place place) {
+        return place.position() == Place.BOUND;
     }
 
     private static long trimmed(Found found) {

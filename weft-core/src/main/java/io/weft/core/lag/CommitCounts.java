@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.weft.core.root.Requests;
 import io.weft.core.root.RootPart;
 import io.weft.core.root.RootState;
+import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.Upgrade;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
@@ -53,7 +54,7 @@ public final class CommitCounts implements RootPart {
         requests.query(
                 AskCounts.class,
                 query -> new Noted(
-                        root.view().start(),
+                        ArchiveBounds.logStart(root.view()),
                         root.end(),
                         Arrays.stream(query.keys).map(counts::get).toArray()));
     }

@@ -3,12 +3,14 @@ package io.weft.core.topicindex;
 import io.micrometer.core.instrument.Counter;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.host.Host;
+import io.weft.core.host.Steps;
 import io.weft.core.index.Digest;
 import io.weft.core.index.DigestFeed;
 import io.weft.core.index.DigestFeeds;
 import io.weft.core.index.LocalIndex;
 import io.weft.core.topic.TopicRegistry.ReviveTopic;
 import io.weft.core.topicindex.IndexMessages.IndexState;
+import io.weft.protocol.batch.Topics;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.segment.Fetcher;
 import io.weft.protocol.topic.Topic;
@@ -55,6 +57,7 @@ final class Indexer {
     private final Sampler sampler;
     private final Tail tail;
     private final Lookups lookups;
+    private final ArchivedLookups archived;
     private final DigestFeed feed;
     private final Counter counted;
 
@@ -81,6 +84,7 @@ final class Indexer {
             Host host,
             Cluster cluster,
             LocalIndex epochs,
+            ArchivedCounts archive,
             IndexerState state,
             RootSync root,
             long memoryBytes,
@@ -101,6 +105,7 @@ final class Indexer {
         this.countedVersion = state.topicsVersion();
         this.grid = new SampleGrid(host.settings().get(Indexers.SAMPLE_MESSAGES), from, loop.nowNs());
         this.tail = new Tail(state, from, this::revive);
+        this.archived = new ArchivedLookups(cluster, archive, memoryBytes / 8);
         this.lookups = new Lookups(state, samples, replays, tail, memoryBytes / 8);
         this.feed = feeds.open(from, state.owned()::get, this::needsRows, this::pull);
     }
@@ -130,7 +135,11 @@ final class Indexer {
 
     CompletableFuture<Answer> answer(Question question) {
         List<Delta> deltas = ended == null ? List.of(tail.delta()) : List.of(ended, tail.delta());
-        return lookups.answer(question, deltas, feed.position());
+        return archived.answer(
+                question,
+                state.topicOf(Topics.id(question.topic())),
+                state.start(),
+                asked -> lookups.answer(asked, deltas, feed.position()));
     }
 
     /** Takes a later answer of the root. */
@@ -254,7 +263,7 @@ final class Indexer {
 
         void await(CompletableFuture<?> work, Runnable onDone) {
             running = true;
-            Futures.await(
+            Steps.await(
                     loop,
                     work,
                     done -> {
@@ -277,7 +286,7 @@ final class Indexer {
         for (Topic topic : state.deletedAfter(checkedVersion)) {
             List<Lookup> since =
                     List.of(Lookup.atPosition(Lookup.WHOLE_TOPIC, topic.deleted()), Lookup.end(Lookup.WHOLE_TOPIC));
-            Futures.await(
+            Steps.await(
                     loop,
                     answer(new Question(topic.name(), since)),
                     found -> {

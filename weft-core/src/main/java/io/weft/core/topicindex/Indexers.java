@@ -58,6 +58,7 @@ public final class Indexers {
     private final Host host;
     private final Cluster cluster;
     private final LocalIndex epochs;
+    private final ArchivedCounts archive;
     private final MemoryShare memory;
     private final long memoryBytes;
     private final Questions questions;
@@ -71,7 +72,8 @@ public final class Indexers {
     private Loop.@Nullable Timer ticks;
     private volatile long position = -1;
 
-    private Indexers(Host host, Cluster cluster, LocalIndex epochs) {
+    private Indexers(Host host, Cluster cluster, LocalIndex epochs, ArchivedCounts archive) {
+        this.archive = archive;
         this.host = host;
         this.cluster = cluster;
         this.epochs = epochs;
@@ -81,8 +83,8 @@ public final class Indexers {
         this.topics = new TopicFollower(cluster::askRoot);
     }
 
-    public static void start(Host host, Agent agent, LocalIndex epochs) {
-        agent.onJoined(host.newLoop("indexer"), cluster -> new Indexers(host, cluster, epochs).serve());
+    public static void start(Host host, Agent agent, LocalIndex epochs, ArchivedCounts archive) {
+        agent.onJoined(host.newLoop("indexer"), cluster -> new Indexers(host, cluster, epochs, archive).serve());
     }
 
     /** A client for a loop of a node. It also waits for the messages from before an upgrade. Use it from format 4 on. */
@@ -182,7 +184,14 @@ public final class Indexers {
         }
         if (indexer == null) {
             indexer = new Indexer(
-                    host, cluster, epochs, new IndexerState(owned, topics, state), source, memoryBytes, this::restart);
+                    host,
+                    cluster,
+                    epochs,
+                    archive,
+                    new IndexerState(owned, topics, state),
+                    source,
+                    memoryBytes,
+                    this::restart);
             questions.setIndexer(indexer);
         } else {
             indexer.update(state);

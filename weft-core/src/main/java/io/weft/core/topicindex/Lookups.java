@@ -2,6 +2,7 @@ package io.weft.core.topicindex;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.weft.core.host.Steps;
 import io.weft.core.topicindex.IndexMessages.Bucket;
 import io.weft.core.topicindex.Replays.Found;
 import io.weft.protocol.batch.Topics;
@@ -77,7 +78,7 @@ final class Lookups {
         long start = state.start();
         if (topic == null || !topic.name().equals(question.topic())) {
             List<Place> nothing = Collections.nCopies(question.lookups().size(), Place.ofCount(through, 0));
-            return completedFuture(new Answer(-1, start, through, plan.countedFrom(), Numbering.DENSE, nothing));
+            return completedFuture(new Answer(-1, start, start, through, plan.countedFrom(), Numbering.DENSE, nothing));
         }
         if (question.lookups().stream().anyMatch(lookup -> lookup.partition() >= 0)) {
             tail.noteRecent(recentBatches);
@@ -90,8 +91,9 @@ final class Lookups {
                         ? search.apply(lookup)
                         : countBetween(topic, numbering, lookup, lookup.slots(), search))
                 .toList();
-        return Futures.<Place>all(places)
-                .thenApply(found -> new Answer(topic.version(), start, through, plan.countedFrom(), numbering, found));
+        return Steps.<Place>all(places)
+                .thenApply(found ->
+                        new Answer(topic.version(), start, start, through, plan.countedFrom(), numbering, found));
     }
 
     /** Samples count by partition and by slot, but not by both. So they only give a bound, and a replay does the rest. */
@@ -107,7 +109,7 @@ final class Lookups {
                 Lookup.atPosition(partition, lookup.value()),
                 Lookup.inSlots(slots, lookup.from()),
                 Lookup.inSlots(slots, lookup.value()));
-        return Futures.<Place>all(ends.stream().map(search).toList()).thenCompose(at -> {
+        return Steps.<Place>all(ends.stream().map(search).toList()).thenCompose(at -> {
             long most = Math.min(
                     at.get(1).messages() - at.get(0).messages(),
                     at.get(3).messages() - at.get(2).messages());
@@ -202,12 +204,7 @@ final class Lookups {
 
         private boolean isBeyond(Count count) {
             return count.lastEnd() > from
-                    && switch (lookup.kind()) {
-                        case START, POSITION -> true;
-                        case OFFSET -> count.offsetAfterLast(numbering) > lookup.value();
-                        case TIME -> count.latestMs() >= lookup.value();
-                        case KEPT_BYTES -> endBytes - count.bytes() < lookup.value();
-                    };
+                    && lookup.isPassedBy(count.offsetAfterLast(numbering), count.latestMs(), endBytes - count.bytes());
         }
 
         /** {@code before} is the count below {@code known}, and the topic has no message from there up to {@code changedFrom}. */

@@ -1,5 +1,6 @@
 package io.weft.core.topicindex;
 
+import io.weft.core.host.Steps;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
@@ -129,9 +130,9 @@ final class Questions {
         present.hurry();
         while (!byPosition.isEmpty() && byPosition.element().position <= present.position()) {
             Open due = byPosition.remove();
-            Futures.await(
+            Steps.await(
                     loop,
-                    Futures.<Answer>all(due.request.questions().stream()
+                    Steps.<Answer>all(due.request.questions().stream()
                             .map(present::answer)
                             .toList()),
                     answers -> {

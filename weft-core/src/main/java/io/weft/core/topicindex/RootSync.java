@@ -65,7 +65,7 @@ final class RootSync {
         CompletableFuture<IndexState> asked = new CompletableFuture<>();
         cluster.askRoot(
                 new AskIndex(buckets, last.plan().generation(), last.start()), asked::complete, Steps.failing(asked));
-        Futures.await(
+        Steps.await(
                 cluster.loop(),
                 asked.thenCombine(synced, (state, done) -> state).thenCompose(this::withItsTopics),
                 state -> {

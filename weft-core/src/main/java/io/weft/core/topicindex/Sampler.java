@@ -136,9 +136,9 @@ final class Sampler {
                     bytes += newest == null ? 0 : newest.ref().length();
                 }
             }
-            return Futures.<Unstored>all(made)
+            return Steps.<Unstored>all(made)
                     .thenCompose(all ->
-                            Futures.<Stored>all(all.stream().map(this::append).toList()))
+                            Steps.<Stored>all(all.stream().map(this::append).toList()))
                     .thenCompose(stored -> record.apply(step.toLongArray(), stored))
                     .thenApply(done -> numbers.hasNext());
         });
@@ -162,7 +162,7 @@ final class Sampler {
                 }
             });
         }
-        return Futures.all(recounts);
+        return Steps.all(recounts);
     }
 
     private CompletableFuture<Unstored> next(Bucket bucket, Delta delta) {
@@ -201,7 +201,7 @@ final class Sampler {
                                     added -> topics.compute(id, (key, before) -> added.after(before, numbering))));
                         }
                     });
-                    return Futures.all(replayed).thenApply(done -> topics);
+                    return Steps.all(replayed).thenApply(done -> topics);
                 });
     }
 

@@ -3,8 +3,12 @@ package io.weft.protocol.group;
 import io.weft.protocol.group.GroupMessages.Offset;
 import io.weft.protocol.topic.Topic;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -46,6 +50,42 @@ public final class PassedFloors {
                 .filter(mark -> mark.offset() > position)
                 .limit(MOST_MARKS)
                 .toList();
+    }
+
+    /** For a reader that does not miss what the archive has lost of a topic below a position. */
+    public static Offset lossMark(String topic, long position) {
+        return new Offset(PREFIX + topic + "/lost", position, "");
+    }
+
+    /** The same for tombstones that compaction has dropped. */
+    public static Offset tombstoneMark(String topic, long position) {
+        return new Offset(PREFIX + topic + "/tombstones", position, "");
+    }
+
+    /** The highest mark of each name, if it lies above a position. */
+    public static List<Offset> joined(List<List<Offset>> lists, long position) {
+        Map<String, Offset> highest = new LinkedHashMap<>();
+        lists.stream()
+                .flatMap(List::stream)
+                .filter(mark -> mark.offset() > position)
+                .forEach(mark -> highest.merge(
+                        mark.name(), mark, BinaryOperator.maxBy(Comparator.comparingLong(Offset::offset))));
+        return highest.values().stream().limit(MOST_MARKS).toList();
+    }
+
+    public long loss(String topic) {
+        return marks.getOrDefault(lossMark(topic, 0).name(), 0L);
+    }
+
+    public long tombstones(String topic) {
+        return marks.getOrDefault(tombstoneMark(topic, 0).name(), 0L);
+    }
+
+    public List<Offset> marks() {
+        return new TreeMap<>(marks)
+                .entrySet().stream()
+                        .map(mark -> new Offset(mark.getKey(), mark.getValue(), ""))
+                        .toList();
     }
 
     public boolean isPending() {

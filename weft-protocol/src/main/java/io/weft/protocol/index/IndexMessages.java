@@ -1,6 +1,7 @@
 package io.weft.protocol.index;
 
 import io.weft.protocol.feed.Filter;
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
@@ -37,8 +38,20 @@ public final class IndexMessages {
     @Tag(0xE2B4FE6E)
     public record AskBounds() implements Request<Bounds> {}
 
-    /** The first position that is kept, and the next one to be given out. */
-    public record Bounds(long start, long end) {}
+    /**
+     * The first position on the brokers' disks, and the next one to be given out.
+     *
+     * @param onlyArchived so many positions of the log lie below that start
+     */
+    public record Bounds(
+            long start,
+            long end,
+            @Added boolean hasArchive,
+            @Added long onlyArchived) {
+        public long logStart() {
+            return start - onlyArchived;
+        }
+    }
 
     /** Asks for the first kept position that was ordered at or after a time, or the end if there is none. */
     @Tag(0x3F3BFD85)

@@ -29,7 +29,9 @@ public enum Service {
     /** As {@link #SHARD}, for the shards that run on the root's loop. */
     GATHERED_SHARDS(false),
     /** Counts topics' messages, and turns offsets into positions and back. */
-    TOPIC_INDEX(true);
+    TOPIC_INDEX(true),
+    /** Serves the messages that only the archive has. */
+    ARCHIVE(true);
 
     private final boolean openToClients;
 

@@ -31,6 +31,7 @@ public record AskPlaces(long atLeast, List<Question> questions) implements Reque
      *
      * @param topicVersion that of the root's record of the topic, or -1 if it has none, and then every count is 0
      * @param start the log's
+     * @param keptFrom no place lies below this. It is the log's start, or lower if the topic keeps more
      * @param through all below this position is counted
      * @param countedFrom messages below this position may have been trimmed without being counted
      * @param numbering it holds below {@code through}
@@ -38,7 +39,17 @@ public record AskPlaces(long atLeast, List<Question> questions) implements Reque
      */
     @Sized
     public record Answer(
-            long topicVersion, long start, long through, long countedFrom, Numbering numbering, List<Place> places) {}
+            long topicVersion,
+            long start,
+            long keptFrom,
+            long through,
+            long countedFrom,
+            Numbering numbering,
+            List<Place> places) {
+        public Answer with(long newStart, long newKeptFrom, List<Place> newPlaces) {
+            return new Answer(topicVersion, newStart, newKeptFrom, through, countedFrom, numbering, newPlaces);
+        }
+    }
 
     /** One for each question. */
     public record Answers(List<Answer> answers) {}

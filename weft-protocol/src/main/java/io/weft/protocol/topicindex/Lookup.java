@@ -32,17 +32,32 @@ public record Lookup(Kind kind, int partition, @Nullable Slots slots, long value
         return new Lookup(Kind.START, partition, null, 0, 0);
     }
 
+    /** The same, but rather than wait for the archive it gives {@link Place#BOUND} for a position. */
+    public static Lookup startIfKnown(int partition) {
+        return new Lookup(Kind.START, partition, null, 1, 0);
+    }
+
+    /** Whether what it seeks is among messages with these counts, given that one of them lies at or after its position. */
+    public boolean isPassedBy(long offsetAfterLast, long latestMs, long bytesLeft) {
+        return switch (kind) {
+            case START, POSITION -> true;
+            case OFFSET -> offsetAfterLast > value;
+            case TIME -> latestMs >= value;
+            case KEPT_BYTES -> bytesLeft < value;
+        };
+    }
+
     /** As far as the index has counted. */
     public static Lookup end(int partition) {
         return atPosition(partition, Long.MAX_VALUE);
     }
 
-    /** A position below the log's start gives that. Floors do not apply. */
+    /** A position below the answer's {@code keptFrom} gives that. Floors do not apply. */
     public static Lookup atPosition(int partition, long position) {
         return new Lookup(Kind.POSITION, partition, null, position, 0);
     }
 
-    /** As {@link #atPosition}, for some slots of the whole topic. It counts no bytes and no times. */
+    /** As {@link #atPosition}, for some slots of the whole topic. It counts no bytes and no times. In the archive it has a lower bound, at {@link Place#BOUND}. */
     public static Lookup inSlots(Slots slots, long position) {
         return new Lookup(Kind.POSITION, WHOLE_TOPIC, slots.equals(Slots.ALL) ? null : slots, position, 0);
     }

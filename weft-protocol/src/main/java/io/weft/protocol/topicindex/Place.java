@@ -13,8 +13,14 @@ import io.weft.protocol.wire.Sized;
 @Sized
 public record Place(
         long position, long offset, long messages, long bytes, long lastEnd, long offsetAfterLast, long latestMs) {
-    /** See {@link Lookup#between}. */
+    /** The position of a place whose count is not exact. See {@link Lookup#between}, {@link Lookup#inSlots} and {@link Lookup#startIfKnown}. */
     public static final long BOUND = -1;
+
+    /** The same count at another position. */
+    public Place at(long other, Numbering numbering) {
+        return new Place(
+                other, numbering.offsetAt(other, offsetAfterLast), messages, bytes, lastEnd, offsetAfterLast, latestMs);
+    }
 
     public static Place ofCount(long position, long messages) {
         return new Place(position, 0, messages, 0, 0, 0, Long.MIN_VALUE);

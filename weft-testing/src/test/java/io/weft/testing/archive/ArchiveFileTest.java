@@ -211,7 +211,7 @@ class ArchiveFileTest {
                             footer.topicOf(block), new PartDecoder().rows(stored, 0, block.part(), loop.allocator()))));
         }
         List<Kept> read = new ArrayList<>();
-        for (MergedRows merged = new MergedRows(blocks, 0, partition -> true); merged.next(); ) {
+        for (MergedRows merged = new MergedRows(blocks, (topic, partition) -> 0); merged.next(); ) {
             Rows rows = merged.rows();
             int row = merged.row();
             Body body = rows.body(row, new Body());

@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,8 +68,11 @@ public record Footer(int version, long[] sectionEnds, List<Block> blocks, List<T
 
     /** The blocks of each section. */
     public Collection<List<Block>> sections() {
-        return blocks.stream()
-                .collect(Collectors.groupingBy(Block::section, TreeMap::new, Collectors.toList()))
+        return sections(blocks.stream());
+    }
+
+    public static Collection<List<Block>> sections(Stream<Block> some) {
+        return some.collect(Collectors.groupingBy(Block::section, TreeMap::new, Collectors.toList()))
                 .values();
     }
 }

@@ -205,7 +205,7 @@ public final class Merge {
                 expanded.add(bytes);
                 blocks.add(new Rows(footer.topicOf(block), bytes));
             }
-            for (MergedRows merged = new MergedRows(blocks, 0, partition -> true); merged.next(); ) {
+            for (MergedRows merged = new MergedRows(blocks, (topic, partition) -> 0); merged.next(); ) {
                 viewer.accept(merged.rows(), merged.row());
             }
         } finally {

@@ -3,7 +3,6 @@ package io.weft.core.archive.file;
 import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Walks through the messages of some blocks by position. */
@@ -26,14 +25,19 @@ public final class MergedRows {
         }
     }
 
-    /** It stands before the first message at or after {@code from}. */
-    public MergedRows(List<Rows> blocks, long from, IntPredicate partitions) {
+    /** Says from which position on each partition's messages are wanted. */
+    public interface Starts {
+        long of(String topic, int partition);
+    }
+
+    /** It stands before the first message. */
+    public MergedRows(List<Rows> blocks, Starts starts) {
         for (Rows rows : blocks) {
             for (int end = 0; end < rows.count(); ) {
                 int partition = rows.partition(end);
-                int first = rows.find(partition, from);
+                int first = rows.find(partition, starts.of(rows.topic(), partition));
                 end = rows.find(partition, Long.MAX_VALUE);
-                if (first < end && partitions.test(partition)) {
+                if (first < end) {
                     waiting.add(new Run(rows, first, end));
                 }
             }

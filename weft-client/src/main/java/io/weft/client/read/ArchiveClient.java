@@ -1,0 +1,92 @@
+package io.weft.client.read;
+
+import io.weft.client.context.Call;
+import io.weft.protocol.net.Backoff;
+import io.weft.protocol.net.Endpoint;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Routes;
+import io.weft.protocol.net.Service;
+import io.weft.protocol.net.Sessions;
+import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Request;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Asks the {@code ARCHIVE} service of the index servers, for one loop. Like questions go to the same server, whose cache has their files. */
+public final class ArchiveClient {
+    private static final long FIRST_TIMEOUT_NS = 40 * ChunkSource.TICK_NS;
+
+    private final Loop loop;
+    private final Supplier<List<String>> servers;
+    private final Sessions sessions;
+
+    /** Rises whenever a server fails. */
+    private int turn;
+
+    private boolean closed;
+
+    ArchiveClient(Loop loop, Supplier<List<String>> servers) {
+        this.loop = loop;
+        this.servers = servers;
+        this.sessions = new Sessions(loop, new Routes());
+    }
+
+    /** It tries one server after another for a while, with ever more patience. {@code affinity} is any number that picks the first. */
+    public <R> Call<R> call(Request<R> request, int affinity) {
+        return (onReply, onFailure) -> new Question<>(request, affinity, onReply, onFailure).ask();
+    }
+
+    void close() {
+        closed = true;
+        sessions.close();
+    }
+
+    private final class Question<R> {
+        private final Request<R> request;
+        private final int affinity;
+        private final Consumer<R> onReply;
+        private final Consumer<Failure> onFailure;
+        private final long startNs = loop.nowNs();
+        private final Backoff pause = new Backoff(ChunkSource.TICK_NS / 4, 10 * ChunkSource.TICK_NS);
+
+        Question(Request<R> request, int affinity, Consumer<R> onReply, Consumer<Failure> onFailure) {
+            this.request = request;
+            this.affinity = affinity;
+            this.onReply = onReply;
+            this.onFailure = onFailure;
+        }
+
+        void ask() {
+            List<String> known = closed ? List.of() : servers.get();
+            int asked = turn;
+            if (known.isEmpty()) {
+                loop.execute(() -> retry(
+                        asked,
+                        closed
+                                ? ReadLoop.CLOSED
+                                : new Failure(
+                                        Failure.Code.UNREACHABLE,
+                                        "no broker is up: check the cluster with `weft status`")));
+                return;
+            }
+            Endpoint server =
+                    new Endpoint(known.get(Math.floorMod((long) affinity + asked, known.size())), Service.ARCHIVE);
+            sessions.to(server)
+                    .call(
+                            request,
+                            FIRST_TIMEOUT_NS + loop.nowNs() - startNs,
+                            onReply,
+                            failure -> retry(asked, failure));
+        }
+
+        private void retry(int asked, Failure failure) {
+            turn = failure.isPassing() && turn == asked ? asked + 1 : turn;
+            if (failure.isPassing() && loop.nowNs() - startNs < ReadLoop.TIMEOUT_NS) {
+                loop.schedule(pause.nextNs(), this::ask);
+            } else {
+                onFailure.accept(failure);
+            }
+        }
+    }
+}

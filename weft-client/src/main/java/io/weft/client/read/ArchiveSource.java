@@ -1,0 +1,141 @@
+package io.weft.client.read;
+
+import io.weft.protocol.archive.ArchiveMessages;
+import io.weft.protocol.archive.ArchiveMessages.Archived;
+import io.weft.protocol.archive.ArchiveMessages.ReadArchive;
+import io.weft.protocol.archive.ArchiveMessages.Wanted;
+import io.weft.protocol.feed.Chunks;
+import io.weft.protocol.group.GroupMessages.Offset;
+import io.weft.protocol.net.netty.Listener;
+import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.MalformedException;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Reads from the archive, as far as that reaches. It has one request open, and its server reads ahead by a multiple of what it has
+ * taken so far. So a reader that seeks again has cost little.
+ */
+public final class ArchiveSource implements ChunkSource {
+    private static final int FIRST_BYTES = 128 << 10;
+    private static final int AHEAD_FACTOR = 4;
+
+    /** Readers of a topic that begin within so many bits of positions share a server. */
+    private static final int NEIGHBOUR_BITS = 24;
+
+    private final ReadLoop home;
+    private final long to;
+    private final int bufferBytes;
+    private final int affinity;
+    private final Listener listener;
+    private final Runnable onEnd;
+    private final ChunkDecoder decoder = new ChunkDecoder();
+    private Consumer<List<Offset>> onPassed = marks -> {};
+    private Wanted wanted;
+    private long position;
+    private long takenBytes;
+    private long heldBytes;
+    private long askedNs;
+    private String trouble = "";
+    private boolean asking;
+    private boolean closed;
+
+    /** {@code onEnd} runs if the archive ends before {@code to}, so that the rest is to be read from the brokers. */
+    public ArchiveSource(
+            ReadLoop home, Wanted wanted, long from, long to, int bufferBytes, Listener listener, Runnable onEnd) {
+        this.home = home;
+        this.wanted = wanted;
+        this.position = from;
+        this.to = to;
+        this.bufferBytes = bufferBytes;
+        this.affinity = wanted.filter().firstTopic().hashCode() + (int) (from >>> NEIGHBOUR_BITS);
+        this.listener = listener;
+        this.onEnd = onEnd;
+        readOn();
+    }
+
+    /** Hears when the server has added to the reader's marks. */
+    ArchiveSource onPassed(Consumer<List<Offset>> task) {
+        onPassed = task;
+        return this;
+    }
+
+    /** Why its last request failed, or empty. */
+    String trouble() {
+        return trouble;
+    }
+
+    @Override
+    public int stalledTicks() {
+        return asking ? (int) ((home.loop().nowNs() - askedNs) / TICK_NS) : 0;
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+    }
+
+    private void readOn() {
+        if (!asking && position < to && heldBytes <= bufferBytes / 2) {
+            asking = true;
+            askedNs = home.loop().nowNs();
+            ask();
+        }
+    }
+
+    private void ask() {
+        if (!closed) {
+            int bytes =
+                    (int) Math.min(FIRST_BYTES + takenBytes, Math.min(bufferBytes / 2, ArchiveMessages.MAX_READ_BYTES));
+            int aheadBytes = (int) Math.min(Integer.MAX_VALUE, AHEAD_FACTOR * takenBytes);
+            home.archive()
+                    .call(new ReadArchive(wanted, position, to, bytes, aheadBytes), affinity)
+                    .start(this::take, this::fail);
+        }
+    }
+
+    private void take(Archived answer) {
+        if (closed) {
+            return;
+        }
+        if (wanted.passed() == null || !answer.passed().isEmpty()) {
+            wanted = wanted.passing(answer.passed());
+            onPassed.accept(answer.passed());
+        }
+        if (answer.end() <= position) {
+            close();
+            onEnd.run();
+            return;
+        }
+        Chunk chunk;
+        try {
+            chunk = decoder.decode(new Chunks.Header(0, position, answer.end(), answer.items()), answer.bytes());
+        } catch (MalformedException e) {
+            fail(new Failure(
+                    Failure.Code.UNAVAILABLE, "the archive's answer was damaged on its way: " + e.getMessage()));
+            return;
+        }
+        int bytes = Chunks.cost(position, answer.end(), answer.bytes().readableBytes());
+        heldBytes += bytes;
+        takenBytes += bytes;
+        chunk.afterRelease(() -> home.loop().execute(() -> {
+            heldBytes -= bytes;
+            readOn();
+        }));
+        position = answer.end();
+        trouble = "";
+        asking = false;
+        readOn();
+        listener.onChunk(chunk);
+    }
+
+    private void fail(Failure failure) {
+        trouble = failure.message();
+        if (failure.isPassing()) {
+            home.loop().schedule(TICK_NS, this::ask);
+        } else if (!closed) {
+            close();
+            listener.onFailure(failure);
+        }
+    }
+}

@@ -1,0 +1,295 @@
+package io.weft.core.archive.read;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.weft.core.archive.KeptTopic;
+import io.weft.core.archive.Manifest;
+import io.weft.core.archive.file.OrderTimes;
+import io.weft.core.cluster.Agent;
+import io.weft.core.cluster.Cluster;
+import io.weft.core.host.BackgroundBudget;
+import io.weft.core.host.Host;
+import io.weft.core.host.NodeSettings;
+import io.weft.core.host.Steps;
+import io.weft.core.index.LocalIndex;
+import io.weft.core.topicindex.ArchivedCounts;
+import io.weft.core.topicindex.Indexers;
+import io.weft.core.view.ArchiveBounds;
+import io.weft.protocol.archive.ArchiveMessages.Archived;
+import io.weft.protocol.archive.ArchiveMessages.AskKept;
+import io.weft.protocol.archive.ArchiveMessages.Kept;
+import io.weft.protocol.archive.ArchiveMessages.ReadArchive;
+import io.weft.protocol.archive.ArchiveMessages.SeekArchive;
+import io.weft.protocol.feed.Filter;
+import io.weft.protocol.feed.Slots;
+import io.weft.protocol.index.IndexMessages.Found;
+import io.weft.protocol.memory.MemoryUse;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Principal;
+import io.weft.protocol.net.Reply;
+import io.weft.protocol.net.Routes;
+import io.weft.protocol.net.Service;
+import io.weft.protocol.segment.Fetcher;
+import io.weft.protocol.topic.TopicFollower;
+import io.weft.protocol.topicindex.Place;
+import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Wire;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's one way to read the archive: the {@code ARCHIVE} service, and its indexer's lookups. It checks rights, so clients need no
+ * keys to the store. Its loops start when the archive is first used.
+ */
+public final class ArchiveServer implements ArchivedCounts {
+    private static final long TICK_NS = 1_000_000_000L;
+
+    static final long PATIENCE_NS = 5 * TICK_NS;
+
+    private static final int IDLE_TICKS = 30;
+    private static final int EXPANDING_LOOPS = 2;
+
+    /** Beyond this many open requests, more are refused as unavailable. */
+    private static final int MOST_OPEN = 1024;
+
+    private final Host host;
+    private final Agent agent;
+    private final LocalIndex epochs;
+    private @Nullable Sources started;
+
+    /** The sessions and filters that have read in this tick. Those of the last share the memory for reading ahead. */
+    private final Set<List<Object>> readers = new HashSet<>();
+
+    private int lastReaders;
+    private int idleTicks;
+    private int open;
+
+    /** {@code watcher} is any loop. */
+    public ArchiveServer(Host host, Agent agent, LocalIndex epochs, Loop watcher) {
+        this.host = host;
+        this.agent = agent;
+        this.epochs = epochs;
+        boolean serves = runsWith(host.settings().get(NodeSettings.ROLES));
+        agent.onJoined(watcher, cluster -> {
+            Runnable look = () -> {
+                if (serves && cluster.view().facts().containsKey(Wire.tag(ArchiveBounds.class))) {
+                    sources();
+                }
+            };
+            cluster.onChange(look);
+            look.run();
+        });
+    }
+
+    public static boolean runsWith(Set<NodeSettings.Role> roles) {
+        return !Collections.disjoint(
+                roles, Set.of(NodeSettings.Role.BROKER, NodeSettings.Role.RELAY, NodeSettings.Role.SEQUENCER));
+    }
+
+    @Override
+    public CompletableFuture<Long> keptFrom(String topic) {
+        return onLoop(sources -> sources.manifest()
+                .bounds(List.of(topic))
+                .thenApply(listing -> listing.kept().stream()
+                        .mapToLong(kept -> Math.max(kept.from(), kept.lostTo()))
+                        .reduce(listing.logStart(), Math::min)));
+    }
+
+    @Override
+    public CompletableFuture<Optional<Place>> find(Sought sought) {
+        return onLoop(sources -> new PlaceSearch(sources, sought).run());
+    }
+
+    private <T> CompletableFuture<T> onLoop(Function<Sources, CompletableFuture<T>> work) {
+        Sources sources = sources();
+        return completedFuture(sources)
+                .thenComposeAsync(same -> Sources.retrying(() -> work.apply(sources)), sources.loop())
+                .exceptionallyCompose(thrown -> failedFuture(new Steps.Stopped(Steps.cause(thrown))));
+    }
+
+    private synchronized Sources sources() {
+        if (started == null) {
+            Loop loop = host.newLoop("archive-read");
+            Cluster cluster = agent.cluster(loop);
+            List<Loop> helpers = IntStream.range(0, EXPANDING_LOOPS)
+                    .mapToObj(i -> host.newLoop("archive-expand-" + i))
+                    .toList();
+            Sources sources = new Sources(
+                    loop,
+                    new Manifest(host, cluster, new Fetcher(loop, epochs.locator(loop))),
+                    new TopicFollower(cluster::askRoot),
+                    Indexers.clientOf(cluster),
+                    new PageCache(host.memory().share(MemoryUse.ARCHIVE_PAGES)),
+                    new RowCache(
+                            loop,
+                            helpers,
+                            host.memory().share(MemoryUse.ARCHIVE_CACHE),
+                            host.metrics().counter("weft.archive.fetched.bytes")));
+            started = sources;
+            loop.execute(() -> serve(sources));
+        }
+        return started;
+    }
+
+    private void serve(Sources sources) {
+        ItemWriter items = new ItemWriter(sources.loop().allocator());
+        Routes routes = new Routes()
+                .limitRequests(4 * Filter.MAX_MESSAGE_BYTES, host.memory().share(MemoryUse.REQUESTS))
+                .onRequest(
+                        AskKept.class,
+                        (AskKept ask, Reply<Kept> reply) ->
+                                answer(ask.topics(), reply, () -> kept(sources, ask.topics()), kept -> {}))
+                .onRequest(
+                        SeekArchive.class,
+                        (SeekArchive seek, Reply<Found> reply) ->
+                                answer(seek.topics(), reply, () -> seek(sources, seek), found -> {}))
+                .onRequest(
+                        ReadArchive.class,
+                        (ReadArchive read, Reply<Archived> reply) -> onRead(sources, items, read, reply));
+        host.serve(Service.ARCHIVE, List.of(new Host.Lane(sources.loop(), routes)));
+        sources.loop().every(TICK_NS, () -> {
+            lastReaders = readers.size();
+            readers.clear();
+            if (++idleTicks % IDLE_TICKS == 0) {
+                sources.rows().clear();
+            }
+        });
+    }
+
+    private <R> void answer(
+            List<String> topics, Reply<R> reply, Supplier<CompletableFuture<R>> work, Consumer<R> afterSending) {
+        Failure denial = new Filter(topics, Slots.ALL)
+                .denialFor(reply.session().connection().principal());
+        if (denial != null || open >= MOST_OPEN) {
+            reply.fail(
+                    denial != null
+                            ? denial
+                            : new Failure(
+                                    Failure.Code.UNAVAILABLE, "too many reads wait for the archive here: try again"));
+            return;
+        }
+        open++;
+        Steps.await(
+                sources().loop(),
+                Sources.retrying(work).whenComplete((value, thrown) -> open--),
+                value -> {
+                    reply.send(value);
+                    afterSending.accept(value);
+                },
+                reply::fail);
+    }
+
+    private void onRead(Sources sources, ItemWriter items, ReadArchive request, Reply<Archived> reply) {
+        Principal reader = reply.session().connection().principal();
+        long scope = request.wanted().readScope();
+        if (scope != Principal.UNKNOWN_SCOPE
+                && request.wanted().filter().topics().isEmpty()
+                && scope != reader.readScope()) {
+            reply.fail(
+                    Failure.Code.UNAVAILABLE,
+                    "this server knows other rights for the reader than its group does: try again");
+            return;
+        }
+        idleTicks = 0;
+        if (readers.size() < MOST_OPEN) {
+            readers.add(List.of(
+                    reply.session(),
+                    request.wanted().filter().hashCode(),
+                    request.wanted().partition()));
+        }
+        long aheadBytes =
+                Math.min(request.aheadBytes(), sources.rows().aheadBytes() / Math.max(lastReaders, readers.size()));
+        Loop loop = sources.loop();
+        answer(
+                request.wanted().filter().topics(),
+                reply,
+                () -> budgetTurn(loop)
+                        .thenCompose(come -> new RangeRead(sources, items, request, reader, aheadBytes).run()),
+                sent -> {
+                    host.background()
+                            .spend(
+                                    BackgroundBudget.Work.CATCHING_UP,
+                                    sent.bytes().writerIndex(),
+                                    loop.nowNs());
+                    sent.bytes().release();
+                });
+    }
+
+    private CompletableFuture<Void> budgetTurn(Loop loop) {
+        BackgroundBudget.Turn turn = host.background().queue(BackgroundBudget.Work.CATCHING_UP, 0);
+        return Steps.repeat(loop, () -> {
+            long waitNs = turn.waitNs(loop.nowNs());
+            return waitNs == 0
+                    ? completedFuture(false)
+                    : CompletableFuture.supplyAsync(() -> true, task -> loop.schedule(waitNs, task));
+        });
+    }
+
+    private static CompletableFuture<Kept> kept(Sources sources, List<String> topics) {
+        return sources.manifest()
+                .bounds(topics)
+                .thenCompose(listing -> sources.gone(topics, listing).thenApply(gone -> {
+                    long[] ends = listing.kept().stream()
+                            .filter(KeptTopic::compact)
+                            .mapToLong(KeptTopic::end)
+                            .toArray();
+                    return new Kept(
+                            gone.start(),
+                            ends.length < topics.size()
+                                    ? 0
+                                    : Arrays.stream(ends).min().orElse(0),
+                            gone.marks());
+                }));
+    }
+
+    /** Topics' own files have only their own messages' times, so they count only if the log begins too late. */
+    private static CompletableFuture<Found> seek(Sources sources, SeekArchive seek) {
+        Manifest manifest = sources.manifest();
+        return manifest.bounds(seek.topics())
+                .thenCompose(bounds -> seek(
+                                sources,
+                                (from, most) -> manifest.logFiles(from, List.of(), most),
+                                seek.wallMs(),
+                                bounds.logStart(),
+                                Math.max(bounds.logStart(), seek.to()))
+                        .thenCompose(inLog -> Steps.all(bounds.kept().stream()
+                                        .filter(kept -> inLog == bounds.logStart())
+                                        .map(kept -> seek(
+                                                sources,
+                                                (from, most) -> manifest.files(from, List.of(kept.name()), most),
+                                                seek.wallMs(),
+                                                kept.from(),
+                                                inLog))
+                                        .toList())
+                                .thenApply(own -> new Found(own.stream().reduce(inLog, Math::min)))));
+    }
+
+    private static CompletableFuture<Long> seek(
+            Sources sources, FileSearch.Lister files, long wallMs, long from, long to) {
+        return new FileSearch<OrderTimes>(
+                        sources.loop(),
+                        files,
+                        file -> sources.pages()
+                                .times(file)
+                                .thenApply(times -> Optional.of(times).filter(some -> some.wallMs().length > 0)),
+                        times -> times.positionAt(wallMs).isPresent())
+                .between(from, to)
+                .thenApply(found -> Math.min(
+                        to,
+                        Math.max(
+                                from,
+                                found.map(times -> times.positionAt(wallMs).orElseThrow())
+                                        .orElse(to))));
+    }
+}

@@ -1,0 +1,197 @@
+package io.weft.core.archive.read;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.netty.buffer.Unpooled;
+import io.weft.core.archive.Listing;
+import io.weft.core.archive.file.ArchiveFile;
+import io.weft.core.archive.file.Footer;
+import io.weft.core.archive.file.MergedRows;
+import io.weft.core.host.Steps;
+import io.weft.protocol.archive.ArchiveMessages.Archived;
+import io.weft.protocol.archive.ArchiveMessages.ReadArchive;
+import io.weft.protocol.archive.ArchiveMessages.Wanted;
+import io.weft.protocol.group.GroupMessages.Offset;
+import io.weft.protocol.net.Principal;
+import io.weft.protocol.wire.Failure;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt to answer a {@link ReadArchive}: it lists the files, reads their footers, and merges the first sections. The answer ends
+ * where the first file or section begins that it has not read, so it has no gap.
+ */
+final class RangeRead {
+    private static final int MOST_FILES = 32;
+
+    /** How much of a reader's messages a file is taken to have, for listing enough of them. */
+    private static final int FILE_BYTES = 128 << 10;
+
+    private final Sources sources;
+    private final ItemWriter items;
+    private final ReadArchive request;
+    private final Wanted wanted;
+    private final Principal reader;
+    private final long from;
+    private final long aheadBytes;
+    private List<Offset> passed = List.of();
+    private @Nullable Gone gone;
+
+    RangeRead(Sources sources, ItemWriter items, ReadArchive request, Principal reader, long aheadBytes) {
+        this.reader = reader;
+        this.sources = sources;
+        this.items = items;
+        this.request = request;
+        this.wanted = request.wanted();
+        this.from = request.from();
+        this.aheadBytes = aheadBytes;
+    }
+
+    CompletableFuture<Archived> run() {
+        List<String> topics = wanted.filter().topics();
+        return wanted.gapFree()
+                ? readLog()
+                : sources.manifest()
+                        .files(from, topics, mostFiles())
+                        .thenCompose(listing ->
+                                sources.gone(topics, listing).thenCompose(found -> readKept(listing, found)));
+    }
+
+    private int mostFiles() {
+        return (int) Math.min(MOST_FILES, 1 + (request.maxBytes() + aheadBytes) / FILE_BYTES);
+    }
+
+    private CompletableFuture<Archived> readLog() {
+        return sources.manifest()
+                .logFiles(from, wanted.filter().topics(), mostFiles())
+                .thenCompose(listing -> from < listing.logStart()
+                        ? trimmed("the first position kept is " + listing.logStart())
+                        : read(listing));
+    }
+
+    private CompletableFuture<Archived> readKept(Listing listing, Gone found) {
+        List<Offset> marks = found.passedBy(request);
+        passed = marks.equals(wanted.passed()) ? List.of() : marks;
+        boolean isInLog = from >= listing.logStart();
+        if (isInLog
+                && (listing.kept().size() < wanted.filter().topics().size()
+                        || listing.kept().stream().anyMatch(kept -> kept.end() <= from))) {
+            return read(listing);
+        }
+        gone = found;
+        return found.loss(request, marks, sources.index())
+                .thenCompose(loss -> loss.isPresent() ? trimmed(loss.get()) : read(listing))
+                .exceptionallyCompose(thrown -> {
+                    gone = null;
+                    // The log still has whatever these files cannot give.
+                    return from >= listing.localStart()
+                            ? completedFuture(nothingUpTo(from))
+                            : isInLog ? readLog() : failedFuture(thrown);
+                });
+    }
+
+    private static CompletableFuture<Archived> trimmed(String message) {
+        return failedFuture(new Steps.Stopped(new Failure(Failure.Code.TRIMMED, message)));
+    }
+
+    private Archived nothingUpTo(long end) {
+        return new Archived(end, 0, Unpooled.EMPTY_BUFFER, new long[0], passed);
+    }
+
+    private CompletableFuture<Archived> read(Listing listing) {
+        long end = Math.max(from, Math.min(listing.end(), request.to()));
+        List<ArchiveFile> files = listing.files().stream()
+                .filter(file -> file.info().from() < end)
+                .toList();
+        if (files.isEmpty() || end == from) {
+            return completedFuture(nothingUpTo(end));
+        }
+        List<CompletableFuture<Footer>> footers =
+                files.stream().map(sources.pages()::footer).toList();
+        long first = Math.max(from, files.get(0).info().from());
+        int needed =
+                (int) files.stream().filter(file -> file.info().from() <= first).count();
+        return Steps.all(footers.subList(0, needed)).thenCompose(arrived -> {
+            List<Section> sections = new ArrayList<>();
+            int known = 0;
+            for (long bytes = 0;
+                    known < files.size()
+                            && hasArrived(footers.get(known))
+                            && (known < needed || bytes < request.maxBytes() + aheadBytes);
+                    known++) {
+                List<Section> more =
+                        sectionsOf(files.get(known), footers.get(known).join(), end);
+                bytes += more.stream().mapToLong(Section::bytes).sum();
+                sections.addAll(more);
+            }
+            sections.sort(Comparator.comparingLong(Section::first));
+            return merge(
+                    sections, known < files.size() ? files.get(known).info().from() : end);
+        });
+    }
+
+    private static boolean hasArrived(CompletableFuture<?> footer) {
+        return footer.isDone() && !footer.isCompletedExceptionally();
+    }
+
+    private List<Section> sectionsOf(ArchiveFile file, Footer footer, long end) {
+        return Section.of(
+                        file,
+                        footer,
+                        block -> block.end() > from
+                                && block.first() < end
+                                && wanted.hasPartition(block.firstPartition(), block.lastPartition())
+                                && wanted.filter().wants(footer.topicOf(block))
+                                && reader.may(Principal.Right.READ, footer.topicOf(block)))
+                .toList();
+    }
+
+    /** The sections have every wanted message below {@code knownEnd}. */
+    private CompletableFuture<Archived> merge(List<Section> sections, long knownEnd) {
+        if (sections.isEmpty()) {
+            return completedFuture(nothingUpTo(knownEnd));
+        }
+        long first = Math.max(from, sections.get(0).first());
+        int needed = (int)
+                sections.stream().filter(section -> section.first() <= first).count();
+        int taken = Math.max(needed, fitting(sections, request.maxBytes()));
+        CompletableFuture<Archived> answer = write(sections, taken, knownEnd);
+        List<Section> later = sections.subList(taken, sections.size());
+        for (Section section : later.subList(0, fitting(later, aheadBytes))) {
+            if (!sources.rows().readAhead(section)) {
+                break;
+            }
+        }
+        // A reader gets all that lies before a damaged section.
+        return answer.exceptionallyCompose(
+                thrown -> taken > needed ? write(sections, needed, knownEnd) : failedFuture(thrown));
+    }
+
+    private static int fitting(List<Section> sections, long bytes) {
+        int count = 0;
+        for (long left = bytes; count < sections.size() && sections.get(count).bytes() <= left; count++) {
+            left -= sections.get(count).bytes();
+        }
+        return count;
+    }
+
+    private CompletableFuture<Archived> write(List<Section> sections, int count, long knownEnd) {
+        List<Section> taken = sections.subList(0, count);
+        long end =
+                count < sections.size() ? Math.min(knownEnd, sections.get(count).first()) : knownEnd;
+        long bytes = taken.stream().mapToLong(Section::bytes).sum();
+        Gone hiding = gone;
+        return sources.rows().with(taken, blocks -> {
+            MergedRows merged = new MergedRows(
+                    blocks,
+                    (topic, partition) -> !wanted.hasPartition(partition, partition)
+                            ? Long.MAX_VALUE
+                            : Math.max(from, hiding == null ? 0 : hiding.floor(topic, partition)));
+            return items.write(request, merged, end, bytes, passed);
+        });
+    }
+}

@@ -1,0 +1,206 @@
+package io.weft.core.topicindex;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.weft.core.cluster.Cluster;
+import io.weft.core.host.Steps;
+import io.weft.core.view.ArchiveBounds;
+import io.weft.core.view.ClusterView;
+import io.weft.protocol.feed.Slots;
+import io.weft.protocol.topic.Topic;
+import io.weft.protocol.topicindex.AskPlaces.Answer;
+import io.weft.protocol.topicindex.AskPlaces.Question;
+import io.weft.protocol.topicindex.Lookup;
+import io.weft.protocol.topicindex.Numbering;
+import io.weft.protocol.topicindex.Place;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries lookups on below the first position on the brokers' disks, where the index has no samples. The index's count at that
+ * <i>edge</i> tells whether what is sought lies below it. Only then are files read, so the tail does not depend on the archive.
+ */
+final class ArchivedLookups {
+    /** About what a remembered answer takes. */
+    private static final int REMEMBERED_BYTES = 256;
+
+    private final Cluster cluster;
+    private final ArchivedCounts archive;
+    private final long mostRemembered;
+
+    /** Every fetch asks where its partitions begin. */
+    private final Map<Asked, CompletableFuture<Optional<Place>>> places = new LinkedHashMap<>(16, 0.75f, true);
+
+    private final Map<Asked, CompletableFuture<Long>> starts = new LinkedHashMap<>(16, 0.75f, true);
+    private Object facts = List.of();
+    private ArchiveBounds bounds = ArchiveBounds.in(ClusterView.EMPTY);
+
+    private record Asked(long topicVersion, int partition, long position) {}
+
+    ArchivedLookups(Cluster cluster, ArchivedCounts archive, long memoryBytes) {
+        this.cluster = cluster;
+        this.archive = archive;
+        this.mostRemembered = memoryBytes / 2 / REMEMBERED_BYTES;
+    }
+
+    /** {@code index} answers as of this call, when the brokers' disks begin at {@code localStart}. */
+    CompletableFuture<Answer> answer(
+            Question question,
+            @Nullable Topic topic,
+            long localStart,
+            Function<Question, CompletableFuture<Answer>> index) {
+        if (cluster.view().facts() != facts) {
+            facts = cluster.view().facts();
+            bounds = ArchiveBounds.in(cluster.view());
+        }
+        long logStart = bounds.hasWholeLog() ? Math.min(localStart, bounds.start()) : localStart;
+        if (topic == null
+                || !topic.name().equals(question.topic())
+                || (logStart == localStart && !topic.settings().outlivesLog())) {
+            return index.apply(question).thenApply(answer -> answer.with(logStart, logStart, answer.places()));
+        }
+        List<Lookup> lookups = question.lookups();
+        List<Lookup> all = new ArrayList<>(lookups);
+        lookups.stream()
+                .filter(lookup -> lowest(lookup, topic) < localStart)
+                .forEach(lookup -> all.addAll(edges(lookup)));
+        CompletableFuture<Answer> local = index.apply(new Question(question.topic(), all));
+        CompletableFuture<Long> start = all.size() > lookups.size()
+                        && topic.settings().outlivesLog()
+                ? remembered(starts, new Asked(topic.version(), 0, localStart), () -> archive.keptFrom(topic.name()))
+                : completedFuture(logStart);
+        return local.thenCompose(answer -> start.thenCompose(keptFrom -> {
+            Iterator<Place> edges = answer.places().listIterator(lookups.size());
+            List<CompletableFuture<Place>> found = new ArrayList<>();
+            for (int i = 0; i < lookups.size(); i++) {
+                Lookup lookup = lookups.get(i);
+                Place above = answer.places().get(i);
+                // Files below every floor may be gone, unless they are the log's.
+                long from =
+                        Math.max(lowest(lookup, topic), Math.min(logStart, Math.max(keptFrom, topic.lowestFloor())));
+                found.add(
+                        lowest(lookup, topic) < localStart
+                                ? new Search(topic, answer.numbering(), lookup, from, above)
+                                        .run(edges.next(), edges.next())
+                                : completedFuture(above));
+            }
+            return Steps.all(found)
+                    .thenApply(each ->
+                            answer.with(logStart, Math.min(logStart, Math.max(keptFrom, topic.lowestFloor())), each));
+        }));
+    }
+
+    private static long lowest(Lookup lookup, Topic topic) {
+        if (lookup.kind() == Lookup.Kind.POSITION) {
+            return isBetween(lookup) ? lookup.from() : lookup.value();
+        }
+        return Math.max(lookup.from(), lookup.partition() < 0 ? topic.floor() : topic.floor(lookup.partition()));
+    }
+
+    private static boolean isBetween(Lookup lookup) {
+        return lookup.slots() != null && lookup.partition() >= 0;
+    }
+
+    /** The count at the edge, and one more: that of the lookup's slots there, or else the one at the log's end. */
+    private static List<Lookup> edges(Lookup lookup) {
+        Slots slots = lookup.slots();
+        return List.of(
+                Lookup.atPosition(lookup.partition(), 0),
+                slots != null ? Lookup.inSlots(slots, 0) : Lookup.end(lookup.partition()));
+    }
+
+    private <T> CompletableFuture<T> remembered(
+            Map<Asked, CompletableFuture<T>> table, Asked asked, Supplier<CompletableFuture<T>> ask) {
+        CompletableFuture<T> answer = table.get(asked);
+        if (answer == null || answer.isCompletedExceptionally()) {
+            answer = onLoop(ask.get());
+            table.put(asked, answer);
+            if (table.size() > mostRemembered) {
+                table.remove(table.keySet().iterator().next());
+            }
+        }
+        return answer;
+    }
+
+    private <T> CompletableFuture<T> onLoop(CompletableFuture<T> answer) {
+        return answer.whenCompleteAsync((value, thrown) -> {}, cluster.loop());
+    }
+
+    private final class Search {
+        private final Topic topic;
+        private final Numbering numbering;
+        private final Lookup lookup;
+        private final long from;
+
+        /** What the index has found, which looks only above the edge. */
+        private final Place above;
+
+        Search(Topic topic, Numbering numbering, Lookup lookup, long from, Place above) {
+            this.topic = topic;
+            this.numbering = numbering;
+            this.lookup = lookup;
+            this.from = Math.max(from, topic.firstCreated());
+            this.above = above;
+        }
+
+        CompletableFuture<Place> run(Place edge, Place other) {
+            if (from >= edge.position()) {
+                return completedFuture(above);
+            } else if (lookup.slots() != null) {
+                return atPosition(edge).thenApply(whole -> inSlots(whole, edge.messages() - whole.messages(), other));
+            } else if (lookup.kind() == Lookup.Kind.POSITION || lookup.kind() == Lookup.Kind.START) {
+                CompletableFuture<Place> place = atPosition(edge);
+                return place.isDone() || !lookup.equals(Lookup.startIfKnown(lookup.partition()))
+                        ? place
+                        : completedFuture(Place.ofCount(Place.BOUND, 0));
+            }
+            Predicate<Place> isBeyond = count -> count.lastEnd() > from
+                    && lookup.isPassedBy(count.offsetAfterLast(), count.latestMs(), other.bytes() - count.bytes());
+            return isBeyond.test(edge)
+                    ? onLoop(find(edge, false, isBeyond)).thenApply(found -> found.orElse(above))
+                    : completedFuture(above);
+        }
+
+        private CompletableFuture<Place> atPosition(Place edge) {
+            CompletableFuture<Optional<Place>> found = edge.lastEnd() <= from
+                    ? completedFuture(Optional.empty())
+                    : remembered(
+                            places,
+                            new Asked(topic.version(), lookup.partition(), from),
+                            () -> find(edge, true, count -> count.lastEnd() > from));
+            return found.thenApply(place -> place.orElse(edge).at(from, numbering));
+        }
+
+        private CompletableFuture<Optional<Place>> find(Place edge, boolean isForPosition, Predicate<Place> isBeyond) {
+            return archive.find(new ArchivedCounts.Sought(
+                    topic.name(), lookup.partition(), from, edge.lastEnd(), isForPosition, isBeyond));
+        }
+
+        /** Files do not count slots. So all {@code archived} messages from the position up to the edge are taken to be in them. */
+        private Place inSlots(Place whole, long archived, Place edge) {
+            if (archived == 0 || edge.lastEnd() <= from) {
+                return isBetween(lookup) ? above : above.at(from, numbering);
+            }
+            return isBetween(lookup)
+                    ? Place.ofCount(
+                            Place.BOUND, above.messages() + Math.min(archived, Math.max(0, lookup.value() - from)))
+                    : new Place(
+                            whole.messages() == 0 ? from : Place.BOUND,
+                            0,
+                            Math.max(0, edge.messages() - archived),
+                            0,
+                            whole.lastEnd(),
+                            0,
+                            Long.MIN_VALUE);
+        }
+    }
+}
