@@ -34,12 +34,12 @@ final class Broker implements Receiver {
     private @Nullable Connection probe;
     private long probedNs = Long.MIN_VALUE;
 
-    Broker(Loop loop, Timers timers, Latency latency, Endpoint endpoint, BrokerHealth health) {
+    Broker(Loop loop, Timers timers, Latency latency, Endpoint endpoint, BrokerHealth health, UploadWindow window) {
         this.loop = loop;
         this.latency = latency;
         this.endpoint = endpoint;
         this.health = health;
-        this.window = new UploadWindow(loop);
+        this.window = window;
         this.idle = new DeadlineTimer(timers, this::closeProbe);
     }
 

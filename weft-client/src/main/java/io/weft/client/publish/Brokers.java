@@ -50,6 +50,7 @@ final class Brokers {
 
     private final ClientContext context;
     private final int lane;
+    private final UploadWindow.Shared windows;
     /** Kept as long as the links that share them, also while a broker is away. */
     private final Map<String, Broker> known = new LinkedHashMap<>();
 
@@ -75,6 +76,7 @@ final class Brokers {
         this.hedges = new HedgeBudget(loop.nowNs());
         this.bandwidth = new BandwidthProbe(loop, timers);
         this.lane = lane;
+        this.windows = new UploadWindow.Shared(loop, latency);
     }
 
     /** The same list until the brokers change. */
@@ -90,7 +92,7 @@ final class Brokers {
                     counts.onBrokerLeft();
                 }
             });
-            return new Broker(loop, timers, latency, new Endpoint(address, Service.BROKER, lane), health);
+            return new Broker(loop, timers, latency, new Endpoint(address, Service.BROKER, lane), health, new UploadWindow(windows));
         });
     }
 
@@ -154,6 +156,7 @@ final class Brokers {
     void onSilenceEnded(long silenceNs, long nowNs) {
         if (heardNs <= nowNs - silenceNs / 2) {
             resendsFromNs = Math.max(resendsFromNs, nowNs + Math.min(silenceNs / 4, LONGEST_GRACE_NS));
+            known.values().forEach(broker -> broker.window.onStall(silenceNs));
         }
     }
 

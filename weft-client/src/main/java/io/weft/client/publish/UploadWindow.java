@@ -1,5 +1,7 @@
 package io.weft.client.publish;
 
+import java.util.List;
+
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
 import java.util.LinkedHashSet;
@@ -10,10 +12,15 @@ import java.util.Set;
  * may be the client's own. Uploads that queued there would all end late, look like silence, and be sent again on the same link.
  *
  * <p>The window is what crosses in the shortest time seen plus {@link #QUEUE_NS}. A batch may go while any of it is left.
+ * While the way to every broker is very slow, the uploads to all of them count against it. Otherwise each of many clients behind one link
+ * would always have a batch on the way for each broker.
  */
 final class UploadWindow {
     /** Half of the time after which a batch is overdue. */
     private static final long QUEUE_NS = 100_000_000L;
+
+    /** The patience for ways that take a second. With less, uploads side by side harm nobody, and use the links of more brokers. */
+    private static final long SHARED_FROM_NS = 40 * QUEUE_NS;
 
     private static final int FIRST_BYTES = 256 << 10;
     private static final int LEAST_BYTES = 4 << 10;
@@ -22,39 +29,62 @@ final class UploadWindow {
     /** One entry for each link at most. */
     private final Set<Runnable> waiting = new LinkedHashSet<>();
 
-    private final OncePerTurn admit;
+    private final Shared shared;
     private long limitBytes = FIRST_BYTES;
     private long bytes;
     private long shortestNs = Long.MAX_VALUE;
 
-    UploadWindow(Loop loop) {
-        this.admit = new OncePerTurn(loop, this::admit);
+    /** What the windows of one loop have in common. */
+    static final class Shared {
+        private final Latency latency;
+        private final OncePerTurn admit;
+        /** The windows at which links wait, the longest first. */
+        private final Set<UploadWindow> awaited = new LinkedHashSet<>();
+
+        private long bytes;
+
+        Shared(Loop loop, Latency latency) {
+            this.latency = latency;
+            this.admit = new OncePerTurn(loop, () -> List.copyOf(awaited).forEach(UploadWindow::admit));
+        }
+    }
+
+    UploadWindow(Shared shared) {
+        this.shared = shared;
     }
 
     boolean hasRoom() {
-        return bytes < limitBytes && waiting.isEmpty();
+        return isOpen() && waiting.isEmpty();
     }
 
     /** Runs a link's turn, after those of the links that wait already. */
     void await(Runnable turn) {
         waiting.add(turn);
+        shared.awaited.add(this);
     }
 
     /** Returns what is on the way with these bytes. */
     long add(int moreBytes) {
         bytes += moreBytes;
-        return bytes;
+        shared.bytes += moreBytes;
+        return countedBytes();
     }
 
     void remove(int fewerBytes) {
         bytes -= fewerBytes;
-        if (!waiting.isEmpty()) {
-            admit.request();
+        shared.bytes -= fewerBytes;
+        if (!shared.awaited.isEmpty()) {
+            shared.admit.request();
         }
     }
 
     void onPong(long pathNs) {
         shortestNs = Math.min(shortestNs, pathNs);
+    }
+
+    /** After a stall others have backlogs too, so it starts slowly, as TCP does after a timeout. */
+    void onStall(long silenceNs) {
+        limitBytes = Math.max(LEAST_BYTES, limitBytes / Math.max(1, silenceNs / QUEUE_NS));
     }
 
     /** A batch took this long there and back, with so many bytes on the way when it left. */
@@ -69,10 +99,22 @@ final class UploadWindow {
                 : Math.max(Math.max(LEAST_BYTES, limitBytes / 2), Math.min(limitBytes, fitBytes));
     }
 
+    private boolean isOpen() {
+        return countedBytes() < limitBytes;
+    }
+
+    private long countedBytes() {
+        return shared.latency.congestionNs() > SHARED_FROM_NS ? shared.bytes : bytes;
+    }
+
     private void admit() {
-        while (bytes < limitBytes && !waiting.isEmpty()) {
+        while (isOpen() && !waiting.isEmpty()) {
             Runnable turn = waiting.iterator().next();
             waiting.remove(turn);
+            shared.awaited.remove(this);
+            if (!waiting.isEmpty()) {
+                shared.awaited.add(this);
+            }
             turn.run();
         }
     }

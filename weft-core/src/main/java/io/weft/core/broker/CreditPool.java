@@ -40,7 +40,7 @@ final class CreditPool {
     /** Small batches are called for together, up to this part of the pool. */
     private static final int CALLS_IN_POOL = 32;
 
-    /** Uploads that share a link all end late, so few large ones may be overdue: so many, or a ring's worth. */
+    /** Uploads that share a link all end late, so few large ones may be overdue: so many, or two pools' worth. */
     private static final int SLOW_UPLOADS = 4;
 
     private static final long OVERDUE_NS = 20 * BrokerLane.TICK_NS;
@@ -59,6 +59,7 @@ final class CreditPool {
     /** Those whose turn has come for a large batch, while too many uploads are slow. */
     private final Set<Credit> large = new LinkedHashSet<>();
 
+    private final List<Credit> trials = new ArrayList<>();
     private final List<Credit> owing = new ArrayList<>();
     private final OncePerTurn calls;
     private int awaitedUnits;
@@ -70,6 +71,10 @@ final class CreditPool {
     /** What a client may be late by, for the queues of this node's own link. */
     private long slackNs;
 
+    /** How long clients have lately taken to begin an upload that was called for. */
+    private long answerNs;
+
+    private long nextTrialNs = Long.MIN_VALUE;
     private int peakUnits;
     /** For how many ticks in a row there has been no room to spare. */
     private int fullTicks;
@@ -141,6 +146,7 @@ final class CreditPool {
         }
         boolean passes = credit.unread == 0 && (hasRoomFor(credit, units) || overdraws(credit, units));
         if (passes) {
+            answerNs += credit.called > 0 && !credit.overdue ? (loop.nowNs() - credit.progressNs - answerNs) / 8 : 0;
             await(credit, credit.called, units, false);
         } else {
             credit.unread = units;
@@ -232,7 +238,7 @@ final class CreditPool {
 
     /** If this node's own link is full then all uploads are slow, and so is storing. More calls would only slow them further. */
     private boolean goesOnOwing(Credit credit, long nowNs) {
-        long lateNs = nowNs - credit.progressNs - slackNs;
+        long lateNs = nowNs - credit.progressNs - (credit.begun > 0 ? slackNs : answerSlackNs());
         boolean uploading = credit.client.isUploading(nowNs);
         boolean isSmall = credit.awaitedUnits() <= idleUnits;
         if (credit.awaitedUnits() > 0 && lateNs > (uploading && isSmall ? FORGOTTEN_NS : OVERDUE_NS)) {
@@ -242,6 +248,11 @@ final class CreditPool {
         }
         credit.listed = credit.awaitedUnits() > 0;
         return credit.listed;
+    }
+
+    /** A word from a client does not queue behind the copies, as storing does. */
+    private long answerSlackNs() {
+        return Math.min(slackNs, 4 * answerNs);
     }
 
     private void call() {
@@ -272,7 +283,7 @@ final class CreditPool {
             units *= Math.max(1, most / units);
         }
         queue.serve(credit, units);
-        if (isOneTooMany(credit, credit.neededUnits())) {
+        if (isOneTooMany(credit, credit.neededUnits()) && !getsTrial(credit)) {
             large.add(credit);
         } else {
             call(credit, units);
@@ -281,7 +292,7 @@ final class CreditPool {
 
     /** A client that waits says so twice a second. One that has stopped is passed over until it speaks, or a dead crowd would be called one by one. */
     private boolean isSilent(Credit credit) {
-        boolean silent = credit.unread == 0 && loop.nowNs() - credit.heardNs > FORGOTTEN_NS + slackNs;
+        boolean silent = credit.unread == 0 && loop.nowNs() - credit.heardNs > FORGOTTEN_NS + answerSlackNs();
         if (silent) {
             await(credit, credit.called, credit.begun, true);
             requeue(credit);
@@ -367,8 +378,18 @@ final class CreditPool {
         return units > idleUnits && !isQuick && areUploadsSlow() && units > overdueUnits / overdueLarge / SLOW_UPLOADS;
     }
 
+    /** Only an upload shows that a connection is quick. So now and then a new one passes the slow crowd, if few such are under way. */
+    private boolean getsTrial(Credit credit) {
+        if (credit.uploadNs >= 0 || loop.nowNs() < nextTrialNs) {
+            return false;
+        }
+        nextTrialNs = loop.nowNs() + FORGOTTEN_NS;
+        trials.removeIf(tried -> tried.awaitedUnits() == 0);
+        return trials.size() < SLOW_UPLOADS && trials.add(credit);
+    }
+
     private boolean areUploadsSlow() {
-        return overdueLarge >= SLOW_UPLOADS && overdueUnits >= ring.capacity();
+        return overdueLarge >= SLOW_UPLOADS && overdueUnits >= Math.min(ring.capacity(), OVERCOMMIT * size.units());
     }
 
     /** The last quarter of the ring is for quiet connections, and for what is on its way already. */

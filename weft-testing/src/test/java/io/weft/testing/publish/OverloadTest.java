@@ -38,6 +38,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Stalls, bursts and lasting overload on a {@link ThinCluster}. Times are simulated. */
 class OverloadTest {
     private static final int CROWD = 1500;
+    private static final int LARGE_BYTES = 1_000_000;
     private static final int UPLINK_BYTES_PER_S = 500_000;
 
     enum Stall {
@@ -110,16 +111,10 @@ class OverloadTest {
                 .allMatch(LostException.class::isInstance);
     }
 
-    /** The cluster is idle, so every publisher has credit. A hundred separate clients miss the aim of 0.9. */
+    /** The cluster is idle, so every publisher has credit. */
     @ParameterizedTest
-    @CsvSource({
-        "1, 100, 10000, true, 0.9",
-        "1, 30, 200000, true, 0.9",
-        "1, 100, 10000, false, 0.9",
-        "100, 100, 10000, false, 0.75"
-    })
-    void aBacklogDrainsOnTheClientsOwnThinLink(
-            int clients, int publishers, int bytes, boolean ownConnections, double least) {
+    @CsvSource({"1, 100, 10000, true", "1, 30, 200000, true", "1, 100, 10000, false", "100, 100, 10000, false"})
+    void aBacklogDrainsOnTheClientsOwnThinLink(int clients, int publishers, int bytes, boolean ownConnections) {
         ThinCluster thin = new ThinCluster(1, 1, 0);
         List<Sender> crowd = thin.openBehind(UPLINK_BYTES_PER_S, clients, publishers / clients, ownConnections);
         crowd.forEach(sender -> sender.sendFor(ofSeconds(40), 0.75 * UPLINK_BYTES_PER_S / bytes / publishers, bytes));
@@ -132,7 +127,7 @@ class OverloadTest {
         System.out.printf(
                 "%d x %d bytes: drained at %.2f of the uplink, %d resent (simulated)%n",
                 publishers, bytes, drained, thin.resends());
-        assertThat(drained).isGreaterThan(least);
+        assertThat(drained).isGreaterThan(0.9);
         thin.world.run(ofSeconds(20));
         Sender.assertAllOrdered(thin.cluster, crowd);
     }
@@ -143,7 +138,9 @@ class OverloadTest {
         "1, 30, 50000, true",
         "1, 10, 500000, true",
         "1, 1, 500000, false",
-        "50, 50, 2000, false"
+        "50, 50, 2000, false",
+        "20, 20, 50000, false",
+        "10, 10, 200000, false"
     })
     void lastingOverloadFillsTheClientsOwnThinLink(int clients, int publishers, int bytes, boolean ownConnections) {
         ThinCluster thin = new ThinCluster(1, 1, 0);
@@ -252,9 +249,32 @@ class OverloadTest {
         thin.world.run(ofSeconds(2));
 
         doomed.forEach(SimMachine::cutPower);
-        thin.world.run(ofSeconds(bytes > BATCH_BYTES ? 4 : 2));
+        thin.world.run(ofSeconds(2));
 
         assertThat(thin.carried(living, ofSeconds(3))).isGreaterThan(0.85 * peak);
+    }
+
+    /** Its sockets stay open, and each of its publishers is called for a large batch that never comes. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aPausedCrowdStallsNoOtherLargeBatches(long seed) {
+        ThinCluster thin = new ThinCluster(seed, 1, 0);
+        double peak = thin.measurePeak();
+        List<Sender> crowd = thin.open(300);
+        List<SimMachine> paused = List.copyOf(thin.clientMachines);
+        List<Sender> living = thin.open(4, machine -> {}, builder -> builder.bufferBytes(5L * LARGE_BYTES));
+        living.forEach(sender -> sender.sendFor(ofSeconds(25), 10, LARGE_BYTES));
+        thin.world.run(ofSeconds(3));
+        crowd.forEach(sender -> sender.send(LARGE_BYTES));
+        thin.world.run(ofSeconds(12));
+
+        paused.forEach(SimMachine::pause);
+
+        // The links first carry the copies of what the crowd had uploaded.
+        double carried = thin.carried(living, ofSeconds(2)) / BATCH_BYTES * LARGE_BYTES / peak;
+        System.out.printf("seed %d: %.2f of the peak in the 2 s after the pause (simulated)%n", seed, carried);
+        assertThat(carried).isGreaterThan(0.1);
+        assertThat(thin.carried(living, ofSeconds(6)) / BATCH_BYTES * LARGE_BYTES).isGreaterThan(0.6 * peak);
     }
 
     @Test
