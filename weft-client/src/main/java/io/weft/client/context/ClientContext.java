@@ -33,6 +33,7 @@ public final class ClientContext {
 
     private final Loop loop;
     private final Binding binding;
+    private final String ownNode;
     private final FrontCalls calls;
     private final FrontCalls lagCalls;
     private final List<Runnable> listeners = new ArrayList<>();
@@ -48,6 +49,7 @@ public final class ClientContext {
         this.loop = new BoundLoop(unbound, binding, this::onStranger);
         this.binding = binding;
         boolean inNode = binding.history().equals(History.NONE);
+        this.ownNode = inNode ? seeds.get(0) : "";
         this.calls = new FrontCalls(loop, Service.FRONT, new Describe(), seeds, inNode);
         this.lagCalls = new FrontCalls(loop, Service.LAG, new AskLags(List.of(), false, 0), seeds, inNode);
         onHistoryEnded(this::close);
@@ -55,6 +57,11 @@ public final class ClientContext {
 
     public Loop loop() {
         return loop;
+    }
+
+    /** The address of the node that this client is a part of, or empty. */
+    public String ownNode() {
+        return ownNode;
     }
 
     /** The servers as last described. There are none before the first {@link #refresh} has ended. */

@@ -6,10 +6,11 @@ import io.weft.protocol.publish.BrokerOutcomes;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the broker for each of one publisher's batches. Nothing but speed depends on it. It looks in three places:
+ * Chooses the broker for each of one publisher's batches. Nothing but speed depends on it. It looks in four places:
  *
  * <ol>
  *   <li>The preferred brokers, in the order of the {@link Preference}. Each takes the part that its weight asks for.
+ *   <li>The broker of the same node, for a Kafka listener, since that saves a hop. It waits there unless another has room to spare.
  *   <li>The publisher's own few, and more as its unanswered batches grow. They are among the {@link #NEIGHBOURS}
  *       that follow its bucket, so a shard hears from few brokers. One is drawn, by its delay and by how many answers it owes.
  *   <li>Far brokers, when its own are unhealthy or overloaded. Neighbours keep each other's copies and fill up together,
@@ -64,6 +65,7 @@ final class BrokerChooser {
         boolean mayStay = avoid == null && inFlight.size() > 1 && runBytes < RUN_BYTES && nowNs - runEndsNs < 0;
         if (!mayStay || current == null || !current.isCrowded() || !isGood(current, nowNs)) {
             Link preferred = avoid == null && brokers.underused ? preferred(publisher, nowNs) : null;
+            preferred = preferred == null && avoid == null ? local(nowNs) : preferred;
             current = preferred != null ? preferred : draw(publisher, inFlight, batch, avoid, nowNs);
             runBytes = 0;
             runEndsNs = nowNs + RUN_NS;
@@ -76,13 +78,18 @@ final class BrokerChooser {
     Link another(long publisher, InFlight inFlight, Waiting waiting, boolean mayGoFar, long nowNs) {
         int count = links.count();
         int spread = spread(inFlight, count);
+        Link local = local(nowNs);
+        boolean asksAny = local == null || !waiting.isAt(local);
         for (int i = 0; i < Math.min(count, spread + (mayGoFar ? FAR_FOR_OVERFLOW : 0)); i++) {
             Link link =
                     links.want(i < spread ? brokerAt(publisher, i, count) : farBrokerAt(publisher, i, count), nowNs);
             if (!waiting.isAt(link)
+                    && (asksAny || link.hasSpare(nowNs))
                     && !link.isDown()
                     && link.health().state(nowNs).compareTo(State.STUCK) < 0) {
                 return link.isUp() ? link : null;
+            } else if (!asksAny) {
+                link.refreshDelay(nowNs);
             }
         }
         return null;
@@ -113,6 +120,11 @@ final class BrokerChooser {
             }
         }
         return null;
+    }
+
+    private @Nullable Link local(long nowNs) {
+        Link link = brokers.local >= 0 && brokers.local < links.count() ? links.want(brokers.local, nowNs) : null;
+        return link != null && link.isUp() && link.health().state(nowNs) == State.HEALTHY ? link : null;
     }
 
     private boolean isGood(Link link, long nowNs) {

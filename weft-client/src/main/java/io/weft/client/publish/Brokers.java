@@ -36,6 +36,8 @@ final class Brokers {
     final Counts counts = new Counts();
     /** How many clients its publishers speak for now. */
     volatile IntSupplier clients = () -> 1;
+    /** The index of the broker that this client is a part of, or -1. */
+    int local = -1;
     /** How many links owe answers. */
     int busyLinks;
     /** Whether the broker that was heard last has room to spare, so that fewer brokers might do. */
@@ -130,6 +132,7 @@ final class Brokers {
         List<Server> servers =
                 context.topology().servers().stream().filter(Server::broker).toList();
         addresses = servers.stream().map(Server::address).toList();
+        local = addresses.indexOf(context.ownNode());
         boolean isFirst = met.isEmpty();
         List<String> added = new ArrayList<>();
         for (Server server : servers) {
