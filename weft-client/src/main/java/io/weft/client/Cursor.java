@@ -108,6 +108,12 @@ final class Cursor implements MessageView {
         body = null;
     }
 
+    /** The batch of which this is the first message, if it is whole. */
+    @Nullable
+    BatchReader begunBatch() {
+        return message == 0 && !batch.isSelection() ? batch : null;
+    }
+
     @Override
     public long position() {
         return position;

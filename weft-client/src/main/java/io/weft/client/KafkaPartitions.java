@@ -1,5 +1,6 @@
 package io.weft.client;
 
+import io.weft.protocol.batch.BatchReader;
 import io.weft.protocol.batch.Batches;
 import io.weft.protocol.batch.Header;
 import java.util.List;
@@ -13,6 +14,16 @@ public final class KafkaPartitions {
     public static int partitioning(MessageView message) {
         int partition = message.partition();
         return partition == Publisher.BY_ROUTING ? message.routing() : partition;
+    }
+
+    /** Not for applications: has a batch compressed, and notes Kafka's number for the codec in which it was produced. */
+    public static void setCodec(MessageBatch batch, int codec) {
+        batch.builder().setKafkaCodec(codec);
+    }
+
+    /** Not for applications: the whole batch of which a message is the first, or null. It is good for as long as the view is. */
+    public static @Nullable BatchReader batchBegunBy(MessageView message) {
+        return message instanceof Cursor cursor ? cursor.begunBatch() : null;
     }
 
     /** Not for applications: adds a {@link Batches pinned} message with exactly this routing number. */

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.weft.kafka.common.LeaderEpochs;
+import io.weft.kafka.common.ProducedBatches;
 import io.weft.kafka.common.SharedSettings;
 import io.weft.kafka.fetch.BlockCache;
 import io.weft.kafka.produce.PartitionWriters;
@@ -101,8 +102,12 @@ public final class KafkaListener {
         List<NettyLoop> scanLoops = IntStream.range(0, 2 * options.threads())
                 .mapToObj(i -> newLoop.apply("kafka-scan-" + i))
                 .toList();
-        BlockCache cache =
-                new BlockCache(readLoops, scanLoops, options.nodeAddress(), options.memory(), options.cacheBytes());
+        ProducedBatches produced = new ProducedBatches(
+                options.memory().share(MemoryUse.KAFKA_NOTES),
+                2,
+                () -> options.epochs().get().current());
+        BlockCache cache = new BlockCache(
+                readLoops, scanLoops, options.nodeAddress(), options.memory(), options.cacheBytes(), produced);
         for (int i = 0; i < options.threads(); i++) {
             lanes.add(Lane.of(newLoop.apply("kafka-" + i), options, control, cache));
         }

@@ -49,6 +49,7 @@ record Lane(
                         control.listeners,
                         control.topics,
                         new Unpacker(options.format()),
+                        cache.produced(),
                         new Budget(loop, requests, 2 * options.threads()),
                         new BusyProducers(weft),
                         new OpenQueues(producers, producers.limitBytes() / 16 * 11 / options.threads()),

@@ -37,7 +37,7 @@ public final class ClientContext {
     private final FrontCalls calls;
     private final FrontCalls lagCalls;
     private final List<Runnable> listeners = new ArrayList<>();
-    private Topology topology = new Topology(-1, List.of());
+    private volatile Topology topology = new Topology(-1, List.of(), 0);
     private Loop.@Nullable Timer watch;
     private boolean closed;
     private boolean refreshing;
@@ -57,6 +57,11 @@ public final class ClientContext {
 
     public Loop loop() {
         return loop;
+    }
+
+    /** The newest format that the cluster may use, or 0 if that is not known. Any thread may call it. */
+    public int format() {
+        return topology.format();
     }
 
     /** The address of the node that this client is a part of, or empty. */

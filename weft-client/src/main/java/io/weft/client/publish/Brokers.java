@@ -94,7 +94,13 @@ final class Brokers {
                     counts.onBrokerLeft();
                 }
             });
-            return new Broker(loop, timers, latency, new Endpoint(address, Service.BROKER, lane), health, new UploadWindow(windows));
+            return new Broker(
+                    loop,
+                    timers,
+                    latency,
+                    new Endpoint(address, Service.BROKER, lane),
+                    health,
+                    new UploadWindow(windows));
         });
     }
 

@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,7 @@ public final class Outbox {
     private final Loop loop;
     private final BufferBudget budget;
     private final Options options;
+    private final IntSupplier format;
     private final Runnable callLoop;
     private @Nullable Batch firstFinished;
     private @Nullable Batch lastFinished;
@@ -44,10 +46,11 @@ public final class Outbox {
     private boolean closed;
     private long openDueNs = DeadlineTimer.NEVER;
 
-    Outbox(Loop loop, BufferBudget budget, Options options, Runnable callLoop) {
+    Outbox(Loop loop, BufferBudget budget, Options options, IntSupplier format, Runnable callLoop) {
         this.loop = loop;
         this.budget = budget;
         this.options = options;
+        this.format = format;
         this.callLoop = callLoop;
         this.keylessRouting = loop.random().nextInt();
     }
@@ -248,7 +251,7 @@ public final class Outbox {
 
     private void accept(BatchBuilder builder, long createdNs, Receipt receipt) {
         expectedBytes = builder.bytes();
-        Batch batch = new Batch(builder, options.compression(), createdNs, receipt);
+        Batch batch = new Batch(builder, options.compression(), format.getAsInt(), createdNs, receipt);
         if (lastFinished == null) {
             firstFinished = batch;
         } else {

@@ -1,10 +1,9 @@
 package io.weft.client.publish;
 
-import java.util.List;
-
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 
 /**

@@ -40,7 +40,7 @@ final class CreditPool {
     /** Small batches are called for together, up to this part of the pool. */
     private static final int CALLS_IN_POOL = 32;
 
-    /** Uploads that share a link all end late, so few large ones may be overdue: so many, or two pools' worth. */
+    /** Uploads that share a link all end late, so few large ones may be overdue: so many, or a ring's worth. */
     private static final int SLOW_UPLOADS = 4;
 
     private static final long OVERDUE_NS = 20 * BrokerLane.TICK_NS;
@@ -70,9 +70,6 @@ final class CreditPool {
 
     /** What a client may be late by, for the queues of this node's own link. */
     private long slackNs;
-
-    /** How long clients have lately taken to begin an upload that was called for. */
-    private long answerNs;
 
     private long nextTrialNs = Long.MIN_VALUE;
     private int peakUnits;
@@ -146,7 +143,6 @@ final class CreditPool {
         }
         boolean passes = credit.unread == 0 && (hasRoomFor(credit, units) || overdraws(credit, units));
         if (passes) {
-            answerNs += credit.called > 0 && !credit.overdue ? (loop.nowNs() - credit.progressNs - answerNs) / 8 : 0;
             await(credit, credit.called, units, false);
         } else {
             credit.unread = units;
@@ -238,7 +234,7 @@ final class CreditPool {
 
     /** If this node's own link is full then all uploads are slow, and so is storing. More calls would only slow them further. */
     private boolean goesOnOwing(Credit credit, long nowNs) {
-        long lateNs = nowNs - credit.progressNs - (credit.begun > 0 ? slackNs : answerSlackNs());
+        long lateNs = nowNs - credit.progressNs - slackNs;
         boolean uploading = credit.client.isUploading(nowNs);
         boolean isSmall = credit.awaitedUnits() <= idleUnits;
         if (credit.awaitedUnits() > 0 && lateNs > (uploading && isSmall ? FORGOTTEN_NS : OVERDUE_NS)) {
@@ -248,11 +244,6 @@ final class CreditPool {
         }
         credit.listed = credit.awaitedUnits() > 0;
         return credit.listed;
-    }
-
-    /** A word from a client does not queue behind the copies, as storing does. */
-    private long answerSlackNs() {
-        return Math.min(slackNs, 4 * answerNs);
     }
 
     private void call() {
@@ -292,7 +283,7 @@ final class CreditPool {
 
     /** A client that waits says so twice a second. One that has stopped is passed over until it speaks, or a dead crowd would be called one by one. */
     private boolean isSilent(Credit credit) {
-        boolean silent = credit.unread == 0 && loop.nowNs() - credit.heardNs > FORGOTTEN_NS + answerSlackNs();
+        boolean silent = credit.unread == 0 && loop.nowNs() - credit.heardNs > FORGOTTEN_NS + slackNs;
         if (silent) {
             await(credit, credit.called, credit.begun, true);
             requeue(credit);
@@ -389,7 +380,7 @@ final class CreditPool {
     }
 
     private boolean areUploadsSlow() {
-        return overdueLarge >= SLOW_UPLOADS && overdueUnits >= Math.min(ring.capacity(), OVERCOMMIT * size.units());
+        return overdueLarge >= SLOW_UPLOADS && overdueUnits >= ring.capacity();
     }
 
     /** The last quarter of the ring is for quiet connections, and for what is on its way already. */

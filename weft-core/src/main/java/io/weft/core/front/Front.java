@@ -172,7 +172,7 @@ public final class Front implements FrontRoutes {
                             member.kafkaAddress()))
                     .toList();
         }
-        return new Describe.Topology(view.version(), servers);
+        return new Describe.Topology(view.version(), servers, view.format());
     }
 
     /** A node that joined the earlier history stops at the new one. If a voter did, the root would be left waiting again. */

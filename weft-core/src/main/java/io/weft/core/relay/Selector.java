@@ -11,7 +11,7 @@ import java.io.IOException;
 
 /** Picks the wanted messages out of pieces, for one loop. */
 final class Selector {
-    /** Compressed batches grow when they are filtered, so one call may cover only a part of its piece. */
+    /** Compressed batches are expanded to be filtered, so one call may cover only a part of its piece. */
     private static final int ENOUGH_BYTES = 1 << 20;
 
     /** A pull may overdraw its credit by this much, since waiting for more would cost it a round trip. */
@@ -33,8 +33,9 @@ final class Selector {
         ByteBuf out = null;
         int count = 0;
         int item = 0;
+        long savedBytes = 0;
         for (;
-                item < items.writerIndex() && (out == null ? item : out.writerIndex()) < enoughBytes;
+                item < items.writerIndex() && (out == null ? item : out.writerIndex() + savedBytes) < enoughBytes;
                 item = Chunks.nextItem(items, item)) {
             messages.batch().wrapChecked(items, item + Chunks.ITEM_HEADER_BYTES, Chunks.batchBytes(items, item));
             int matches = messages.choose(filter, reader);
@@ -42,7 +43,9 @@ final class Selector {
             if (matches < messages.batch().messages()) {
                 out = out != null ? out : allocator.buffer(item).writeBytes(items, 0, item);
                 if (matches > 0) {
+                    int plainEnd = out.writerIndex() + messages.chosenBytes();
                     writeSelection(items, item, out);
+                    savedBytes += Math.max(0, plainEnd - out.writerIndex());
                 }
             } else if (out != null) {
                 out.writeBytes(items, item, Chunks.nextItem(items, item) - item);

@@ -83,7 +83,7 @@ final class SelectionFrame {
         return !ended;
     }
 
-    /** A selection is not compressed, so the whole record may be smaller. A reader passes over what it does not want. */
+    /** A compressed record goes whole unless its selection is sure to be smaller. A reader passes over what it does not want. */
     private static int itemBytes(MessageSelector selector, int chosen, int length) {
         BatchReader batch = selector.batch();
         if (chosen == 0) {

@@ -3,7 +3,10 @@ package io.weft.kafka.fetch;
 import io.netty.buffer.ByteBuf;
 import io.weft.client.KafkaPartitions;
 import io.weft.client.MessageView;
+import io.weft.kafka.common.CompressedRecords;
+import io.weft.kafka.common.ProducedBatches;
 import io.weft.protocol.batch.BatchBuilder;
+import io.weft.protocol.batch.BatchReader;
 import io.weft.protocol.batch.Header;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -11,11 +14,14 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The selected messages of a range of positions, with keys, values and headers laid out as in Kafka's records, so that
- * serving one is a copy. One scan fills it. Once it is in the cache it never changes, and whoever reads it holds a
+ * serving one is a copy. A batch that was produced compressed is also kept in its producer's codec. One scan fills it. Once it is in the cache it never changes, and whoever reads it holds a
  * reference to its bytes.
  */
 final class Block {
@@ -28,6 +34,11 @@ final class Block {
     final Interests.Selection selection;
     private final Map<String, Integer> topicNumbers = new HashMap<>();
     private final List<String> topics = new ArrayList<>();
+    /** By their first rows. */
+    private final Map<Integer, CompressedRecords> compressed = new HashMap<>();
+
+    private long compressedBytes;
+    private @Nullable Begun begun;
     private int lastTopic;
     private int count;
     private long to;
@@ -37,6 +48,9 @@ final class Block {
     private int[] headerIndexes;
     private int[] ends;
     private long[] timestamps;
+
+    /** A batch that was produced compressed, and whose messages are being added. */
+    private record Begun(long position, long publisher, int firstRow, int count, CompressionType codec) {}
 
     Block(long from, Interests.Selection selection, ByteBuf bytes, int expectedMessages) {
         this.from = from;
@@ -49,6 +63,53 @@ final class Block {
         headerIndexes = new int[expectedMessages];
         ends = new int[expectedMessages];
         timestamps = new long[expectedMessages];
+    }
+
+    /** As {@link #add(MessageView)}, but a batch that was produced compressed is taken whole or not at all. */
+    boolean add(MessageView message, ProducedBatches produced) {
+        BatchReader batch = KafkaPartitions.batchBegunBy(message);
+        if (batch != null && isKeptCompressed(batch)) {
+            // No message grows by more than an eighth in Kafka's layout.
+            int mostBytes = batch.bodyBytes() + batch.bodyBytes() / 8;
+            if (count > 0 && mostBytes > bytes.writableBytes()) {
+                return false;
+            }
+            bytes.capacity(Math.max(bytes.capacity(), mostBytes));
+            CompressionType codec = CompressionType.forId(batch.kafkaCodec());
+            begun = new Begun(message.position(), batch.publisher(), count, batch.messages(), codec);
+        }
+        boolean added = add(message);
+        if (begun != null && to >= begun.position + begun.count) {
+            keepCompressed(begun, produced.at(begun.position, begun.publisher));
+            begun = null;
+        }
+        return added;
+    }
+
+    /** Any publisher can claim a codec for any batch. */
+    private boolean isKeptCompressed(BatchReader batch) {
+        return batch.kafkaCodec() > 0
+                && batch.kafkaCodec() <= CompressionType.ZSTD.id
+                && batch.topicCount() == 1
+                && selection.names(batch.topic(0), batch.partitioning(0))
+                && IntStream.range(1, batch.messages()).allMatch(i -> batch.partitioning(i) == batch.partitioning(0));
+    }
+
+    private void keepCompressed(Begun batch, @Nullable CompressedRecords asProduced) {
+        if (count == batch.firstRow + batch.count
+                && IntStream.range(batch.firstRow, count).allMatch(this::isReadable)) {
+            CompressedRecords records = asProduced != null && asProduced.count() == batch.count
+                    ? asProduced
+                    : Recompression.of(this, batch.firstRow, batch.count, batch.codec);
+            compressed.put(batch.firstRow, records);
+            compressedBytes += OBJECT_BYTES / 4 + records.bytes().length;
+        }
+    }
+
+    /** The batch that begins at a row, if that was produced compressed. Its rows have one partition and consecutive positions. */
+    @Nullable
+    CompressedRecords compressedAt(int row) {
+        return compressedBytes == 0 ? null : compressed.get(row);
     }
 
     /** Takes in a message, unless it is selected and does not fit. No selected one lies between it and the last. */
@@ -92,7 +153,7 @@ final class Block {
                 + message.valueLength()
                 + BatchBuilder.headerBytes(headers)
                 + 3 * MOST_VARINT_BYTES;
-        if (count > 0 && mostBytes > bytes.writableBytes()) {
+        if (count > 0 && begun == null && mostBytes > bytes.writableBytes()) {
             return false;
         }
         Varints.writeSized(bytes, key);
@@ -130,7 +191,7 @@ final class Block {
     }
 
     long memoryBytes() {
-        return OBJECT_BYTES + bytes.capacity() + 28L * ends.length + 64L * topics.size();
+        return OBJECT_BYTES + bytes.capacity() + compressedBytes + 28L * ends.length + 64L * topics.size();
     }
 
     List<String> topics() {

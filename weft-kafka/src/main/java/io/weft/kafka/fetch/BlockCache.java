@@ -1,6 +1,7 @@
 package io.weft.kafka.fetch;
 
 import io.weft.client.Weft;
+import io.weft.kafka.common.ProducedBatches;
 import io.weft.protocol.batch.Batches;
 import io.weft.protocol.memory.MemoryBudget;
 import io.weft.protocol.memory.MemoryShare;
@@ -34,6 +35,7 @@ public final class BlockCache {
     final Interests interests;
     final Searched searched;
 
+    private final ProducedBatches produced;
     private final Weft weft;
     private final long maxBytes;
     private final MemoryShare reads;
@@ -59,7 +61,9 @@ public final class BlockCache {
             List<? extends Loop> scanLoops,
             String nodeAddress,
             MemoryBudget memory,
-            long maxBytes) {
+            long maxBytes,
+            ProducedBatches produced) {
+        this.produced = produced;
         this.scanLoops = scanLoops;
         this.interests = new Interests(memory.share(MemoryUse.KAFKA_NOTES), 8, this::nowNs);
         this.searched = new Searched(memory.share(MemoryUse.KAFKA_NOTES), 8);
@@ -68,6 +72,10 @@ public final class BlockCache {
         long fitting = memory.share(MemoryUse.KAFKA_SCANS).limitBytes() / Batches.MAX_BYTES;
         this.maxScans = (int) Math.max(LEAST_SCANS, Math.min(MOST_SCANS, fitting));
         this.maxBytes = maxBytes;
+    }
+
+    public ProducedBatches produced() {
+        return produced;
     }
 
     /** Whether a scan waits for memory that an idle one may be holding. */

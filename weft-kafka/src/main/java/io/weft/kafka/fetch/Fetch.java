@@ -86,7 +86,7 @@ final class Fetch {
                 quickBytes,
                 context.unsent(),
                 leaderEpoch,
-                caller.clientId().contains(Gathering.POSITION_HEADER));
+                caller);
     }
 
     /** Returns a partition's part of the response, which {@link #run} fills in unless it has an error. */

@@ -6,8 +6,13 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.weft.kafka.common.Budget;
+import io.weft.kafka.common.Caller;
+import io.weft.kafka.common.CompressedRecords;
 import io.weft.kafka.offset.Extent;
+import io.weft.protocol.admin.SettingsMessages.SettingText;
 import io.weft.protocol.net.Principal;
+import io.weft.protocol.topic.Topic;
+import io.weft.protocol.topic.TopicSettings;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
@@ -19,6 +24,7 @@ import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.ByteUtils;
+import org.jspecify.annotations.Nullable;
 
 /** The record batches that one fetch has gathered for one partition. */
 final class Gathering extends Partition {
@@ -30,6 +36,9 @@ final class Gathering extends Partition {
     private static final int HEADER_BYTES = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
     private static final int OWN_HEADERS_BYTES = 64;
     private static final int FIRST_BUFFER_BYTES = 16 << 10;
+    private static final int FIRST_VERSION_WITH_ZSTD = 10;
+    private static final SettingText UNCOMPRESSED =
+            new SettingText(TopicSettings.KAFKA_PREFIX + "compression.type", "uncompressed");
     private static final int SMALL_RECORD_BYTES = 64 << 10;
 
     final PartitionData response;
@@ -37,6 +46,9 @@ final class Gathering extends Partition {
     private final int maxBytes;
     private final Room room;
     private ByteBuf out = Unpooled.EMPTY_BUFFER;
+    /** The open batch, if it has been written whole and its rows are being counted. */
+    private @Nullable CompressedRecords compressed;
+
     private int batchIndex;
     private int batchRecords;
     private long baseOffset;
@@ -59,19 +71,15 @@ final class Gathering extends Partition {
         final Budget budget;
         final int leaderEpoch;
         final boolean withPositions;
+        final boolean takesZstd;
         int takenBytes;
 
         /** Whether it has no record only because the lane had no memory for one. */
         boolean starved;
 
-        Room(
-                ByteBufAllocator allocator,
-                int maxBytes,
-                int quickBytes,
-                Budget budget,
-                int leaderEpoch,
-                boolean withPositions) {
-            this.withPositions = withPositions;
+        Room(ByteBufAllocator allocator, int maxBytes, int quickBytes, Budget budget, int leaderEpoch, Caller caller) {
+            this.withPositions = caller.clientId().contains(POSITION_HEADER);
+            this.takesZstd = caller.version() >= FIRST_VERSION_WITH_ZSTD;
             this.leaderEpoch = leaderEpoch;
             this.allocator = allocator;
             this.maxBytes = maxBytes;
@@ -104,8 +112,24 @@ final class Gathering extends Partition {
             response.setErrorCode((isEmpty() ? Errors.CORRUPT_MESSAGE : Errors.NONE).code());
             return false;
         }
+        if (compressed == null && !write(block, row, offset)) {
+            return false;
+        }
+        batchRecords++;
+        maxTimestamp = Math.max(maxTimestamp, block.timestamp(row));
+        nextOffset = offset + 1;
+        takenEnd = block.position(row) + 1;
+        if (compressed != null && batchRecords == compressed.count()) {
+            endBatch();
+        }
+        return true;
+    }
+
+    /** Writes a record, or the whole compressed batch that begins with it, if there is room. */
+    private boolean write(Block block, int row, long offset) {
+        CompressedRecords whole = wholeBatchAt(block, row, offset);
         int start = block.start(row);
-        int length = block.end(row) - start;
+        int length = whole != null ? whole.bytes().length : block.end(row) - start;
         if (room.takenBytes > 0 && (room.isFull(length) || (!isEmpty() && out.writerIndex() + length > maxBytes))) {
             return false;
         }
@@ -114,19 +138,39 @@ final class Gathering extends Partition {
             return false;
         }
         int before = out.writerIndex();
-        if (batchRecords == 0 || offset - baseOffset > Integer.MAX_VALUE) {
-            beginBatch(offset, Math.max(0, block.timestamp(row)));
+        if (whole != null || batchRecords == 0 || offset - baseOffset > Integer.MAX_VALUE) {
+            beginBatch(offset, whole != null ? whole.baseTimestamp() : Math.max(0, block.timestamp(row)));
         }
-        if (isWholeLog() || room.withPositions) {
+        if (whole != null) {
+            compressed = whole;
+            makeRoom(length).writeBytes(whole.bytes());
+        } else if (isWholeLog() || room.withPositions) {
             ByteBuf body = withOwnHeaders(block, row);
             writeRecord(offset, block.timestamp(row), body, 0, body.writerIndex());
         } else {
             writeRecord(offset, block.timestamp(row), block.bytes, start, length);
         }
-        takenEnd = block.position(row) + 1;
         room.takenBytes += out.writerIndex() - before;
         room.budget.take(out.writerIndex() - before);
         return true;
+    }
+
+    /** A compressed batch can go as it is only if all of it will be taken, at consecutive offsets, and nothing is added to its records. */
+    private @Nullable CompressedRecords wholeBatchAt(Block block, int row, long offset) {
+        CompressedRecords batch = block.compressedAt(row);
+        Topic own = extent.topic();
+        if (batch == null
+                || own == null
+                || room.withPositions
+                || own.settings().values().contains(UNCOMPRESSED)) {
+            return null;
+        }
+        long last = block.position(row) + batch.count() - 1;
+        long lastOffset = offset + batch.count() - 1;
+        boolean goesWhole = last < until
+                && own.partitionsAt(last) == own.partitionsAt(block.position(row))
+                && extent.numbering().offsetAt(last, lastOffset) == lastOffset;
+        return goesWhole && (batch.codec() != CompressionType.ZSTD || room.takesZstd) ? batch : null;
     }
 
     /** One past the last record taken, or the offset that was asked for. */
@@ -152,19 +196,14 @@ final class Gathering extends Partition {
     }
 
     private void writeRecord(long offset, long timestamp, ByteBuf body, int index, int length) {
-        long timestampDelta = timestamp - baseTimestamp;
-        int offsetDelta = (int) (offset - baseOffset);
-        Varints.write(out, 1 + ByteUtils.sizeOfVarlong(timestampDelta) + ByteUtils.sizeOfVarint(offsetDelta) + length);
-        out.writeByte(0);
-        Varints.write(out, timestampDelta);
-        Varints.write(out, offsetDelta);
-        if (length > out.maxFastWritableBytes()) {
-            out.ensureWritable(Math.max(length, Math.min(out.capacity() * 3, maxBytes - out.writerIndex())));
-        }
-        out.writeBytes(body, index, length);
-        batchRecords++;
-        maxTimestamp = Math.max(maxTimestamp, timestamp);
-        nextOffset = offset + 1;
+        Varints.writeRecordPrefix(out, timestamp - baseTimestamp, (int) (offset - baseOffset), length);
+        makeRoom(length).writeBytes(body, index, length);
+    }
+
+    private ByteBuf makeRoom(int length) {
+        return length <= out.maxFastWritableBytes()
+                ? out
+                : out.ensureWritable(Math.max(length, Math.min(out.capacity() * 3, maxBytes - out.writerIndex())));
     }
 
     private ByteBuf withOwnHeaders(Block block, int row) {
@@ -210,7 +249,7 @@ final class Gathering extends Partition {
                 (int) (nextOffset - 1 - baseOffset),
                 bytes,
                 RecordBatch.MAGIC_VALUE_V2,
-                CompressionType.NONE,
+                compressed == null ? CompressionType.NONE : compressed.codec(),
                 TimestampType.CREATE_TIME,
                 baseTimestamp,
                 maxTimestamp,
@@ -222,6 +261,7 @@ final class Gathering extends Partition {
                 false,
                 room.leaderEpoch,
                 batchRecords);
+        compressed = null;
         batchRecords = 0;
     }
 }

@@ -58,8 +58,13 @@ final class Interests {
     /** Which messages a block keeps. It never changes. */
     record Selection(long version, int epoch, boolean everything, Map<String, boolean[]> partitions) {
         boolean has(String topic, int partitioning) {
+            return everything || names(topic, partitioning);
+        }
+
+        /** Whether the partition is fetched for itself, and not only as a part of the whole log. */
+        boolean names(String topic, int partitioning) {
             boolean[] wanted = partitions.get(topic);
-            return everything || (wanted != null && wanted[partitioning % wanted.length]);
+            return wanted != null && wanted[partitioning % wanted.length];
         }
     }
 

@@ -119,7 +119,7 @@ final class Scan {
         try {
             long before = reader.position();
             int count = reader.poll(Duration.ZERO, message -> {
-                if (!filling.add(message)) {
+                if (!filling.add(message, cache.produced())) {
                     throw FULL;
                 }
                 filter.onMessage(

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
+import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
 
 /** The zigzag varints of Kafka's records, written straight into Netty's buffers. */
@@ -16,6 +17,14 @@ final class Varints {
             out.writeByte((int) rest | 0x80);
         }
         out.writeByte((int) rest);
+    }
+
+    /** What comes before a record's key, value and headers, which have that length. */
+    static void writeRecordPrefix(ByteBuf out, long timestampDelta, int offsetDelta, int length) {
+        write(out, 1 + ByteUtils.sizeOfVarlong(timestampDelta) + ByteUtils.sizeOfVarint(offsetDelta) + length);
+        out.writeByte(0);
+        write(out, timestampDelta);
+        write(out, offsetDelta);
     }
 
     static void writeSized(ByteBuf out, @Nullable ByteBuffer bytes) {

@@ -1,5 +1,6 @@
 package io.weft.kafka.produce;
 
+import io.weft.kafka.common.CompressedRecords;
 import io.weft.kafka.topic.Discovery;
 import java.nio.ByteBuffer;
 import java.util.Optional;
@@ -10,6 +11,7 @@ import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceRespo
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /** One partition's record batch in a produce request, whose bytes stay valid until it is answered. */
@@ -48,6 +50,9 @@ final class Append {
 
     /** Whether the partition's batch before it, on this connection, was refused for the moment and never queued. */
     boolean followsRefusal;
+
+    /** Once it is unpacked: whether its records number themselves as a consumer needs. */
+    boolean countsFromZero;
 
     /** Checks the header and the checksum, or throws one of Kafka's exceptions. */
     Append(
@@ -94,6 +99,14 @@ final class Append {
 
     int count() {
         return batch.countOrNull();
+    }
+
+    /** A copy of its records, if they are compressed and consumers can be given them as they are. */
+    @Nullable
+    CompressedRecords compressed() {
+        return countsFromZero && batch.isCompressed() && batch.baseTimestamp() >= 0
+                ? new CompressedRecords(batch.compressionType(), count(), batch.baseTimestamp(), Utils.toArray(records))
+                : null;
     }
 
     /** The term of its stream's name: the producer's epoch, counted from 1. */

@@ -9,6 +9,7 @@ import io.weft.client.MessageBatch;
 import io.weft.client.PublishException;
 import io.weft.client.Publisher;
 import io.weft.client.PublisherBuilder;
+import io.weft.kafka.common.CompressedRecords;
 import io.weft.kafka.common.Futures;
 import io.weft.protocol.admin.AccessMessages;
 import io.weft.protocol.batch.Batches;
@@ -122,10 +123,16 @@ abstract class AppendQueue {
             batch = context.unpacker()
                     .unpack(append, current, context.shared().get().maxBatchBytes());
         } catch (KafkaException e) {
+            if (append.batch.isCompressed()) {
+                // It may have expanded to the limit. A request with thousands of those must not keep the loop to
+                // itself.
+                context.unanswered().take(Batches.MAX_BYTES);
+                context.loop().schedule(0, () -> context.unanswered().giveBack(Batches.MAX_BYTES));
+            }
             append.fail(Errors.forException(e), e.getMessage());
             return true;
         }
-        Flight flight = new Flight(append, next, batch.bytes());
+        Flight flight = new Flight(append, current.id(), next, batch.bytes());
         next += append.count();
         inFlight++;
         context.unanswered().take(flight.bytes);
@@ -189,17 +196,23 @@ abstract class AppendQueue {
     /** A batch that waits for its outcome. */
     private final class Flight implements BatchCallback {
         private final Append append;
+        private final long publisherId;
         private final long sequence;
         private final int bytes;
 
-        Flight(Append append, long sequence, int bytes) {
+        Flight(Append append, long publisherId, long sequence, int bytes) {
             this.append = append;
+            this.publisherId = publisherId;
             this.sequence = sequence;
             this.bytes = bytes;
         }
 
         @Override
         public void onOrdered(long firstPosition, int messages) {
+            CompressedRecords compressed = append.compressed();
+            if (compressed != null) {
+                context.produced().onOrdered(firstPosition, publisherId, compressed);
+            }
             land();
             AppendQueue.this.onOrdered(sequence, messages, firstPosition);
             append.succeed(firstPosition);

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 record KafkaRecord(
         long timestampDeltaMs,
+        int offsetDelta,
         @Nullable ByteBuffer key,
         @Nullable ByteBuffer value,
         List<Header> headers) {
@@ -29,8 +30,8 @@ record KafkaRecord(
             ByteBuffer in = required(sized(records));
             in.get(); // Attributes, of which there are none.
             long timestampDeltaMs = ByteUtils.readVarlong(in);
-            ByteUtils.readVarint(in); // The offset's delta.
-            KafkaRecord record = new KafkaRecord(timestampDeltaMs, sized(in), sized(in), headers(in));
+            int offsetDelta = ByteUtils.readVarint(in);
+            KafkaRecord record = new KafkaRecord(timestampDeltaMs, offsetDelta, sized(in), sized(in), headers(in));
             if (in.hasRemaining()) {
                 throw new IllegalArgumentException("it is shorter than it says");
             }

@@ -4,6 +4,7 @@ import io.weft.client.Weft;
 import io.weft.kafka.common.Budget;
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.Listeners;
+import io.weft.kafka.common.ProducedBatches;
 import io.weft.kafka.common.Quirks;
 import io.weft.kafka.common.SharedSettings;
 import io.weft.kafka.offset.StoredBatches;
@@ -63,6 +64,7 @@ public final class Producer {
             Listeners listeners,
             TopicTable topics,
             Unpacker unpacker,
+            ProducedBatches produced,
             Budget unanswered,
             BusyProducers busy,
             OpenQueues open,

@@ -27,7 +27,7 @@ import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.xerial.snappy.Snappy;
 import org.xerial.snappy.SnappyError;
 
-/** Turns Kafka's record batches into Weft's, for one loop. However well a batch is compressed, it expands only so far. */
+/** Turns Kafka's record batches into Weft's, for one loop. One that came compressed is compressed again, in a way that all of Weft's readers know. However well a batch is compressed, it expands only so far. */
 public final class Unpacker {
     /** Starts the framing that Java's clients put around Snappy's blocks. Others send one bare block. */
     private static final long SNAPPY_MAGIC = 0x82534E4150505900L;
@@ -77,9 +77,13 @@ public final class Unpacker {
         pins = pins.partitions == append.partitions ? pins : new Pins(append.partitions);
         keylessHash += 0x9E3779B9;
         try {
+            append.countsFromZero = true;
             for (int i = 0; i < append.count(); i++) {
-                add(batch, append, KafkaRecord.read(records));
+                KafkaRecord record = KafkaRecord.read(records);
+                append.countsFromZero &= record.offsetDelta() == i;
+                add(batch, append, record);
             }
+            KafkaPartitions.setCodec(batch, append.batch.compressionType().id);
             if (records.hasRemaining()) {
                 throw new InvalidRecordException("the batch has more records than it says");
             } else if (batch.bytes() > maxBytes) {

@@ -49,7 +49,7 @@ final class TopicConfigs {
 
     /**
      * Each with the values that Kafka takes, all of which hold: every batch is synced, and nothing is kept in Kafka's kind
-     * of file. Clients read any compression, so they cannot tell that there is none.
+     * of file. Consumers get the producer's codec, unless {@code compression.type} is {@code uncompressed}.
      */
     private static final Map<String, String> WITHOUT_EFFECT = withoutEffect();
 
@@ -156,7 +156,7 @@ final class TopicConfigs {
     /** What holds for a topic that has no settings. Metadata shows one replica, so no more must be in sync. */
     static SortedMap<String, String> defaults(SharedSettings cluster) {
         SortedMap<String, String> configs = new TreeMap<>(FIXED);
-        configs.put("compression.type", "uncompressed");
+        configs.put("compression.type", "producer");
         configs.put("unclean.leader.election.enable", "false");
         configs.put(IN_SYNC, "1");
         configs.put(CLEANUP_POLICY, "delete");

@@ -2,7 +2,9 @@ package io.weft.kafka.fetch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.kafka.common.ProducedBatches;
 import io.weft.protocol.memory.MemoryBudget;
+import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.netty.Credentials;
 import io.weft.protocol.net.netty.Transport;
@@ -35,7 +37,8 @@ class ScanTest {
                     List.of(transport.newLoop("kafka-scan")),
                     "127.0.0.1:0",
                     MemoryBudget.unlimited(),
-                    1 << 20);
+                    1 << 20,
+                    new ProducedBatches(MemoryBudget.unlimited().share(MemoryUse.KAFKA_NOTES), 1, () -> 0));
             exhausted.set(true);
 
             for (int attempt = 1; attempt <= 2; attempt++) {

@@ -9,6 +9,7 @@ import io.netty.buffer.UnpooledHeapByteBuf;
 import io.weft.protocol.record.Records;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,8 @@ public final class BatchBuilder {
     private int messages;
     private int tableBytes;
     private int lastTopic;
-    private boolean hasPins;
+    private @Nullable BitSet pins;
+    private int kafkaCodec;
     private boolean finished;
 
     /** The buffer grows if it must, which copies it, so a good guess of the size saves time. */
@@ -106,6 +108,10 @@ public final class BatchBuilder {
         if (row == rows.length) {
             rows = Arrays.copyOf(rows, row * 4);
         }
+        if (pinned || pins != null) {
+            pins = pins == null ? new BitSet() : pins;
+            pins.set(messages, pinned);
+        }
         int start = out.writerIndex();
         int end = start;
         try {
@@ -126,21 +132,29 @@ public final class BatchBuilder {
         rows[row + 1] = routing;
         rows[row + 2] = end - Batches.HEADER_BYTES;
         lastTopic = topicNumber;
-        hasPins |= pinned;
         tableBytes = newTableBytes;
         messages++;
     }
 
+    /** Has it compressed, and notes Kafka's number for the codec in which it was produced. */
+    public void setKafkaCodec(int codec) {
+        kafkaCodec = codec;
+    }
+
     /**
-     * Hands over the batch, yet to be {@link Batches#stamp stamped}. Bodies that do not shrink, or have a pin, stay uncompressed.
+     * Hands over the batch, yet to be {@link Batches#stamp stamped}. Bodies that do not shrink stay uncompressed.
      * A caller that has failed to take it over may call this again.
      */
     public ByteBuf finish(Compression compression) {
+        return finish(compression, Preamble.FORMAT);
+    }
+
+    /** The same for a cluster that may use no later format than this. */
+    public ByteBuf finish(Compression compression, int format) {
         if (finished) {
             return out;
         }
-        Compression used =
-                compression != Compression.NONE && !hasPins && compress(compression) ? compression : Compression.NONE;
+        Compression used = compress(compression, format >= Preamble.FORMAT);
         Batches.setHeader(out, 0, used.ordinal(), topics.size(), messages, out.writerIndex() - Batches.HEADER_BYTES);
         for (int row = 0; row < messages * ROW_INTS; row += ROW_INTS) {
             out.writeShort(rows[row]).writeInt(rows[row + 1]);
@@ -162,20 +176,12 @@ public final class BatchBuilder {
         out.release();
     }
 
-    private boolean compress(Compression compression) {
-        byte[] packed;
-        int length;
-        try {
-            byte[] plain = ByteBufUtil.getBytes(out, Batches.HEADER_BYTES, out.writerIndex() - Batches.HEADER_BYTES);
-            packed = new byte[plain.length];
-            length = compression.compress(plain, packed);
-        } catch (OutOfMemoryError e) {
-            return false; // The messages have been accepted, and are as good uncompressed.
+    private Compression compress(Compression compression, boolean withPreamble) {
+        if (kafkaCodec == 0 && (compression == Compression.NONE || pins == null)) {
+            return compression == Compression.NONE ? compression : compression.pack(out, Batches.HEADER_BYTES, null);
         }
-        if (length >= 0) {
-            out.writerIndex(Batches.HEADER_BYTES).writeBytes(packed, 0, length);
-        }
-        return length >= 0;
+        Preamble preamble = new Preamble(kafkaCodec, pins == null ? new BitSet() : pins, messages);
+        return withPreamble ? compression.pack(out, Batches.HEADER_BYTES, preamble) : Compression.NONE;
     }
 
     /** A topic that the batch lacks would get the next number. */

@@ -9,6 +9,7 @@ import io.netty.buffer.Unpooled;
 import io.weft.protocol.record.Records;
 import io.weft.protocol.wire.MalformedException;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 public final class BatchReader {
     private static final Compression[] COMPRESSIONS = Compression.values();
     private static final int NAME_BITS = 10;
+    /** Less fits in one packet anyway. */
+    private static final int LEAST_COMPRESSED_SELECTION_BYTES = 1 << 10;
 
     private final Records checksums = new Records();
     private final Body body = new Body();
@@ -36,6 +39,7 @@ public final class BatchReader {
     private int messages;
     private int rowsIndex;
     private int rowBytes;
+    private int preambleBytes;
     private @Nullable ByteBuf expanded;
 
     /** Looks at {@code length} bytes from an index, or throws {@link MalformedException}. */
@@ -68,6 +72,9 @@ public final class BatchReader {
                 storedBytes >= 0 && storedBytes <= length - Batches.HEADER_BYTES - messages * rowBytes,
                 "truncated batch");
         rowsIndex = at + Batches.HEADER_BYTES + storedBytes;
+        preambleBytes = compression() == Compression.ZSTD
+                ? Preamble.bytesAt(buffer, at + Batches.HEADER_BYTES, storedBytes)
+                : 0;
         readTopics(rowsIndex + messages * rowBytes, at + length);
         return this;
     }
@@ -86,6 +93,11 @@ public final class BatchReader {
 
     public Compression compression() {
         return COMPRESSIONS[flags & ~Batches.SELECTION];
+    }
+
+    /** Kafka's number for the codec in which it was produced, or 0. Its sender may have made it up. */
+    public int kafkaCodec() {
+        return preambleBytes == 0 ? 0 : Preamble.codec(bytes, index + Batches.HEADER_BYTES);
     }
 
     /** Whether this came from {@link #copySelected}. */
@@ -128,12 +140,19 @@ public final class BatchReader {
         return Batches.partitioning(routing(message), isPinned(message));
     }
 
+    /** It expands nothing. */
     public boolean isPinned(int message) {
+        return compression() == Compression.NONE
+                ? hasPaddedKey(message)
+                : preambleBytes > 0 && Preamble.isPinned(bytes, index + Batches.HEADER_BYTES, preambleBytes, message);
+    }
+
+    private boolean hasPaddedKey(int message) {
         int keyAt = bodyStart(message) + Long.BYTES;
-        if (compression() != Compression.NONE || keyAt + Integer.BYTES > bodyEnd(message)) {
+        if (keyAt + Integer.BYTES > bodyEnd(message)) {
             return false;
         }
-        int length = bytes.getInt(bodiesIndex() + keyAt);
+        int length = bodies().getInt(bodiesIndex() + keyAt);
         return (length & Batches.PADDING_MASK) == Batches.PADDING
                 || (length & Batches.SHORT_PADDING_MASK) == Batches.SHORT_PADDING;
     }
@@ -191,10 +210,12 @@ public final class BatchReader {
         return checksum(message) == bytes.getInt(row(message) + 10);
     }
 
-    /** Whether every body can be read. It keeps nothing that it has expanded. */
+    /** Whether every body can be read, and is pinned as the preamble says. It keeps nothing that it has expanded. */
     public boolean areReadable() {
         int message = 0;
-        while (message < messages && body(message).isReadable()) {
+        while (message < messages
+                && body(message).isReadable()
+                && (compression() == Compression.NONE || isPinned(message) == hasPaddedKey(message))) {
             message++;
         }
         expanded = null;
@@ -223,8 +244,8 @@ public final class BatchReader {
     }
 
     /**
-     * Appends a selection of the wanted messages, uncompressed and naming only their topics, and returns how many there
-     * are. With none it writes nothing. The sender's checksums are kept.
+     * Appends a selection of the wanted messages, naming only their topics, and returns how many there
+     * are. With none it writes nothing. The sender's checksums are kept. It is compressed if the batch is, unless it is small.
      */
     public int copySelected(IntPredicate wanted, ByteBuf out) {
         int[] chosen = null;
@@ -262,6 +283,8 @@ public final class BatchReader {
             int from = bodyStart(chosen[i]);
             out.writeBytes(bodies(), bodiesIndex() + from, bodyEnd(chosen[i]) - from);
         }
+        Compression stored = compressSelected(chosen, count, out, start + Batches.HEADER_BYTES);
+        int storedBytes = out.writerIndex() - start - Batches.HEADER_BYTES;
         int[] newNumbers = new int[topicCount];
         String[] used = new String[topicCount];
         int usedCount = 0;
@@ -280,8 +303,19 @@ public final class BatchReader {
         for (int i = 0; i < usedCount; i++) {
             ByteBufUtil.writeAscii(out.writeByte(used[i].length()), used[i]);
         }
-        Batches.setHeader(out, start, Batches.SELECTION, usedCount, count, end);
+        Batches.setHeader(out, start, Batches.SELECTION | stored.ordinal(), usedCount, count, storedBytes);
         Batches.stamp(out, start, publisher(), firstSequence());
+    }
+
+    private Compression compressSelected(int[] chosen, int count, ByteBuf out, int bodiesAt) {
+        if (compression() == Compression.NONE || out.writerIndex() - bodiesAt < LEAST_COMPRESSED_SELECTION_BYTES) {
+            return Compression.NONE;
+        }
+        BitSet pins = new BitSet();
+        for (int i = 0; i < count; i++) {
+            pins.set(i, isPinned(chosen[i]));
+        }
+        return compression().pack(out, bodiesAt, pins.isEmpty() ? null : new Preamble(0, pins, count));
     }
 
     private ByteBuf bodies() {

@@ -18,7 +18,7 @@ import io.netty.buffer.ByteBuf;
  * ends with the message's place in the original (4).
  *
  * <p>From format 3 on, a message is <i>pinned</i> if its key's length, even a null's, is padded to four bytes, which readers of every release
- * pass over. Its routing number is then its Kafka partition, above the eight bits of its slot. Its batch is not compressed.
+ * pass over. Its routing number is then its Kafka partition, above the eight bits of its slot. A compressed batch also lists its pins in a {@link Preamble}.
  * From format 4 on the bits above those twenty may be set, so that the number's remainder is the partition too. The length is then
  * padded to three bytes. Release 0.3 does not take that for a pin, and goes by the remainder.
  */

@@ -3,11 +3,14 @@ package io.weft.protocol.batch;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
+import org.jspecify.annotations.Nullable;
 
 /** How a batch's bodies are stored. The ordinal is in the format, so new kinds go last. */
 public enum Compression {
@@ -35,6 +38,33 @@ public enum Compression {
                             + " programs may run, or choose another compression",
                     e);
         }
+    }
+
+    /**
+     * Compresses the bodies that a buffer has from an index on, in place, unless they do not shrink. Returns how they are now stored.
+     *
+     * @param preamble only {@link #ZSTD} has room for one, and is then used in place of this
+     */
+    Compression pack(ByteBuf out, int index, @Nullable Preamble preamble) {
+        Compression used = preamble == null ? this : ZSTD;
+        int plainBytes = out.writerIndex() - index;
+        byte[] packed;
+        int length;
+        try {
+            packed = new byte[Math.max(0, plainBytes - (preamble == null ? 0 : preamble.bytes()))];
+            length = used.compress(ByteBufUtil.getBytes(out, index, plainBytes), packed);
+        } catch (OutOfMemoryError | LinkageError e) {
+            return NONE; // The messages have been accepted, and are as good uncompressed.
+        }
+        if (length < 0) {
+            return NONE;
+        }
+        out.writerIndex(index);
+        if (preamble != null) {
+            preamble.write(out);
+        }
+        out.writeBytes(packed, 0, length);
+        return used;
     }
 
     /** Returns the compressed length, or -1 if the result does not fit. */

@@ -130,8 +130,8 @@ final class KafkaCluster implements AutoCloseable {
                     URI.create("http://" + node.address() + "/metrics").toURL().openStream()) {
                 sum += new String(in.readAllBytes(), UTF_8)
                         .lines()
-                        .filter(line -> line.startsWith(name + " "))
-                        .mapToDouble(line -> Double.parseDouble(line.substring(name.length())))
+                        .filter(line -> line.startsWith(name + " ") || line.startsWith(name + "{"))
+                        .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
                         .sum();
             }
         }

@@ -12,6 +12,7 @@ import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.Futures;
 import io.weft.kafka.common.LeaderEpochs;
 import io.weft.kafka.common.Listeners;
+import io.weft.kafka.common.ProducedBatches;
 import io.weft.kafka.common.SharedSettings;
 import io.weft.kafka.common.Software;
 import io.weft.kafka.fetch.BlockCache;
@@ -89,7 +90,13 @@ final class SimFetching {
                 weft.log(),
                 new Extents(loop, weft.log(), topics, epochs),
                 topics,
-                new BlockCache(List.of(loop), List.of(host.newLoop("kafka-scan")), address, host.memory(), 64 << 10),
+                new BlockCache(
+                        List.of(loop),
+                        List.of(host.newLoop("kafka-scan")),
+                        address,
+                        host.memory(),
+                        64 << 10,
+                        new ProducedBatches(share, 8, () -> 0)),
                 new Budget(loop, share, 8),
                 new Budget(loop, share, 8),
                 new Budget(loop, share, 8),

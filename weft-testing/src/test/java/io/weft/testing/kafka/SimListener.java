@@ -9,6 +9,7 @@ import io.weft.kafka.common.Budget;
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.Futures;
 import io.weft.kafka.common.Listeners;
+import io.weft.kafka.common.ProducedBatches;
 import io.weft.kafka.common.SharedSettings;
 import io.weft.kafka.common.Software;
 import io.weft.kafka.produce.BusyProducers;
@@ -62,6 +63,7 @@ final class SimListener {
                 listeners,
                 new TopicTable(loop, weft, node),
                 new Unpacker(cluster.node(node)::format),
+                new ProducedBatches(share, 8, () -> 0),
                 new Budget(loop, share, 1),
                 new BusyProducers(weft),
                 new OpenQueues(share, 1 << 20),

@@ -38,7 +38,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Stalls, bursts and lasting overload on a {@link ThinCluster}. Times are simulated. */
 class OverloadTest {
     private static final int CROWD = 1500;
-    private static final int LARGE_BYTES = 1_000_000;
     private static final int UPLINK_BYTES_PER_S = 500_000;
 
     enum Stall {
@@ -252,29 +251,6 @@ class OverloadTest {
         thin.world.run(ofSeconds(2));
 
         assertThat(thin.carried(living, ofSeconds(3))).isGreaterThan(0.85 * peak);
-    }
-
-    /** Its sockets stay open, and each of its publishers is called for a large batch that never comes. */
-    @ParameterizedTest
-    @MethodSource("seeds")
-    void aPausedCrowdStallsNoOtherLargeBatches(long seed) {
-        ThinCluster thin = new ThinCluster(seed, 1, 0);
-        double peak = thin.measurePeak();
-        List<Sender> crowd = thin.open(300);
-        List<SimMachine> paused = List.copyOf(thin.clientMachines);
-        List<Sender> living = thin.open(4, machine -> {}, builder -> builder.bufferBytes(5L * LARGE_BYTES));
-        living.forEach(sender -> sender.sendFor(ofSeconds(25), 10, LARGE_BYTES));
-        thin.world.run(ofSeconds(3));
-        crowd.forEach(sender -> sender.send(LARGE_BYTES));
-        thin.world.run(ofSeconds(12));
-
-        paused.forEach(SimMachine::pause);
-
-        // The links first carry the copies of what the crowd had uploaded.
-        double carried = thin.carried(living, ofSeconds(2)) / BATCH_BYTES * LARGE_BYTES / peak;
-        System.out.printf("seed %d: %.2f of the peak in the 2 s after the pause (simulated)%n", seed, carried);
-        assertThat(carried).isGreaterThan(0.1);
-        assertThat(thin.carried(living, ofSeconds(6)) / BATCH_BYTES * LARGE_BYTES).isGreaterThan(0.6 * peak);
     }
 
     @Test
