@@ -1,5 +1,6 @@
 package io.weft.core.root;
 
+import org.jspecify.annotations.Nullable;
 import io.weft.core.membership.NodeAgent;
 import io.weft.core.view.ViewChange;
 import io.weft.protocol.net.Loop;
@@ -9,16 +10,21 @@ import java.util.List;
 /**
  * Hands the view's changes from the voter to its node's agent, which spreads them. A lone change goes at once. In a large
  * cluster, where changes come faster, they go in larger lots, so that the number of messages in the tree stays level.
+ *
+ * <p>Each lot wakes every loop of every node. Most changes of a busy log only end segments, for which no message waits, so
+ * those wait for company.
  */
 final class ViewFeed {
     private static final long GAP_FOR_EACH_MEMBER_NS = 25_000;
+    private static final long UNHURRIED_GAP_NS = 50_000_000;
 
     private final Loop loop;
     private final RootState state;
     private final NodeAgent agent;
     private final List<ViewChange> waiting = new ArrayList<>();
     private long lastSentNs;
-    private boolean due;
+    private Loop.@Nullable Timer timer;
+    private boolean hurried;
 
     ViewFeed(Loop loop, RootState state, NodeAgent agent) {
         this.loop = loop;
@@ -33,20 +39,31 @@ final class ViewFeed {
             waiting.clear();
         }
         waiting.addAll(changes);
-        if (due) {
+        boolean urgent = changes.isEmpty() || !changes.stream().allMatch(ViewFeed::endsSegment);
+        if (hurried || (timer != null && !urgent)) {
             return;
+        } else if (timer != null) {
+            timer.cancel();
         }
-        due = true;
-        long waitNs = lastSentNs + state.view().members().size() * GAP_FOR_EACH_MEMBER_NS - loop.nowNs();
+        hurried = urgent;
+        long gapNs = state.view().members().size() * GAP_FOR_EACH_MEMBER_NS + (urgent ? 0 : UNHURRIED_GAP_NS);
+        long waitNs = lastSentNs + gapNs - loop.nowNs();
         if (waitNs > 0) {
-            loop.schedule(waitNs, this::send);
+            timer = loop.schedule(waitNs, this::send);
         } else {
+            hurried = true;
             loop.afterTurn(this::send);
         }
     }
 
+    private static boolean endsSegment(ViewChange change) {
+        return change instanceof ViewChange.SegmentClosed
+                || (change instanceof ViewChange.SegmentSet set && set.segment().closing());
+    }
+
     private void send() {
-        due = false;
+        timer = null;
+        hurried = false;
         lastSentNs = loop.nowNs();
         agent.onApplied(List.copyOf(waiting), state.view());
         waiting.clear();
