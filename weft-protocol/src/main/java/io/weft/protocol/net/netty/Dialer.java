@@ -80,6 +80,7 @@ final class Dialer {
     }
 
     private static void connect(Channel channel, SocketConnection connection, InetSocketAddress address) {
+        Sockets.tuneFor(channel, address);
         channel.connect(address).addListener(connected -> {
             if (!connected.isSuccess()) {
                 connection.fail(connected.cause());

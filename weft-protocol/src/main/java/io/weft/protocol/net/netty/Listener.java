@@ -69,6 +69,7 @@ public final class Listener {
         this.options = options;
         loop = transport.newLoop("accept");
         lobby = new Lobby(loop, socket, options.clients());
+        Sockets.tuneFor(socket, options.bind());
         socket.pipeline().addLast(new Acceptor());
         loop.eventLoop().register(socket).syncUninterruptibly();
         ChannelFuture bound = socket.bind(options.bind()).awaitUninterruptibly();

@@ -1,5 +1,14 @@
 package io.weft.protocol.net.netty;
 
+import org.jspecify.annotations.Nullable;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import io.netty.channel.ChannelException;
+import io.netty.channel.unix.RawUnixChannelOption;
+import java.nio.charset.StandardCharsets;
+import java.nio.ByteBuffer;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelOption;
@@ -30,6 +39,10 @@ public final class Sockets {
     private static final int KEEPALIVE_SECONDS = 10;
     private static final int KEEPALIVE_IDLE_SECONDS = 60;
 
+    private static final Logger LOG = LoggerFactory.getLogger(Sockets.class);
+    private static final byte[] RENO = "reno".getBytes(StandardCharsets.US_ASCII);
+    private static final ChannelOption<ByteBuffer> TCP_CONGESTION = new RawUnixChannelOption("TCP_CONGESTION", 6, 13, RENO.length);
+
     private Sockets() {}
 
     public static boolean usesEpoll() {
@@ -59,6 +72,20 @@ public final class Sockets {
         if (EPOLL) {
             config.setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
             config.setOption(EpollChannelOption.TCP_KEEPINTVL, KEEPALIVE_SECONDS);
+        }
+    }
+
+    /**
+     * The loopback device has no congestion to control, and an algorithm that paces, such as BBR, only adds timers and delay
+     * there. Every kernel lets any user choose Reno. Other sockets keep the operator's choice. Accepted ones inherit it.
+     */
+    static void tuneFor(Channel channel, @Nullable SocketAddress address) {
+        if (EPOLL && address instanceof InetSocketAddress inet && !inet.isUnresolved() && inet.getAddress().isLoopbackAddress()) {
+            try {
+                channel.config().setOption(TCP_CONGESTION, ByteBuffer.wrap(RENO));
+            } catch (ChannelException e) {
+                LOG.debug("The socket keeps its congestion control: {}", e.toString());
+            }
         }
     }
 
