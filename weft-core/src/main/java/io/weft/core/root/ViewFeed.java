@@ -1,11 +1,11 @@
 package io.weft.core.root;
 
-import org.jspecify.annotations.Nullable;
 import io.weft.core.membership.NodeAgent;
 import io.weft.core.view.ViewChange;
 import io.weft.protocol.net.Loop;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hands the view's changes from the voter to its node's agent, which spreads them. A lone change goes at once. In a large

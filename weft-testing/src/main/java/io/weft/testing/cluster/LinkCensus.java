@@ -96,7 +96,8 @@ public final class LinkCensus implements Runnable {
                 kind,
                 senders.values().stream().reduce(Sent.NOTHING, Sent::plus).over(time),
                 senders.getOrDefault(leader, Sent.NOTHING).over(time),
-                Collections.max(senders.values(), Comparator.comparingLong(Sent::bytes)).over(time)));
+                Collections.max(senders.values(), Comparator.comparingLong(Sent::bytes))
+                        .over(time)));
         System.out.printf(
                 "%d acknowledged a second, p50 %.1f ms, p99 %.1f ms%n",
                 waitsNs.size() * 1000L / time.toMillis(),
@@ -113,7 +114,10 @@ public final class LinkCensus implements Runnable {
         world.network().setDelay(ofMillis(1));
         cluster.start();
         for (int i = 0; i < readerCount; i++) {
-            readers.add(cluster.await(cluster.client("reader" + i).reader().topics("topic-" + i % topics).openAsync()));
+            readers.add(cluster.await(cluster.client("reader" + i)
+                    .reader()
+                    .topics("topic-" + i % topics)
+                    .openAsync()));
         }
         for (int i = 0; i < clients; i++) {
             Weft client = cluster.client("writer" + i);
@@ -143,7 +147,8 @@ public final class LinkCensus implements Runnable {
 
     private SimNetwork.Verdict count(SimNetwork.Frame frame) {
         if (frame.from() != frame.to()) {
-            Long beforeNs = lastSentNs.put(new Route(frame.from(), frame.to(), frame.service(), frame.type()), world.nowNs());
+            Long beforeNs =
+                    lastSentNs.put(new Route(frame.from(), frame.to(), frame.service(), frame.type()), world.nowNs());
             Sent sent = new Sent(
                     Connection.HEADER_BYTES + frame.body().readableBytes(),
                     beforeNs != null && beforeNs == world.nowNs() ? 0 : 1);

@@ -21,11 +21,25 @@ final class Checksums {
     private final CRC32C crc = new CRC32C();
     private final ByteBuf trailer = Unpooled.unreleasableBuffer(Unpooled.buffer(TRAILER_BYTES));
 
+    private final ByteBuf announcement = Unpooled.unreleasableBuffer(Unpooled.buffer(0));
+
     /** Nothing may come before a HELLO. Nothing follows a GOODBYE, so no later frame can be taken for its rest. */
     static boolean needsAnnouncing(int typeCode, int length) {
         return length > UNANNOUNCED_BYTES
                 && typeCode != FrameType.HELLO.ordinal()
                 && typeCode != FrameType.GOODBYE.ordinal();
+    }
+
+    /** The whole frame that announces a length. It is good until the next call. */
+    ByteBuf announcement(int length) {
+        Frames.sealForTrailer(
+                announcement
+                        .clear()
+                        .writeInt(0)
+                        .writeByte(FrameType.LENGTH.ordinal())
+                        .writeInt(length),
+                0);
+        return announcement.writeBytes(trailer(announcement, Unpooled.EMPTY_BUFFER, 0));
     }
 
     /** For a frame with its header, a tail, and so many bytes of a file. It is good until the next call. */

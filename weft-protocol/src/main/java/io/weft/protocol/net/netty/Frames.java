@@ -22,7 +22,7 @@ final class Frames {
 
     static ByteBuf start(FrameType type, int expectedBodyBytes) {
         return Transport.ALLOCATOR
-                .directBuffer(HEADER_BYTES + expectedBodyBytes)
+                .directBuffer(HEADER_BYTES + expectedBodyBytes + Checksums.TRAILER_BYTES)
                 .writeInt(0)
                 .writeByte(type.ordinal());
     }

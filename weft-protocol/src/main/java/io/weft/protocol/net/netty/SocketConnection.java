@@ -101,7 +101,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     @Override
     public void send(ByteBuf frame, ByteBuf tail) {
         ByteBuf trailer = seal(frame, tail, 0);
-        writer.write(frame);
+        writer.writeFrame(frame);
         writer.write(tail);
         writer.write(trailer);
     }
@@ -115,7 +115,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
         int length =
                 Frames.sealForTrailer(frame, tail.readableBytes() + fileBytes).getInt(frame.readerIndex());
         if (Checksums.needsAnnouncing(frame.getByte(frame.readerIndex() + Integer.BYTES), length)) {
-            send(frame(FrameType.LENGTH, Integer.BYTES).writeInt(length));
+            writer.write(checksums.announcement(length));
         }
         return checksums.trailer(frame, tail, fileBytes);
     }
@@ -123,7 +123,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     @Override
     public void send(ByteBuf frame, FileRange tail, Runnable onDone) {
         ByteBuf trailer = seal(frame, Unpooled.EMPTY_BUFFER, tail.length());
-        writer.write(frame);
+        writer.writeFrame(frame);
         try {
             writer.write(tail, onDone);
         } catch (IOException e) {

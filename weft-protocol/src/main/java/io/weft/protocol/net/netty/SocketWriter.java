@@ -87,6 +87,19 @@ final class SocketWriter {
         }
     }
 
+    /** A frame is not copied if it is large or comes first, and what follows is gathered in its spare room. */
+    void writeFrame(ByteBuf frame) {
+        if (frame.readableBytes() > SMALL_BYTES) {
+            passGathered();
+        }
+        if (open && gathered == null && frame.readableBytes() <= GATHER_BYTES) {
+            gathered = frame;
+            requestFlush();
+        } else {
+            write(frame);
+        }
+    }
+
     void write(ByteBuf bytes) {
         int length = bytes.readableBytes();
         if (length == 0) {
@@ -108,7 +121,7 @@ final class SocketWriter {
         if (gathered == null) {
             gathered = Transport.ALLOCATOR.directBuffer(Math.max(256, length));
         }
-        if (gathered.writableBytes() < length) {
+        if (gathered.maxFastWritableBytes() < length) {
             gathered.capacity(GATHER_BYTES);
         }
         gathered.writeBytes(bytes, bytes.readerIndex(), length);

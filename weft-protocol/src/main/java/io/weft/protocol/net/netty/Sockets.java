@@ -1,16 +1,8 @@
 package io.weft.protocol.net.netty;
 
-import org.jspecify.annotations.Nullable;
-import java.net.InetSocketAddress;
-import java.net.SocketAddress;
-import io.netty.channel.ChannelException;
-import io.netty.channel.unix.RawUnixChannelOption;
-import java.nio.charset.StandardCharsets;
-import java.nio.ByteBuffer;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelConfig;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.DefaultMessageSizeEstimator;
 import io.netty.channel.FileRegion;
@@ -25,6 +17,14 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.RawUnixChannelOption;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Makes and tunes sockets: with epoll where it can be loaded quietly, and otherwise with NIO. */
 public final class Sockets {
@@ -41,7 +41,8 @@ public final class Sockets {
 
     private static final Logger LOG = LoggerFactory.getLogger(Sockets.class);
     private static final byte[] RENO = "reno".getBytes(StandardCharsets.US_ASCII);
-    private static final ChannelOption<ByteBuffer> TCP_CONGESTION = new RawUnixChannelOption("TCP_CONGESTION", 6, 13, RENO.length);
+    private static final ChannelOption<ByteBuffer> TCP_CONGESTION =
+            new RawUnixChannelOption("TCP_CONGESTION", 6, 13, RENO.length);
 
     private Sockets() {}
 
@@ -80,7 +81,10 @@ public final class Sockets {
      * there. Every kernel lets any user choose Reno. Other sockets keep the operator's choice. Accepted ones inherit it.
      */
     static void tuneFor(Channel channel, @Nullable SocketAddress address) {
-        if (EPOLL && address instanceof InetSocketAddress inet && !inet.isUnresolved() && inet.getAddress().isLoopbackAddress()) {
+        if (EPOLL
+                && address instanceof InetSocketAddress inet
+                && !inet.isUnresolved()
+                && inet.getAddress().isLoopbackAddress()) {
             try {
                 channel.config().setOption(TCP_CONGESTION, ByteBuffer.wrap(RENO));
             } catch (ChannelException e) {
