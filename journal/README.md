@@ -42,6 +42,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [How are copies tracked, checked and repaired?](catalog-and-repair.md) | The root's catalog orders repairs and deletions, and a scrub reads the disk past the cache |
 | [How fast may repair, the scrub and replays go?](background-work.md) | As fast as they can without delaying appends and commits, under one budget |
 | [What must still work on a full disk?](full-disks.md) | Voting, starting, reading and trimming, in space that a node owns beforehand |
+| [Why did a crowd of readers stop the order?](readers-stop-the-order.md) | Shards loaded through a loop that readers could fill. Readers now take turns and share their scans |
 | [How does a trim know whom it hurts?](one-trim.md) | The indexers store their counts at its position first, and the root notes those of the commits that it passes |
 | [What has a group lost in a deleted topic, or behind a floor?](deleted-and-hidden.md) | The index counts on when a name is used again, and a group keeps the floors that it began with |
 

@@ -18,7 +18,7 @@ All shared eight cores of a machine that was busy with other work. Each killed n
 | 150,000 of 100 bytes | 60 | 2, and the client paused for 7 s | 9,974,544 | 47,090,032 | All that was acknowledged was read. 290,242 were reported lost, 75,360 unknown, and 71,499 never answered |
 | The same | 40 | 2 | 7,439,824 | 34,872,059 | All was read. 60,176 were reported lost |
 
-In the third run publishers stalled for up to 94 s, and shards were slow to load after the kills. The machine's load average was about 125, on 32 cores. That was not traced, and its logs were not kept.
+In the third run publishers stalled for up to 94 s, and shards were slow to load after the kills. The machine's load average was about 125, on 32 cores. Its logs were not kept. [A stall like it](readers-stop-the-order.md) was reproduced and traced later.
 The fourth run was made to see it again. Its longest stall was 22 s, and its logs showed only the kills.
 
 **Test.** `OverloadedReadersTest.aGroupThatSharesKeysMissesNothingAndKeepsEachKeysOrderWhileAllAreStarved`, which passes.

@@ -1,7 +1,6 @@
 package io.weft.core.index;
 
 import io.netty.buffer.ByteBuf;
-import io.weft.core.cluster.Cluster;
 import io.weft.core.epoch.Epoch;
 import io.weft.core.epoch.Granted;
 import io.weft.core.epoch.Slice;
@@ -24,15 +23,13 @@ import org.jspecify.annotations.Nullable;
 final class EntryFollower {
     private static final int MOST_FRAME_BYTES = 32 << 10;
 
-    private final Cluster cluster;
     private final Epochs epochs;
     private final LongSupplier firstKept;
     private final Session session;
     private final Granted slice = new Granted();
     private final @Nullable Filter filter;
 
-    /** A scan for it alone, for when it is behind the others. */
-    private final TagScan ownScan;
+    private final TagScan scan;
 
     /** It has been sent all that it wants below this position. */
     private long position;
@@ -45,19 +42,17 @@ final class EntryFollower {
     private long frameBytes;
 
     private boolean inPass;
-    private boolean yielding;
     private boolean ended;
 
     /** With no filter, it is sent the entries as they are stored. */
     EntryFollower(
-            Cluster cluster,
             Epochs epochs,
+            TagScan scan,
             LongSupplier firstKept,
             Session session,
             long position,
             int creditBytes,
             @Nullable Filter filter) {
-        this.cluster = cluster;
         this.epochs = epochs;
         this.firstKept = firstKept;
         this.session = session;
@@ -65,10 +60,7 @@ final class EntryFollower {
         this.sentPosition = position;
         this.creditBytes = creditBytes;
         this.filter = filter;
-        this.ownScan = new TagScan(epochs);
-        if (filter != null) {
-            ownScan.add(this, filter);
-        }
+        this.scan = scan;
     }
 
     @Nullable
@@ -86,18 +78,17 @@ final class EntryFollower {
     }
 
     void pump() {
-        while (!yielding && canSend()) {
+        while (canSend()) {
             long start = firstKept.getAsLong();
             if (position < start) {
                 fail(new Failure(
                         Failure.Code.TRIMMED,
                         "position " + position + " has been trimmed: the first position kept is " + start));
+            } else if (filter != null) {
+                scan.await(this);
+                return;
             } else if (epochs.readMessages(position) instanceof Lookup.Found found) {
-                if (filter == null) {
-                    send(found.epochs());
-                } else {
-                    scan(found.epochs());
-                }
+                send(found.epochs());
             } else {
                 // If it is trimmed, the view that says so is on its way, and names the first position kept.
                 return;
@@ -118,19 +109,23 @@ final class EntryFollower {
         }
     }
 
-    /** Returns whether it takes part in a scan from a position. */
-    boolean beginPass(long from) {
-        inPass = position == from && canSend();
+    /** Whether there are entries that it has yet to be offered, and it could take them. */
+    boolean isBehind() {
+        return position < epochs.endPosition() && canSend();
+    }
+
+    /** Returns whether it takes part in a scan from one position up to another. */
+    boolean beginPass(long from, long to) {
+        inPass = position >= from && position < to && canSend();
         measureRoom();
         return inPass;
     }
 
     /** Takes the entry at an index if it is in the pass, and returns whether that used up its credit or filled its frame. */
-    boolean offer(long first, ByteBuf bytes, int at) {
-        if (!inPass) {
+    boolean offer(long first, int messages, ByteBuf bytes, int at) {
+        if (!inPass || first + messages <= position) {
             return false;
         }
-        int messages = Entries.messages(bytes, at);
         ByteBuf frame = holesUpTo(first);
         writeSelected(
                 frame, Entries.segment(bytes, at), Entries.offset(bytes, at), Entries.length(bytes, at), messages);
@@ -141,7 +136,7 @@ final class EntryFollower {
     }
 
     void endPass(long reached) {
-        position = inPass ? reached : position;
+        position = inPass ? Math.max(position, reached) : position;
         inPass = false;
         if (selected != null) {
             sendSelected();
@@ -164,17 +159,12 @@ final class EntryFollower {
         return creditBytes > 0 && frame.readableBytes() < frameBytes;
     }
 
-    /** Skipping uses next to no credit, so it lets the loop's other work go between steps. */
-    private void scan(List<Epoch> run) {
-        ownScan.pass(run, position);
-        if (sentPosition < position) {
+    /** Its turn in the scan is over. It hears how far that got, and asks for another if it is still behind. */
+    void onTurnEnded() {
+        if (sentPosition < position && canSend()) {
             sendSelected();
         }
-        yielding = true;
-        cluster.loop().execute(() -> {
-            yielding = false;
-            pump();
-        });
+        pump();
     }
 
     private void sendSelected() {

@@ -133,6 +133,11 @@ final class Epochs {
         return hasTrimmedSlice(run.get(0)) ? Lookup.Missing.TRIMMED : Lookup.Missing.NOT_YET;
     }
 
+    /** For how many runs of {@link #read} to fetch at the same time. */
+    long runsAtOnce() {
+        return Math.max(1, Math.min(8, cacheBytes / STEP_BYTES / 2));
+    }
+
     /** The epochs from the one that holds a position, with all slices that have messages. */
     Lookup readMessages(long position) {
         return read(Key.POSITION, position, slice -> slice.messages() > 0);

@@ -63,7 +63,8 @@ public final class IndexServer {
         this.places = new SegmentLocator(cluster, readerRoutes);
         this.epochs =
                 new Epochs(cluster, places, window, host.settings().get(IndexSettings.CACHE_BYTES), this::onFetched);
-        this.filteredReaders = new TagScan(epochs);
+        this.filteredReaders =
+                new TagScan(cluster.loop(), epochs, host.metrics().counter("weft.index.scanned"));
         this.filters = host.memory().share(MemoryUse.FILTERS);
         this.questions = new BoundsQueries(cluster, epochs, readerRoutes);
         this.pump = new OncePerTurn(cluster.loop(), this::pump);
@@ -146,6 +147,7 @@ public final class IndexServer {
             children.heartbeat();
             pumpShards();
             readers.values().forEach(EntryFollower::heartbeat);
+            filteredReaders.onHeartbeat();
         } else {
             boolean generationBegan = false;
             for (Epoch epoch : news.epochs()) {
@@ -181,7 +183,7 @@ public final class IndexServer {
             return;
         }
         EntryFollower reader =
-                new EntryFollower(cluster, epochs, this::firstKept, session, position, creditBytes, filter);
+                new EntryFollower(epochs, filteredReaders, this::firstKept, session, position, creditBytes, filter);
         readers.put(session, reader);
         if (filter != null) {
             filteredReaders.add(reader, filter);
@@ -211,7 +213,7 @@ public final class IndexServer {
 
     private void onFetched() {
         pumpShards();
-        pump();
+        pump.request();
     }
 
     /** Standbys need not be woken for each epoch, so they get theirs with heartbeats and with new generations. */

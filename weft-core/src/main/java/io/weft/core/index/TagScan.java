@@ -1,5 +1,6 @@
 package io.weft.core.index;
 
+import io.micrometer.core.instrument.Counter;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.epoch.Epoch;
 import io.weft.core.epoch.Granted;
@@ -7,11 +8,18 @@ import io.weft.core.epoch.Slice;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.index.Entries;
 import io.weft.protocol.index.TagTable;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.OncePerTurn;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
-/** One pass over entries, for all of its filtered followers that stand at the same position. */
+/**
+ * Picks the entries of an index server's filtered followers. One pass over a bounded run serves all that stand within it. Those
+ * that are behind take turns, one pass to a task, since shards load through the same loop and must not wait for a crowd of readers.
+ */
 final class TagScan {
     private final Epochs epochs;
     private final TagTable<EntryFollower> table = new TagTable<>();
@@ -19,10 +27,15 @@ final class TagScan {
     private final List<EntryFollower> matched = new ArrayList<>();
     private final Consumer<EntryFollower> match = matched::add;
     private final Granted slice = new Granted();
+    private final Set<EntryFollower> waiting = new LinkedHashSet<>();
+    private final OncePerTurn nextTurn;
+    private final Counter scanned;
     private int hungry;
 
-    TagScan(Epochs epochs) {
+    TagScan(Loop loop, Epochs epochs, Counter scanned) {
         this.epochs = epochs;
+        this.scanned = scanned;
+        this.nextTurn = new OncePerTurn(loop::execute, this::giveTurn);
     }
 
     void add(EntryFollower follower, Filter filter) {
@@ -31,12 +44,30 @@ final class TagScan {
 
     void remove(EntryFollower follower) {
         table.remove(follower);
+        waiting.remove(follower);
     }
 
-    /** Gives the followers at a position their entries among some epochs, and returns how far it got. */
-    long pass(List<Epoch> run, long from) {
+    /** Has a pass begin at a follower's position soon, if it is behind. Call it again after each sign of progress. */
+    void await(EntryFollower follower) {
+        if (follower.isBehind()) {
+            waiting.add(follower);
+            nextTurn.request();
+        }
+    }
+
+    /** The first in the queue goes last, so that epochs which cannot be fetched hold up only their own readers. */
+    void onHeartbeat() {
+        waiting.stream().findFirst().ifPresent(first -> {
+            waiting.remove(first);
+            await(first);
+        });
+    }
+
+    /** Gives the followers at or after a position their entries among some epochs. */
+    void pass(List<Epoch> run, long from) {
+        long to = run.get(run.size() - 1).endPosition();
         for (EntryFollower follower : table.readers()) {
-            if (follower.beginPass(from)) {
+            if (follower.beginPass(from, to)) {
                 taking.add(follower);
             }
         }
@@ -55,7 +86,20 @@ final class TagScan {
             follower.endPass(reached);
         }
         taking.clear();
-        return reached;
+    }
+
+    /** Only the first few have their epochs fetched. More would push each other's out of the cache. */
+    private void giveTurn() {
+        waiting.removeIf(follower -> !follower.isBehind());
+        for (EntryFollower next : waiting.stream().limit(epochs.runsAtOnce()).toList()) {
+            if (epochs.readMessages(next.position()) instanceof Lookup.Found found) {
+                waiting.remove(next);
+                pass(found.epochs(), next.position());
+                next.onTurnEnded();
+                nextTurn.request();
+                return;
+            }
+        }
     }
 
     private void passSlice(long from) {
@@ -63,12 +107,15 @@ final class TagScan {
         ByteBuf bytes = slice.body();
         int end = Slice.entriesEnd(bytes, slice.bodyIndex());
         long first = slice.firstPosition();
+        int entries = (end - slice.bodyIndex() - Slice.HEADER_BYTES) / Entries.BYTES;
+        scanned.increment(entries);
         for (int at = slice.bodyIndex() + Slice.HEADER_BYTES; at < end; at += Entries.BYTES) {
-            long next = first + Entries.messages(bytes, at);
+            int messages = Entries.messages(bytes, at);
+            long next = first + messages;
             if (next > from) {
                 table.forEach(Entries.tag(bytes, at), match);
                 for (int i = 0; i < matched.size(); i++) {
-                    hungry -= matched.get(i).offer(first, bytes, at) ? 1 : 0;
+                    hungry -= matched.get(i).offer(first, messages, bytes, at) ? 1 : 0;
                 }
                 matched.clear();
             }

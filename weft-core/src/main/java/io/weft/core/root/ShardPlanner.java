@@ -39,7 +39,7 @@ final class ShardPlanner {
     /** The epoch that new owners must reach moves on this often, so that warm means close behind the tail. */
     private static final long MARK_NS = 300_000_000L;
 
-    /** After this a step goes ahead cold, which costs a longer stall and nothing else. */
+    /** After this a required step goes ahead cold. Any other is dropped, since it would stop shards that work for long. */
     private static final long WARMING_NS = 10_000_000_000L;
 
     private final Leadership leadership;
@@ -56,6 +56,12 @@ final class ShardPlanner {
     private List<Long> generations;
     private long calmUntilNs;
     private boolean busy;
+
+    private enum Purpose {
+        REQUIRED,
+        SPREAD,
+        GATHER
+    }
 
     ShardPlanner(
             Leadership leadership,
@@ -102,18 +108,18 @@ final class ShardPlanner {
         boolean first = view.shards().isEmpty();
         Rearrange required = first && host != null ? null : plan.required();
         if (required != null) {
-            begin(required, false);
+            begin(required, Purpose.REQUIRED);
         } else if (host == null) {
-            begin(first ? null : plan.spread(this::isSteady), false);
+            begin(first ? null : plan.spread(this::isSteady), Purpose.SPREAD);
         } else if (first || isSteady(host)) {
-            begin(plan.gather(host), true);
+            begin(plan.gather(host), Purpose.GATHER);
         }
     }
 
-    private void begin(@Nullable Rearrange step, boolean gather) {
+    private void begin(@Nullable Rearrange step, Purpose purpose) {
         if (step != null) {
             busy = true;
-            new Warming(step, gather).start();
+            new Warming(step, purpose).start();
         }
     }
 
@@ -161,6 +167,7 @@ final class ShardPlanner {
     private final class Warming {
         private final Rearrange step;
         private final boolean gather;
+        private final boolean required;
         private final long deadlineNs = loop.nowNs() + WARMING_NS;
         private final Sessions sessions = new Sessions(loop, new Routes());
         private long sinceEpoch = state.nextEpoch() - 1;
@@ -168,9 +175,10 @@ final class ShardPlanner {
         private int unanswered;
         private boolean allWarm;
 
-        Warming(Rearrange step, boolean gather) {
+        Warming(Rearrange step, Purpose purpose) {
             this.step = step;
-            this.gather = gather;
+            this.gather = purpose == Purpose.GATHER;
+            this.required = purpose == Purpose.REQUIRED;
         }
 
         void start() {
@@ -185,8 +193,7 @@ final class ShardPlanner {
         private void ask() {
             ClusterView view = state.view();
             if (!leadership.isActive() || !isStillPossible(view)) {
-                sessions.close();
-                busy = false;
+                drop();
                 return;
             }
             allWarm = true;
@@ -212,11 +219,20 @@ final class ShardPlanner {
             if (--unanswered > 0) {
                 return;
             }
-            if (allWarm || loop.nowNs() - deadlineNs > 0) {
+            boolean isLate = loop.nowNs() - deadlineNs > 0;
+            if (allWarm || (isLate && required)) {
                 commit();
+            } else if (isLate) {
+                calmUntilNs = loop.nowNs() + calm.nextNs();
+                drop();
             } else {
                 loop.schedule(POLL_NS, this::ask);
             }
+        }
+
+        private void drop() {
+            sessions.close();
+            busy = false;
         }
 
         private void commit() {

@@ -5,6 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.Message;
 import io.weft.core.host.BackgroundBudget.Work;
+import io.weft.protocol.feed.Filter;
+import io.weft.protocol.feed.Slots;
+import io.weft.protocol.index.IndexMessages.FollowSelected;
+import io.weft.protocol.net.Endpoint;
+import io.weft.protocol.net.FrameType;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Routes;
+import io.weft.protocol.net.Service;
+import io.weft.protocol.net.Session;
 import io.weft.testing.cluster.SimCluster;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -46,6 +55,36 @@ class OverloadedReadersTest {
                             .orElseThrow();
         }
         assertThat(lag).as("messages behind after 40 s, of 500 a second").isLessThanOrEqualTo(250);
+    }
+
+    @Test
+    void aCrowdOfFilteredReadersThatAreBehindSharesItsScans() {
+        Scene scene = new Scene(1, 0).batchMessages(1).start();
+        scene.topics(batch -> "topic-" + batch % 60).publish(3_000);
+        scene.run(1_000);
+        double before = scene.cluster.metric("weft.index.scanned");
+        Loop loop = Objects.requireNonNull(scene.cluster.machine(2).host()).newLoop("crowd");
+        List<Session> sessions = new ArrayList<>();
+        Set<Session> served = new HashSet<>();
+        Routes routes = new Routes().onFrame(FrameType.EPOCHS, (session, frame) -> {
+            if (frame.readableBytes() > Long.BYTES) {
+                served.add(session);
+            }
+        });
+        Endpoint server = new Endpoint(scene.cluster.machine(1).address(), Service.INDEX);
+        loop.execute(() -> IntStream.range(0, 60).forEach(i -> sessions.add(Session.connect(loop, server, routes))));
+        scene.run(100);
+
+        scene.cluster.machine(1).pause();
+        loop.execute(() -> IntStream.range(0, 60)
+                .forEach(i -> sessions.get(i)
+                        .tell(new FollowSelected(i, 1 << 20, new Filter(List.of("topic-" + i), Slots.ALL)))));
+        scene.run(20);
+        scene.cluster.machine(1).resume();
+        scene.run(100);
+
+        assertThat(served).hasSize(60);
+        assertThat(scene.cluster.metric("weft.index.scanned") - before).isBetween(3_000.0, 10 * 3_000.0);
     }
 
     private static void stallNowAndThen(SimCluster cluster) {

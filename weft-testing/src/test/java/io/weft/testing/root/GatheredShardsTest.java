@@ -80,6 +80,20 @@ class GatheredShardsTest {
     }
 
     @Test
+    void loadDoesNotSpreadThemToNodesThatCannotGetReady() {
+        start(new SimCluster(5, 2).set("shard.gather.batches", "1000"), 100);
+        world.network().intercept(frame -> frame.service() == Service.SHARD ? Verdict.DROP : Verdict.DELIVER);
+        SimLoad more = new SimLoad(cluster, 48, 2_000, ofSeconds(30));
+
+        world.run(ofSeconds(16));
+
+        assertThat(owners(cluster.status())).isEqualTo(1);
+        assertThat(more.takeLongestWait()).isLessThan(ofMillis(250));
+        world.network().intercept(frame -> Verdict.DELIVER);
+        cluster.awaitStatus("they are spread", report -> owners(report) == 4);
+    }
+
+    @Test
     void loadSpreadsThemAndTheyGatherWhenItHasPassed() {
         start(new SimCluster(5, 2).set("shard.gather.batches", "1000"), 2_000);
 

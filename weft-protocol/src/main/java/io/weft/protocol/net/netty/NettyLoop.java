@@ -24,7 +24,8 @@ import java.util.random.RandomGenerator;
  */
 public final class NettyLoop implements Loop {
     private static final int TASKS_PER_TURN = 1024;
-    private static final long TIMERS_PER_TURN_NS = 5_000_000;
+    /** For a turn's timers, and again for its tasks. Nothing is sent meanwhile, so a longer turn would look like a dead node. */
+    private static final long SHARE_OF_TURN_NS = 5_000_000;
     /** How often end-of-turn work may ask for more of its kind before the sockets get their turn. */
     private static final int ROUNDS_PER_TURN = 8;
 
@@ -172,8 +173,11 @@ public final class NettyLoop implements Loop {
     }
 
     private void turn() {
-        io.run(0, TIMERS_PER_TURN_NS);
-        runSome(tasks, TASKS_PER_TURN);
+        io.run(0, SHARE_OF_TURN_NS);
+        long endNs = nowNs() + SHARE_OF_TURN_NS;
+        for (int left = TASKS_PER_TURN; left > 0 && !tasks.isEmpty() && nowNs() - endNs < 0; left--) {
+            guarded(tasks.remove());
+        }
         for (int round = 0; round < ROUNDS_PER_TURN && !afterTurn.isEmpty(); round++) {
             runSome(afterTurn, afterTurn.size());
         }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +43,22 @@ class NettyLoopTest {
             again(fired, false);
         });
         assertThat(Peer.await(fired)).isTrue();
+    }
+
+    @Test
+    void slowTasksDoNotPutOffTheEndOfTheTurn() {
+        int[] tasks = {0};
+        CompletableFuture<Integer> tasksInTurn = new CompletableFuture<>();
+        loop.execute(() -> {
+            loop.afterTurn(() -> tasksInTurn.complete(tasks[0]));
+            for (int i = 0; i < 20; i++) {
+                loop.execute(() -> {
+                    tasks[0]++;
+                    LockSupport.parkNanos(10_000_000);
+                });
+            }
+        });
+        assertThat(Peer.await(tasksInTurn)).isLessThan(5);
     }
 
     @Test
