@@ -82,6 +82,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | --- | --- |
 | [Where are topics kept, and how does everyone learn of a change in time?](root-topics.md) | In the root. Each change takes effect at a position, and an empty epoch marks it |
 | [How do Kafka's producers keep their order across listeners?](kafka-producers.md) | Each is a named publisher, which the next listener fences. A retry that may have been forgotten is refused |
+| [How are Kafka's compressed batches kept?](compressed-batches.md) | With zstd, behind a preamble that old readers pass over. Consumers get the producer's codec |
 | [How are Kafka's producers held back under overload?](kafka-overload.md) | By not being read, in a fair queue that stays two seconds ahead of the cluster, and by throttling |
 | [How is a partition served from one log?](kafka-partitions.md) | As a view over shared scans |
 | [How do Kafka's offsets become dense and exact?](dense-offsets.md) | The listener looks up one place in the topic index, and counts what it reads from there |

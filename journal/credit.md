@@ -109,8 +109,14 @@ the time on the way when that is long to two brokers. Simulated, behind 500 kB/s
 | Patience from outcomes, and a least window of 4 KiB, not 16 | | 0.88 | 0.56 |
 | False alarms count as samples, and patience falls gradually | | 0.96 | 0.70 |
 | The last moment is as long, and asking a second broker for credit stays quick | 0.80 | 0.96 | 0.76 |
+| One upload at a time for a client whose ways all take a second | 0.80 | 0.94 | 0.98 |
+| Windows shrink after a stall of all brokers | 0.95, and 0.92 to 0.95 over four seeds | 0.94 | 0.98 |
 
-The first and last cases miss the aim of 0.9. In the last, some clients also get under half of their share, and no test keeps it. One upload at a time for a congested client, and not one for each broker, is the next thing to try.
+With three uploads for each client, each took so long that it was given up on its way. After a stall, every client sent its whole backlog within its first window, took the queue for silence, and sent it again.
+
+- Sharing the window from 150 ms on held one client with batches of 1 MB to 4 MB/s of 12, where the thin links were the brokers'. Hence the second.
+- Delaying a resend while the link is congested gave 0.87. It would also delay the failover after a stall, and a form that did not gave 0.75.
+- Shrinking only the silent broker's window gave 0.88 to 0.90.
 
 ## A listener's share
 
@@ -128,8 +134,9 @@ On real processes Kafka's twenty got about 6 MB/s beside 7.5, where they had 1.5
 - A least pool of 48 batches made floods worse, and one of 21 carried only 0.89 to 0.91 in `FlowControlTest`.
 - A target of three or four whole round trips cured the slow disks too, and raised the quiet p99 to 57 and 66 ms.
 
-A paused crowd with batches of 1 MB still costs the others 3.3 to 3.8 s in the simulator. Neither leaving unused calls out of the slow uploads, nor a quarter of the slack
-before a client is passed over, changed that at all. With the upload window, one real run of 800 in one process showed no stall, on a starved machine.
+A paused crowd with batches of 1 MB seemed to stall the others for 3 to 7 s. Most of that is their fair share. On real processes, four publishers beside 300 got nothing for three seconds
+*before* the pause, since a round of 304 MB takes 21 s at 14 MB/s. In the three seconds after it they got 2, 9 and 12 MB. A client repeats its `WANT` twice a second, so no broker can know much sooner.
+Timing that silence by the clients' own answers, and allowing only two pools of slow uploads, left the longest wait at 6.9 s, and slowed bursts of 6 MiB from about 0.75 to 0.66. Neither was kept.
 
 We had guessed that a client could tell a dead broker from a full link in time. In a flood it cannot: a ping took seconds, and there were thousands of false alarms
 in each run, as there still are. What helps is that an alarm costs nothing. The resend needs another broker's word, and the first broker keeps the batch if it speaks before that.

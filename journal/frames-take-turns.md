@@ -76,7 +76,7 @@ The cost is that a slow crowd on links of its own gets only half of the memory. 
 
 ## What is left
 
-- A new connection's first large batch still waits behind all slow uploads at its broker, if it is over a quarter of their size.
+- A broker lets one new connection a second pass the slow uploads with its first large batch, and four at a time. Others still wait behind them.
 - A large frame that came in the midst of a crowd that stopped waits for that crowd, at 2 to 4 s for each half of a share.
 - Kafka's slow consumers of very large records can still fill the memory for responses, since a fetch always gets its first record.
 - Readers of release 0.3 are not told to wait, so they ask every replica, and reconnect after 20 s.

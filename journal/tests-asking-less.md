@@ -99,7 +99,6 @@ An independent review read every test that changed or went since release 0.3. "T
 | `RetentionPaceTest`, the cases in which nothing can be read | The promise went with the slowing of publishers. Only full disks bound such a log now |
 | `CrowdedReadersTest.soItDoesIfTheNodesLinksAreThin` | New, and loosened after it failed. Its 2 s are back after a fix, and a relay's 1.5 copies are not. [The cause](frames-take-turns.md) is known |
 | `CrowdedReadersTest.fewCrossItTwice`, `SlowConsumersTest`, `SlowUploadsTest` | New, and each loosened after it failed, with nothing to show that it was wrong: from 1.05 to 1.2 copies, from 400 records to over 200, and without its case of a new client |
-| `OverloadTest`, separate clients behind one thin link | New, and written with 90% for all cases. A hundred clients drain at 80%, and are held to 75%. Twenty clients with large batches at 150% carry 76%, and that case was left out |
 | `KafkaOffsetsTest.afterARecovery` | It makes a new plan if running shards have outdated the first, which the recovery is meant to refuse. Its first form waited 10 s, which hid two faults of planning |
 | `WakingTest.itStillServesTheWholeOfAnIdleLog` | Eight readers for four. Each picks a server at random, and at its seed all four missed the leaves. Over eight other seeds, 25 of 31 servers were leaves, against 26 of 32 on release 0.3 |
 | `LateCopiesTest` | `UseTopics` has no case, and no guard. A late copy creates a deleted topic again, as a late message does |

@@ -108,6 +108,10 @@ final class Cursor implements MessageView {
         body = null;
     }
 
+    int bodyBytes() {
+        return batch.bodyBytes(message);
+    }
+
     /** The batch of which this is the first message, if it is whole. */
     @Nullable
     BatchReader begunBatch() {

@@ -3,6 +3,7 @@ package io.weft.client;
 import io.weft.protocol.batch.BatchReader;
 import io.weft.protocol.batch.Batches;
 import io.weft.protocol.batch.Header;
+import io.weft.protocol.feed.Filter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,16 @@ public final class KafkaPartitions {
     /** Not for applications: the whole batch of which a message is the first, or null. It is good for as long as the view is. */
     public static @Nullable BatchReader batchBegunBy(MessageView message) {
         return message instanceof Cursor cursor ? cursor.begunBatch() : null;
+    }
+
+    /** Not for applications: gives a reader a filter that may name partitions. */
+    public static ReaderBuilder filtered(ReaderBuilder reader, Filter filter) {
+        return reader.filter(filter);
+    }
+
+    /** Not for applications: about how large a message is. It expands no batch. */
+    public static int bodyBytes(MessageView message) {
+        return message instanceof Cursor cursor ? cursor.bodyBytes() : message.valueLength();
     }
 
     /** Not for applications: adds a {@link Batches pinned} message with exactly this routing number. */

@@ -417,7 +417,7 @@ public final class Reader implements AutoCloseable {
     private void subscribe(long position, boolean check) {
         stop(position);
         if (isActive()) {
-            Filter filter = new Filter(options.topics(), share.slots());
+            Filter filter = new Filter(options.topics(), share.slots(), options.partitions());
             cursor.use(filter);
             long readScope = membership == null ? Principal.UNKNOWN_SCOPE : membership.readScope();
             subscription = new Subscription(home, options, filter, readScope, position, until, inbox);

@@ -6,6 +6,7 @@ import io.weft.client.read.ReadOptions;
 import io.weft.client.read.RelayUse;
 import io.weft.client.read.ResumePoint;
 import io.weft.protocol.feed.Filter;
+import io.weft.protocol.feed.Partitions;
 import io.weft.protocol.feed.Slots;
 import java.time.Duration;
 import java.time.Instant;
@@ -26,6 +27,7 @@ public final class ReaderBuilder {
     private final Weft weft;
     private List<String> topics = List.of();
     private Slots slots = Slots.ALL;
+    private List<Partitions> partitions = List.of();
     private String group = "";
     private boolean shared;
     private @Nullable GroupListener listener;
@@ -42,6 +44,13 @@ public final class ReaderBuilder {
 
     ReaderBuilder(Weft weft) {
         this.weft = weft;
+    }
+
+    ReaderBuilder filter(Filter filter) {
+        this.topics = filter.topics();
+        this.slots = filter.slots();
+        this.partitions = filter.partitions();
+        return this;
     }
 
     /** Reads only these topics, still in the one order. By default it reads every topic that it has the right to. */
@@ -170,8 +179,8 @@ public final class ReaderBuilder {
         check(!shared || !group.isEmpty(), "sharedByKey needs a group");
         check(listener == null || !group.isEmpty(), "a listener needs a group");
         check(group.isEmpty() || slots.equals(Slots.ALL), "a group divides the keys itself: use sharedByKey");
-        ReadOptions options =
-                new ReadOptions(topics, slots, group, shared, sessionTimeoutMs, relays, bufferBytes, stallTimeoutNs);
+        ReadOptions options = new ReadOptions(
+                topics, slots, partitions, group, shared, sessionTimeoutMs, relays, bufferBytes, stallTimeoutNs);
         Start first = from;
         boolean kept = fromKept;
         GroupListener told = listener == null ? new GroupListener() {} : listener;

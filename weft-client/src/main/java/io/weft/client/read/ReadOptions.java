@@ -1,5 +1,6 @@
 package io.weft.client.read;
 
+import io.weft.protocol.feed.Partitions;
 import io.weft.protocol.feed.Slots;
 import java.util.List;
 
@@ -12,6 +13,7 @@ import java.util.List;
 public record ReadOptions(
         List<String> topics,
         Slots slots,
+        List<Partitions> partitions,
         String group,
         boolean shared,
         int sessionTimeoutMs,

@@ -155,7 +155,15 @@ final class Subscriptions {
             long fairBytes = memory.limitBytes() / (reading.size() + 8);
             int bufferBytes = (int) Math.max(LEAST_BUFFER_BYTES, Math.min(MOST_BUFFER_BYTES, fairBytes));
             ReadOptions options = new ReadOptions(
-                    filter.topics(), filter.slots(), "", false, 0, RelayUse.NEVER, bufferBytes, STALL_NS);
+                    filter.topics(),
+                    filter.slots(),
+                    filter.partitions(),
+                    "",
+                    false,
+                    0,
+                    RelayUse.NEVER,
+                    bufferBytes,
+                    STALL_NS);
             subscription = new Subscription(home, options, filter, Principal.UNKNOWN_SCOPE, from, to, inbox);
             subscription.open(false);
             hasRead = true;

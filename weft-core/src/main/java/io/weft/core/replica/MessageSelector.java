@@ -3,11 +3,13 @@ package io.weft.core.replica;
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.batch.BatchReader;
 import io.weft.protocol.feed.Filter;
+import io.weft.protocol.feed.Partitions;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.record.Records;
 import java.io.IOException;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Picks the messages that a reader wants and may read out of a batch, for one thread. It looks at the batch's tables, and
@@ -18,7 +20,9 @@ public final class MessageSelector {
     private final BatchReader selection = new BatchReader();
     private final Records checksums = new Records();
     private final IntPredicate wanted = this::isWanted;
-    private boolean[] wantedTopics = new boolean[0];
+    /** By topic, or null for one that is not wanted. */
+    private @Nullable Partitions[] wantedTopics = new Partitions[0];
+
     private Slots wantedSlots = Slots.ALL;
 
     /** The batch at hand, which the caller wraps. */
@@ -33,14 +37,15 @@ public final class MessageSelector {
     /** Chooses messages of the batch, and returns how many. */
     public int choose(Filter filter, Principal reader) {
         if (wantedTopics.length < batch.topicCount()) {
-            wantedTopics = new boolean[batch.topicCount()];
+            wantedTopics = new Partitions[batch.topicCount()];
         }
         wantedSlots = filter.slots();
         boolean any = false;
         for (int topic = 0; topic < batch.topicCount(); topic++) {
             String name = batch.topicName(topic);
-            wantedTopics[topic] = filter.wants(name) && reader.may(Principal.Right.READ, name);
-            any |= wantedTopics[topic];
+            wantedTopics[topic] =
+                    filter.wants(name) && reader.may(Principal.Right.READ, name) ? filter.partitionsOf(name) : null;
+            any |= wantedTopics[topic] != null;
         }
         int chosen = 0;
         for (int message = 0; any && message < batch.messages(); message++) {
@@ -81,6 +86,9 @@ public final class MessageSelector {
     }
 
     private boolean isWanted(int message) {
-        return wantedTopics[batch.topicNumber(message)] && wantedSlots.has(Slots.ofRouting(batch.routing(message)));
+        Partitions partitions = wantedTopics[batch.topicNumber(message)];
+        return partitions != null
+                && wantedSlots.has(Slots.ofRouting(batch.routing(message)))
+                && (partitions.count() == 1 || partitions.has(batch.partitioning(message)));
     }
 }

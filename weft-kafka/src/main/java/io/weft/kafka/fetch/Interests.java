@@ -1,6 +1,9 @@
 package io.weft.kafka.fetch;
 
 import io.weft.kafka.topic.TopicTable;
+import io.weft.protocol.feed.Filter;
+import io.weft.protocol.feed.Partitions;
+import io.weft.protocol.feed.Slots;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.topic.Topic;
 import java.util.HashMap;
@@ -56,7 +59,7 @@ final class Interests {
     }
 
     /** Which messages a block keeps. It never changes. */
-    record Selection(long version, int epoch, boolean everything, Map<String, boolean[]> partitions) {
+    record Selection(long version, int epoch, boolean everything, Map<String, boolean[]> partitions, Filter filter) {
         boolean has(String topic, int partitioning) {
             return everything || names(topic, partitioning);
         }
@@ -114,9 +117,23 @@ final class Interests {
                     wanted.put(key.name.topic(), new boolean[] {true});
                 }
             }
-            selection = new Selection(version, epoch, wanted.containsKey(TopicTable.WHOLE_LOG), wanted);
+            selection =
+                    new Selection(version, epoch, wanted.containsKey(TopicTable.WHOLE_LOG), wanted, filterFor(wanted));
         }
         return selection;
+    }
+
+    private static Filter filterFor(Map<String, boolean[]> wanted) {
+        if (wanted.containsKey(TopicTable.WHOLE_LOG) || wanted.size() > Filter.MAX_TOPICS) {
+            return Filter.ALL;
+        }
+        Filter byTopic = new Filter(List.copyOf(wanted.keySet()), Slots.ALL);
+        return wanted.size() > Filter.MAX_TOPICS_WITH_PARTITIONS
+                ? byTopic
+                : byTopic.with(byTopic.topics().stream()
+                        .map(topic -> Objects.requireNonNull(wanted.get(topic)))
+                        .map(fetched -> Partitions.where(fetched.length, partition -> fetched[partition]))
+                        .toList());
     }
 
     private void sweep(boolean early) {

@@ -1,12 +1,13 @@
 package io.weft.kafka.fetch;
 
+import io.weft.client.KafkaPartitions;
 import io.weft.client.Reader;
 import io.weft.client.TrimmedException;
 import io.weft.client.Weft;
 import io.weft.kafka.common.Futures;
+import io.weft.protocol.feed.Filter;
 import io.weft.protocol.net.Loop;
 import java.time.Duration;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,7 +33,7 @@ final class Scan {
     private final ScanFilter filter = new ScanFilter();
     private final AtomicBoolean woken = new AtomicBoolean();
     private @Nullable Reader reader;
-    private Set<String> readerTopics = Set.of();
+    private Filter readerFilter = Filter.ALL;
     private int readerEpoch;
     private int blockBytes = LEAST_BLOCK_BYTES;
     private int blockMessages = 1;
@@ -66,19 +67,18 @@ final class Scan {
     private void beginTurn(long from) {
         timer.cancel();
         Interests.Selection selection = cache.interests.selection();
-        Set<String> topics = filter.topics(selection);
+        Filter wanted = filter.of(selection);
         if (reader != null
                 && reader.position() == from
-                && topics.equals(readerTopics)
+                && wanted.equals(readerFilter)
                 && selection.epoch() == readerEpoch) {
             beginBlock(from, selection);
             return;
         }
         closeReader();
-        readerTopics = topics;
+        readerFilter = wanted;
         readerEpoch = selection.epoch();
-        weft.reader()
-                .topics(topics)
+        KafkaPartitions.filtered(weft.reader(), wanted)
                 .from(from)
                 .bufferBytes(cache.readAheadBytes())
                 .openAsync()
@@ -119,11 +119,11 @@ final class Scan {
         try {
             long before = reader.position();
             int count = reader.poll(Duration.ZERO, message -> {
+                int kept = filling.count();
                 if (!filling.add(message, cache.produced())) {
                     throw FULL;
                 }
-                filter.onMessage(
-                        filling.selection, message.topic(), 1 + (message.isReadable() ? message.valueLength() : 0));
+                filter.onMessage(filling.count() > kept, KafkaPartitions.bodyBytes(message));
             });
             if (count == 0 && !turnIsOver) {
                 if (reader.position() > before) {

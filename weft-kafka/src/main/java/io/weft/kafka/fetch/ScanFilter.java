@@ -1,12 +1,11 @@
 package io.weft.kafka.fetch;
 
 import io.weft.protocol.feed.Filter;
-import java.util.Set;
 
 /**
- * Decides whether a scan asks for only the topics that are fetched here. It does unless they are most of the log, since an
+ * Decides whether a scan asks for only the partitions that are fetched here. It does unless they are most of the log, since an
  * unfiltered read costs the brokers less for each byte. A filtered read shows only their share of the positions, so that is a
- * guess. It is taken back as soon as other topics' bytes outweigh theirs, and is then made half as often.
+ * guess. It is taken back as soon as the others' bytes outweigh theirs, and is then made half as often.
  */
 final class ScanFilter {
     private static final long LEAST_WINDOW = 1 << 14;
@@ -19,14 +18,11 @@ final class ScanFilter {
     private long window = LEAST_WINDOW;
     private long creditBytes;
 
-    /** None means the whole log. */
-    Set<String> topics(Interests.Selection selection) {
-        Set<String> topics = selection.partitions().keySet();
-        return filtering && !selection.everything() && topics.size() <= Filter.MAX_TOPICS ? topics : Set.of();
+    Filter of(Interests.Selection selection) {
+        return filtering ? selection.filter() : Filter.ALL;
     }
 
-    void onMessage(Interests.Selection selection, String topic, int bytes) {
-        boolean isWanted = selection.partitions().containsKey(topic);
+    void onMessage(boolean isWanted, int bytes) {
         wanted += isWanted ? 1 : 0;
         creditBytes = Math.min(SLACK_BYTES, creditBytes + (isWanted ? bytes : -bytes));
     }

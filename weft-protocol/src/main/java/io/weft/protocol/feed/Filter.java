@@ -3,6 +3,7 @@ package io.weft.protocol.feed;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Unsent;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
@@ -12,9 +13,13 @@ import org.jspecify.annotations.Nullable;
  * Which messages a reader wants.
  *
  * @param topics none means every topic that the reader has the right to read
+ * @param partitions none, or those of each topic. Only replicas are told of them, so messages of others may come too
  */
-public record Filter(List<String> topics, Slots slots) {
+public record Filter(
+        List<String> topics, Slots slots, @Unsent List<Partitions> partitions) {
     public static final int MAX_TOPICS = 1024;
+
+    public static final int MAX_TOPICS_WITH_PARTITIONS = MAX_TOPICS / 2;
 
     /** Enough for a request or a notice that holds the largest. */
     public static final int MAX_MESSAGE_BYTES = 512 << 10;
@@ -26,6 +31,18 @@ public record Filter(List<String> topics, Slots slots) {
 
     public Filter {
         topics = checkTopics(topics);
+        if (!partitions.isEmpty()
+                && (partitions.size() != topics.size() || topics.size() > MAX_TOPICS_WITH_PARTITIONS)) {
+            throw new IllegalArgumentException("a filter's partitions do not match its topics");
+        }
+    }
+
+    public Filter(List<String> topics, Slots slots) {
+        this(topics, slots, List.of());
+    }
+
+    public Filter with(List<Partitions> ofEachTopic) {
+        return new Filter(topics, slots, ofEachTopic);
     }
 
     /** Returns the names sorted and without repeats, or throws {@link IllegalArgumentException}. */
@@ -47,6 +64,9 @@ public record Filter(List<String> topics, Slots slots) {
 
     /** The narrowest filter that passes all that either of two does. */
     public Filter or(Filter other) {
+        if (equals(other)) {
+            return this;
+        }
         List<String> both =
                 Stream.concat(topics.stream(), other.topics.stream()).distinct().toList();
         boolean any = topics.isEmpty() || other.topics.isEmpty() || both.size() > MAX_TOPICS;
@@ -55,6 +75,11 @@ public record Filter(List<String> topics, Slots slots) {
 
     public boolean wants(String topic) {
         return topics.isEmpty() || Collections.binarySearch(topics, topic) >= 0;
+    }
+
+    /** For a topic that it wants. */
+    public Partitions partitionsOf(String topic) {
+        return partitions.isEmpty() ? Partitions.ALL : partitions.get(Collections.binarySearch(topics, topic));
     }
 
     /** Why a reader may not use this filter, or null. Without named topics it gets those that it may read. */
@@ -75,6 +100,9 @@ public record Filter(List<String> topics, Slots slots) {
         long bytes = BYTES_PER_FILTER;
         for (String topic : topics) {
             bytes += BYTES_PER_NAME + topic.length();
+        }
+        for (Partitions ofTopic : partitions) {
+            bytes += BYTES_PER_NAME + (long) Long.BYTES * ofTopic.words().length;
         }
         return bytes;
     }

@@ -2,10 +2,13 @@ package io.weft.protocol.segment;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.feed.Filter;
+import io.weft.protocol.feed.Partitions;
 import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.FrameType;
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Tag;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * What is said on the {@code FETCH} service. All of it needs the right to read every topic.
@@ -42,7 +45,16 @@ public final class FetchMessages {
 
     /** Gives a number its filter, for the fetches that follow. A replica with no room for it closes the session. */
     @Tag(0xEDC36D33)
-    public record DefineFilter(int number, Filter filter) {}
+    public record DefineFilter(
+            int number, Filter filter, @Added List<Partitions> partitions) {
+        public DefineFilter {
+            filter = filter.with(partitions);
+        }
+
+        public DefineFilter(int number, Filter filter) {
+            this(number, filter, filter.partitions());
+        }
+    }
 
     /** Tells a replica that its bytes failed their check. It checks them itself before it does anything about it. */
     @Tag(0xB8DB7AB5)
@@ -58,7 +70,15 @@ public final class FetchMessages {
 
     /** The same with {@link Selections} in place of records. They cover each batch whose tag may match the filter. */
     @Tag(0xB7B49FF5)
-    public record PushSelected(Filter filter) {}
+    public record PushSelected(Filter filter, @Added List<Partitions> partitions) {
+        public PushSelected {
+            filter = filter.with(partitions);
+        }
+
+        public PushSelected(Filter filter) {
+            this(filter, filter.partitions());
+        }
+    }
 
     /** Tells a reader that it may not fetch what it asked for. */
     @Tag(0x69EDA2D5)

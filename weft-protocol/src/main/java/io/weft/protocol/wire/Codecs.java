@@ -208,7 +208,7 @@ final class Codecs {
         };
     }
 
-    private record Component(Method accessor, Codec codec, boolean nullable, boolean added) {}
+    private record Component(Method accessor, Codec codec, boolean nullable, boolean added, boolean unsent) {}
 
     private static final class RecordCodec implements Codec {
         /** What an absent component is read from. */
@@ -227,7 +227,12 @@ final class Codecs {
                 if (!added && components.stream().anyMatch(Component::added)) {
                     throw new IllegalArgumentException("the added components of " + type + " must come last");
                 }
-                components.add(new Component(accessor, nested(component.getGenericType()), nullable, added));
+                components.add(new Component(
+                        accessor,
+                        nested(component.getGenericType()),
+                        nullable,
+                        added,
+                        component.isAnnotationPresent(Unsent.class)));
             }
             try {
                 constructor = type.getDeclaredConstructor(
@@ -241,6 +246,9 @@ final class Codecs {
         @Override
         public void write(ByteBuf out, Object record) {
             for (Component component : components) {
+                if (component.unsent) {
+                    continue;
+                }
                 Object value;
                 try {
                     value = component.accessor.invoke(record);
@@ -261,7 +269,8 @@ final class Codecs {
             Object[] values = new Object[components.size()];
             for (int i = 0; i < values.length; i++) {
                 Component component = components.get(i);
-                ByteBuf source = component.added && !in.isReadable() ? Unpooled.wrappedBuffer(ZEROS) : in;
+                ByteBuf source =
+                        component.unsent || (component.added && !in.isReadable()) ? Unpooled.wrappedBuffer(ZEROS) : in;
                 if (!component.nullable || source.readBoolean()) {
                     values[i] = component.codec.read(source);
                 }

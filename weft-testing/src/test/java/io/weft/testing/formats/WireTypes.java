@@ -9,6 +9,7 @@ import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Sized;
 import io.weft.protocol.wire.Tag;
+import io.weft.protocol.wire.Unsent;
 import io.weft.protocol.wire.Wire;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
@@ -42,7 +43,12 @@ public final class WireTypes {
             return name + " = " + join(members.sorted(), " | ");
         }
         return (type.isAnnotationPresent(Sized.class) ? name + " sized" : name) + "("
-                + join(Stream.of(type.getRecordComponents()).map(WireTypes::form), ", ") + ")"
+                + join(
+                        Stream.of(type.getRecordComponents())
+                                .filter(part -> !part.isAnnotationPresent(Unsent.class))
+                                .map(WireTypes::form),
+                        ", ")
+                + ")"
                 + join(replies(type).map(reply -> " -> " + name(reply)), "")
                 + (type.isAnnotationPresent(Tag.class) ? " #%08X".formatted(Wire.tag(type)) : "");
     }

@@ -2,6 +2,7 @@ package io.weft.testing.fuzz;
 
 import io.netty.buffer.Unpooled;
 import io.weft.core.epoch.Epoch;
+import io.weft.protocol.feed.Partitions;
 import io.weft.protocol.wire.Wire;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.ParameterizedType;
@@ -116,7 +117,9 @@ final class Choices {
         RecordComponent[] components = type.getRecordComponents();
         Object[] values = new Object[components.length];
         for (int i = 0; i < values.length; i++) {
-            values[i] = value(components[i].getGenericType());
+            // A filter's partitions would have to match its topics.
+            boolean isPartitions = components[i].getGenericType().getTypeName().contains(Partitions.class.getName());
+            values[i] = isPartitions ? List.of() : value(components[i].getGenericType());
         }
         Constructor<?> constructor = type.getDeclaredConstructor(
                 Stream.of(components).map(RecordComponent::getType).toArray(Class<?>[]::new));

@@ -2,8 +2,12 @@ package io.weft.testing.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.client.KafkaPartitions;
 import io.weft.protocol.batch.Compression;
 import io.weft.protocol.batch.Routing;
+import io.weft.protocol.feed.Filter;
+import io.weft.protocol.feed.Partitions;
+import io.weft.protocol.feed.Slots;
 import io.weft.protocol.net.FrameType;
 import io.weft.testing.sim.SimMachine;
 import io.weft.testing.sim.SimNetwork.Verdict;
@@ -40,6 +44,33 @@ class FilteredReadTest {
             int share = i;
             scene.assertRead(apps.get(i), 0, sent -> Routing.ofKey(sent.key()) % 8 == share);
         }
+        assertThat(scene.bytesFromBrokers()).isLessThan(scene.end() * 1024 * 12 / 10);
+    }
+
+    /** As Kafka's listeners do. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soDoReadersThatDivideATopicsPartitions(boolean atTheTail) {
+        scene.topics(batch -> "t").start();
+        if (!atTheTail) {
+            scene.publish(5_000);
+        }
+        List<App> apps = IntStream.range(0, 3)
+                .mapToObj(i -> {
+                    Filter third = new Filter(
+                            List.of("t"), Slots.ALL, List.of(Partitions.where(99, partition -> partition % 3 == i)));
+                    return scene.app(
+                            "app-" + i,
+                            reader -> KafkaPartitions.filtered(reader, third).useRelays(false));
+                })
+                .toList();
+        if (atTheTail) {
+            scene.run(1_000);
+            scene.publish(5_000);
+        }
+
+        IntStream.range(0, 3)
+                .forEach(i -> scene.assertRead(apps.get(i), 0, sent -> Routing.ofKey(sent.key()) % 3 == i));
         assertThat(scene.bytesFromBrokers()).isLessThan(scene.end() * 1024 * 12 / 10);
     }
 
