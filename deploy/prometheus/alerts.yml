@@ -51,6 +51,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has under 10% of its disk free. Lower retention.bytes, or trim."
 
+      - alert: WeftDiskFailed
+        expr: weft_store_failed_disks > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A disk of {{ $labels.instance }} has failed. See weft status."
+
       - alert: WeftDamagedCopy
         expr: increase(weft_store_damaged_total[1h]) > 0 or increase(weft_root_damaged_logs_total[1h]) > 0
         labels: {severity: warning}

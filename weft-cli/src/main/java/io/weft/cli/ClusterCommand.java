@@ -1,5 +1,6 @@
 package io.weft.cli;
 
+import io.weft.node.ProcessSettings;
 import io.weft.cli.common.Output;
 import io.weft.cli.common.UsageException;
 import io.weft.cli.local.Layout;
@@ -146,7 +147,7 @@ final class ClusterCommand {
                 String old = node.configuration().settings().get(setting);
                 String wanted = changes.getOrDefault(setting.key(), old);
                 UsageException.require(
-                        wanted.equals(old) || Files.isDirectory(folder.path.resolve(wanted)),
+                        wanted.equals(old) || ProcessSettings.split(wanted).stream().map(folder.path::resolve).anyMatch(Files::isDirectory),
                         "to change " + setting.key() + ", first move node " + node.id() + "'s folder to " + wanted);
             }
         }

@@ -1,5 +1,6 @@
 package io.weft.cli;
 
+import io.weft.protocol.front.ListUnfitBrokers.FailedDisk;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.weft.cli.common.Caller;
 import io.weft.cli.common.Output;
@@ -44,7 +45,7 @@ final class StatusCommand implements Callable<Integer> {
             int survives,
             String history,
             Map<String, String> settings,
-            @Nullable List<Integer> unfitBrokers,
+            @Nullable List<Integer> unfitBrokers, @Nullable List<FailedDisk> failedDisks,
             @Nullable Boolean retentionBehind) {}
 
     @Override
@@ -61,7 +62,6 @@ final class StatusCommand implements Callable<Integer> {
             disks = report.rootLeader() == 0 ? Optional.empty() : BrokerDisks.findUnfit(caller, server.servers());
             behind = report.rootLeader() == 0 ? Optional.empty() : isRetentionBehind(caller);
         }
-        Optional<List<Integer>> unfit = disks.map(UnfitBrokers::nodes);
         Optional<Survival> survival = disks.map(known -> Survival.of(report, known));
         if (json) {
             Map<String, String> values = new TreeMap<>();
@@ -73,7 +73,7 @@ final class StatusCommand implements Callable<Integer> {
                     survival.map(Survival::failures).orElse(-1),
                     history,
                     values,
-                    unfit.orElse(null),
+                    disks.map(UnfitBrokers::nodes).orElse(null), disks.map(UnfitBrokers::failedDisks).orElse(null),
                     behind.orElse(null)));
         } else {
             print(
@@ -81,7 +81,7 @@ final class StatusCommand implements Callable<Integer> {
                     survival.map(Survival::warning).orElse(""),
                     history,
                     settings,
-                    unfit.orElse(List.of()),
+                    disks.orElse(UnfitBrokers.NONE),
                     behind.orElse(false));
         }
         if (report.rootLeader() == 0) {
@@ -134,7 +134,7 @@ final class StatusCommand implements Callable<Integer> {
             String warning,
             String history,
             List<ClusterSetting> settings,
-            List<Integer> unfit,
+            UnfitBrokers unfit,
             boolean behind) {
         System.out.println("Cluster " + report.clusterId() + ", f = " + report.faults() + ": "
                 + (report.ready() ? "ready" : "not ready: " + report.waitingFor()));
@@ -167,9 +167,7 @@ final class StatusCommand implements Callable<Integer> {
                         .map(node -> List.of(
                                 node.id(),
                                 state(node)
-                                        + (node.up() && unfit.contains(node.id())
-                                                ? ", DISK FAILED or still being checked"
-                                                : ""),
+                                        + (node.up() ? diskFaults(node.id(), unfit) : ""),
                                 node.address(),
                                 String.join(",", node.roles()),
                                 seat(report, node)))
@@ -194,6 +192,16 @@ final class StatusCommand implements Callable<Integer> {
             System.out.println("THE ARCHIVE IS STUCK, so trims may wait: "
                     + archive.problem().replaceAll("\\p{Cc}", "?"));
         }
+    }
+
+    private static String diskFaults(int node, UnfitBrokers unfit) {
+        if (unfit.nodes().contains(node)) {
+            return ", DISK FAILED or still being checked";
+        }
+        return unfit.failedDisks().stream()
+                .filter(disk -> disk.node() == node)
+                .map(disk -> ", DISK FAILED: " + disk.folder())
+                .collect(Collectors.joining());
     }
 
     private static String seat(Status.Report report, Status.Node node) {

@@ -1,5 +1,7 @@
 package io.weft.core;
 
+import java.util.Iterator;
+import io.weft.core.store.DiskSet;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.weft.core.cluster.Agent;
@@ -58,7 +60,7 @@ public final class Store {
 
     private final Host host;
     private final Agent agent;
-    private final DiskStore copies;
+    private final DiskSet copies;
     private final Pusher pusher;
     private final int lanes;
     private final boolean replayed;
@@ -67,15 +69,16 @@ public final class Store {
 
     private final List<Host.Lane> appendLanes = new ArrayList<>();
 
-    private Store(Host host, Agent agent, DiskStore copies, Pusher pusher) {
+    private Store(Host host, Agent agent, DiskSet copies, Pusher pusher) {
         this.host = host;
         this.agent = agent;
         this.copies = copies;
         this.pusher = pusher;
         this.replayed = replayJournals();
         this.lanes = host.settings().get(NodeSettings.LANES);
-        Gauge.builder("weft.store.segments", copies, DiskStore::size).register(host.metrics());
-        FunctionCounter.builder("weft.store.written.bytes", copies, DiskStore::writtenBytes)
+        Gauge.builder("weft.store.segments", copies, DiskSet::size).register(host.metrics());
+        Gauge.builder("weft.store.failed.disks", () -> copies.failedDisks().size()).register(host.metrics());
+        FunctionCounter.builder("weft.store.written.bytes", copies, DiskSet::writtenBytes)
                 .register(host.metrics());
     }
 
@@ -85,23 +88,33 @@ public final class Store {
         // The loop serves nobody yet, so it may block.
         system.execute(() -> {
             try {
-                Disk folder = host.disk().folder("segments");
-                DiskStore copies = new DiskStore(host, folder);
-                Store store = new Store(host, agent, copies, pusher);
-                agent.onJoined(
-                        system,
-                        cluster -> new FolderCheck(host, cluster, folder, copies, () -> store.startSystem(cluster))
-                                .start());
+                Store store = new Store(host, agent, new DiskSet(host), pusher);
+                agent.onJoined(system, cluster -> store.checkFolders(cluster, store.copies.disks().iterator()));
             } catch (IOException e) {
                 host.halt("cannot read the folder of segments: " + e.getMessage());
             }
         });
     }
 
+    private void checkFolders(Cluster cluster, Iterator<DiskStore> disks) {
+        if (disks.hasNext()) {
+            new FolderCheck(host, cluster, disks.next(), () -> checkFolders(cluster, disks)).start();
+        } else {
+            startSystem(cluster);
+        }
+    }
+
+    private Done replayOnEachDisk() throws IOException {
+        for (DiskStore disk : copies.disks()) {
+            disk.replayOldJournals();
+        }
+        return new Done();
+    }
+
     /** A node must start on a full disk. The copies that it could not complete count as missing until there is room. */
     private boolean replayJournals() {
         try {
-            copies.replayOldJournals();
+            replayOnEachDisk();
             return true;
         } catch (IOException e) {
             LOG.warn("Cannot replay the journal, so its copies count as missing until that works: {}", e.getMessage());
@@ -122,10 +135,7 @@ public final class Store {
         loop.schedule(
                 REPLAY_AGAIN_NS,
                 () -> managerDisk.submit(
-                        () -> {
-                            copies.replayOldJournals();
-                            return new Done();
-                        },
+                        this::replayOnEachDisk,
                         done -> {
                             unreplayed = null;
                             LOG.info("The journal has been replayed");
@@ -140,14 +150,12 @@ public final class Store {
         Loop loop = cluster.loop();
         DiskLoops managerDisk = new DiskLoops(host, loop, "store-keeper", 1);
         DiskLoops bulkDisk = new DiskLoops(host, loop, "store-repair", 1);
-        copies.start(loop, managerDisk);
-        SettingsInForce.follow(cluster, host.settings(), copies::follow);
+        copies.start(loop, managerDisk, new DiskWatch(cluster, copies)::onHealthChange);
+        SettingsInForce.follow(cluster, host.settings(), inForce -> copies.disks().forEach(disk -> disk.follow(inForce)));
         CopyChecker checker = new CopyChecker(copies, loop.allocator());
         long retentionBytes = host.settings().get(StoreSettings.RETENTION_BYTES);
-        DiskWatch watch = new DiskWatch(cluster, copies.probe(), new DiskLoops(host, loop, "store-probe", 1));
-        watch.start();
         KeptCheckpoints kept = new KeptCheckpoints(cluster, copies);
-        CopyManager manager = new CopyManager(cluster, copies, checker, managerDisk, watch, kept, retentionBytes);
+        CopyManager manager = new CopyManager(cluster, copies, checker, managerDisk, kept, retentionBytes);
         new PublishersRoom(cluster, copies, manager, managerDisk).start(host.settings());
         new CopyOfferer(host, cluster, manager, checker, managerDisk, bulkDisk).start();
         Scrubber scrubber = new Scrubber(host, loop, copies, manager, checker, bulkDisk);

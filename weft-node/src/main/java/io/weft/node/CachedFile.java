@@ -16,8 +16,6 @@ import java.util.List;
 
 /** A file that is read and written through the page cache. */
 class CachedFile implements Disk.File, FileSource {
-    private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(Disk.Appender.BLOCK_BYTES);
-
     private final FileChannel channel;
 
     CachedFile(FileChannel channel) {
@@ -32,23 +30,6 @@ class CachedFile implements Disk.File, FileSource {
     @Override
     public FileChannel channel() {
         return channel;
-    }
-
-    /** It pads to a whole block, or the kernel would first read the rest of a reused file's old block from the disk. */
-    @Override
-    public void append(long offset, List<ByteBuf> pieces) throws IOException {
-        ByteBuffer[] gathered = new ByteBuffer[pieces.size() + 1];
-        long end = offset;
-        for (int i = 0; i < pieces.size(); i++) {
-            gathered[i] = pieces.get(i).nioBuffer();
-            end += gathered[i].remaining();
-        }
-        int padding = Disk.restOfBlock(end);
-        gathered[pieces.size()] = ZEROS.slice(0, padding);
-        channel.position(offset);
-        for (long left = end - offset + padding; left > 0; ) {
-            left -= channel.write(gathered);
-        }
     }
 
     @Override

@@ -102,6 +102,12 @@ public record Configuration(Settings settings, Path folder) {
         return folder.resolve(settings.get(setting)).normalize();
     }
 
+    public List<Path> dataPaths() {
+        return ProcessSettings.split(settings.get(ProcessSettings.DATA_DIR)).stream()
+                .map(name -> folder.resolve(name).normalize())
+                .toList();
+    }
+
     public boolean isSecure() {
         return !settings.get(TLS_CA).isEmpty();
     }

@@ -33,6 +33,15 @@ final class DataFolder implements AutoCloseable {
 
     private static final long LOCK_PAUSE_NS = 50_000_000;
 
+    /** The folder works, and is not for this node. */
+    static final class RefusedException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        RefusedException(String message) {
+            super(message);
+        }
+    }
+
     private final Disk disk;
     private final FileChannel lock;
     private final String owner;
@@ -71,12 +80,12 @@ final class DataFolder implements AutoCloseable {
         try {
             for (int tries = 1; lock.tryLock() == null; tries++) {
                 if (tries == LOCK_TRIES) {
-                    throw new IOException(inUse);
+                    throw new RefusedException(inUse);
                 }
                 LockSupport.parkNanos(LOCK_PAUSE_NS);
             }
         } catch (OverlappingFileLockException e) {
-            throw new IOException(inUse, e);
+            throw new RefusedException(inUse);
         }
     }
 
@@ -100,11 +109,11 @@ final class DataFolder implements AutoCloseable {
             }
             int version = Integer.parseInt(mark.group(1));
             if (!VERSIONS.contains(version)) {
-                throw new IOException(path + " holds data of format " + version + ", and this Weft reads up to format "
+                throw new RefusedException(path + " holds data of format " + version + ", and this Weft reads up to format "
                         + NEWEST_VERSION + ". Run the version that wrote it, or a later one");
             }
             if (!mark.group(2).equals(clusterId) || Integer.parseInt(mark.group(3)) != node) {
-                throw new IOException(path + " belongs to node " + mark.group(3) + " of cluster " + mark.group(2)
+                throw new RefusedException(path + " belongs to node " + mark.group(3) + " of cluster " + mark.group(2)
                         + ", and this is node " + node + " of cluster " + clusterId
                         + ". Check data.dir, node.id and cluster.id");
             }
@@ -119,9 +128,9 @@ final class DataFolder implements AutoCloseable {
     /** These write in place, so a torn block would harm synced bytes beside the ones that Weft protects. */
     private static void requireSmallBlocks(Path path) throws IOException {
         FileStore store = Files.getFileStore(path);
-        if (List.of("ext4", "xfs").contains(store.type()) && store.getBlockSize() > Disk.Appender.BLOCK_BYTES) {
-            throw new IOException(path + " is on a file system with blocks of " + store.getBlockSize()
-                    + " bytes. Use one with blocks of at most " + Disk.Appender.BLOCK_BYTES);
+        if (List.of("ext4", "xfs").contains(store.type()) && store.getBlockSize() > Disk.BLOCK_BYTES) {
+            throw new RefusedException(path + " is on a file system with blocks of " + store.getBlockSize()
+                    + " bytes. Use one with blocks of at most " + Disk.BLOCK_BYTES);
         }
     }
 

@@ -21,15 +21,14 @@ import java.util.regex.Pattern;
  * before Linux 6.6 XFS writes back a whole folio for one dirty byte, and a folio that was read ahead holds many synced blocks.
  */
 final class DirectFile extends CachedFile {
-    private static final int BLOCK_BYTES = Disk.Appender.BLOCK_BYTES;
+    private static final int BLOCK_BYTES = Disk.BLOCK_BYTES;
+    private static final int STAGE_BYTES = 256 << 10;
     private static final Pattern KERNEL = Pattern.compile("(\\d+)\\.(\\d+)");
 
     private final FileChannel direct;
-    private final ThreadLocal<ByteBuffer> stages;
 
-    DirectFile(Path file, ThreadLocal<ByteBuffer> stages) throws IOException {
+    DirectFile(Path file) throws IOException {
         super(file);
-        this.stages = stages;
         try {
             direct = FileChannel.open(file, READ, WRITE, ExtendedOpenOption.DIRECT);
         } catch (IOException e) {
@@ -47,12 +46,6 @@ final class DirectFile extends CachedFile {
         return fileSystem.equals("xfs")
                 && version.lookingAt()
                 && Integer.parseInt(version.group(1)) * 1000 + Integer.parseInt(version.group(2)) < 6006;
-    }
-
-    @Override
-    public void append(long offset, List<ByteBuf> pieces) throws IOException {
-        ByteBuf[] views = pieces.stream().map(ByteBuf::slice).toArray(ByteBuf[]::new);
-        writeBlocks(offset, Unpooled.wrappedUnmodifiableBuffer(views));
     }
 
     @Override
@@ -80,7 +73,15 @@ final class DirectFile extends CachedFile {
 
     /** Keeps what the first and the last block hold beside the new bytes. */
     private synchronized void writeBlocks(long offset, ByteBuf bytes) throws IOException {
-        ByteBuffer stage = stages.get();
+        ByteBuf stage = BlockBuffers.allocate(STAGE_BYTES);
+        try {
+            writeBlocks(offset, bytes, stage.nioBuffer(0, STAGE_BYTES));
+        } finally {
+            stage.release();
+        }
+    }
+
+    private void writeBlocks(long offset, ByteBuf bytes, ByteBuffer stage) throws IOException {
         for (int done = 0; done < bytes.readableBytes(); ) {
             int head = (int) ((offset + done) % BLOCK_BYTES);
             int length = Math.min(bytes.readableBytes() - done, stage.capacity() - head);

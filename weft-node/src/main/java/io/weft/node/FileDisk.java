@@ -28,15 +28,9 @@ public final class FileDisk implements Disk {
     private final Path path;
     private final FileStore store;
     private final boolean writesDirectly;
-    private final ThreadLocal<ByteBuffer> stages;
 
     /** Creates the folder, and any that are missing above it, durably. */
     public FileDisk(Path path) throws IOException {
-        this(path, DirectAppender.stages(MemoryBudget.unlimited().share(MemoryUse.DISK_WRITES)));
-    }
-
-    FileDisk(Path path, ThreadLocal<ByteBuffer> stages) throws IOException {
-        this.stages = stages;
         this.path = path.toAbsolutePath();
         create(this.path);
         store = Files.getFileStore(this.path);
@@ -45,13 +39,13 @@ public final class FileDisk implements Disk {
 
     @Override
     public Disk folder(String name) throws IOException {
-        return new FileDisk(path.resolve(name), stages);
+        return new FileDisk(path.resolve(name));
     }
 
     @Override
     public File open(String name) throws IOException {
         Path file = path.resolve(name);
-        return translating(() -> writesDirectly ? new DirectFile(file, stages) : new CachedFile(file));
+        return translating(() -> writesDirectly ? new DirectFile(file) : new CachedFile(file));
     }
 
     @Override
@@ -74,20 +68,6 @@ public final class FileDisk implements Disk {
     }
 
     @Override
-    public Appender overwrite(String name) throws IOException {
-        Path file = path.resolve(name);
-        if (!suitsDirectIo()) {
-            return new CachedAppender(new CachedFile(FileChannel.open(file, WRITE)));
-        }
-        try {
-            return new DirectAppender(file, stages);
-        } catch (FileSystemException | UnsupportedOperationException e) {
-            // Only an open shows that a file system has no direct I/O.
-            return new CachedAppender(new CachedFile(FileChannel.open(file, WRITE)));
-        }
-    }
-
-    @Override
     public Reader openUncached(String name) throws IOException {
         Path file = path.resolve(name);
         try {
@@ -105,7 +85,7 @@ public final class FileDisk implements Disk {
 
     /** The open would succeed in both cases. On tmpfs it only adds a copy, and the JDK refuses a write of part of a block. */
     private boolean suitsDirectIo() throws IOException {
-        return !store.type().equals("tmpfs") && store.getBlockSize() <= Appender.BLOCK_BYTES;
+        return !store.type().equals("tmpfs") && store.getBlockSize() <= BLOCK_BYTES;
     }
 
     @Override

@@ -99,7 +99,7 @@ final class NodeMemory {
                     REQUESTS,
                     USERS,
                     LAG_QUESTIONS -> true;
-            case RINGS, APPENDS, DISK_WRITES, TAIL_CACHE, DISK_READS, PARKED -> roles.contains(Role.BROKER);
+            case RINGS, APPENDS, TAIL_CACHE, DISK_READS, PARKED -> roles.contains(Role.BROKER);
             case FEED_CACHE, FEED_READS, FILTERS -> roles.contains(Role.BROKER) || roles.contains(Role.RELAY);
             case ARCHIVE_WRITES, COMPACTION_KEYS -> roles.contains(Role.ARCHIVER) || roles.contains(Role.SEQUENCER);
             case ARCHIVE_CACHE, ARCHIVE_PAGES -> ArchiveServer.runsWith(roles);

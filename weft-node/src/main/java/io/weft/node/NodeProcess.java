@@ -41,7 +41,7 @@ public final class NodeProcess {
         Restore.manifestWith(configuration.settings().get(NodeSettings.NODE_ID), folder);
         try (ProcessHost host = new ProcessHost(configuration)) {
             Restore.Restored restored = Restore.node(host, folder);
-            host.shutOutEarlierReleases();
+            host.folders().shutOutEarlierReleases();
             return restored;
         }
     }
@@ -86,7 +86,7 @@ public final class NodeProcess {
     /** The next start tries again. Until then the root refuses an earlier release, only later than the folder would. */
     private static void shutOutEarlierReleases(ProcessHost host) {
         try {
-            host.shutOutEarlierReleases();
+            host.folders().shutOutEarlierReleases();
         } catch (IOException e) {
             LOG.warn("Cannot mark this node's folders with their format: {}", e.getMessage());
         }

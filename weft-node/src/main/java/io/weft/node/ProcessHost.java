@@ -1,5 +1,6 @@
 package io.weft.node;
 
+import io.weft.core.host.DataDisk;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
@@ -36,12 +37,10 @@ public final class ProcessHost implements Host, AutoCloseable {
 
     private final Configuration configuration;
     private final PrometheusMeterRegistry metrics = Metrics.newRegistry();
-    private final List<DataFolder> folders = new ArrayList<>();
+    private final DataFolders folders;
     private final BackgroundBudget background = new BackgroundBudget();
     private final MemoryBudget memory;
     private final ConnectionLimit clients;
-    private final Disk disk;
-    private final Disk rootDisk;
     private final Transport transport;
     private volatile @Nullable Listener listener;
 
@@ -56,11 +55,7 @@ public final class ProcessHost implements Host, AutoCloseable {
         clients = new ConnectionLimit(
                 settings.get(ProcessSettings.MAX_CONNECTIONS), memory.share(MemoryUse.CONNECTIONS), given.isSecure());
         transport = new Transport(configuration.credentials(), this::onEscape);
-        disk = take(configuration.path(ProcessSettings.DATA_DIR));
-        rootDisk = (settings.get(ProcessSettings.ROOT_DIR).isEmpty()
-                        ? disk
-                        : take(configuration.path(ProcessSettings.ROOT_DIR)))
-                .folder("root");
+        folders = new DataFolders(configuration, metrics);
     }
 
     public void listen(Gate gate) throws IOException {
@@ -121,13 +116,13 @@ public final class ProcessHost implements Host, AutoCloseable {
     }
 
     @Override
-    public Disk disk() {
-        return disk;
+    public List<DataDisk> disks() {
+        return folders.disks();
     }
 
     @Override
     public Disk rootDisk() {
-        return rootDisk;
+        return folders.root();
     }
 
     @Override
@@ -145,11 +140,8 @@ public final class ProcessHost implements Host, AutoCloseable {
         return transport.historyGate();
     }
 
-    /** See {@link DataFolder#shutOutEarlierReleases}. */
-    void shutOutEarlierReleases() throws IOException {
-        for (DataFolder folder : folders) {
-            folder.shutOutEarlierReleases();
-        }
+    DataFolders folders() {
+        return folders;
     }
 
     Transport transport() {
@@ -173,17 +165,7 @@ public final class ProcessHost implements Host, AutoCloseable {
     @Override
     public void close() throws IOException {
         transport.close();
-        for (DataFolder folder : folders) {
-            folder.close();
-        }
-    }
-
-    private Disk take(Path path) throws IOException {
-        DataFolder folder = new DataFolder(
-                path, settings().get(NodeSettings.CLUSTER_ID), settings().get(NodeSettings.NODE_ID));
-        Metrics.watchDisk(metrics, folders.isEmpty() ? "data" : "root", path);
-        folders.add(folder);
-        return new FileDisk(path, DirectAppender.stages(memory.share(MemoryUse.DISK_WRITES)));
+        folders.close();
     }
 
     private void onEscape(Throwable thrown) {

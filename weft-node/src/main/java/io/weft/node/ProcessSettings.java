@@ -1,13 +1,17 @@
 package io.weft.node;
 
+import java.nio.file.Path;
+import java.util.Arrays;
 import io.weft.core.host.Setting;
 import java.util.List;
 
 /** The settings that only a real process has. A relative path starts at the folder of the settings file. */
 public final class ProcessSettings {
-    public static final Setting<String> DATA_DIR = folder("data.dir", "data", "The node's data folder");
+    private static final int MAX_DISKS = 32;
+
+    public static final Setting<String> DATA_DIR = folders("data.dir", "data", MAX_DISKS, "The node's data folder, or one on each of its disks with commas between");
     public static final Setting<String> ROOT_DIR =
-            folder("root.dir", "", "A folder for the root's files, if they should have a disk of their own");
+            folders("root.dir", "", 1, "A folder for the root's files, if they should have a disk of their own");
     public static final Setting<Integer> MAX_CONNECTIONS =
             Setting.number("connections.max", 100_000, 1, 10_000_000, "How many connections of clients a node takes");
     public static final Setting<String> TLS_CA =
@@ -23,11 +27,20 @@ public final class ProcessSettings {
 
     private ProcessSettings() {}
 
-    /** A list would name a folder that is on none of its disks. */
-    private static Setting<String> folder(String key, String defaultText, String description) {
+    /** The folders in the value of {@code data.dir} or {@code root.dir}. */
+    public static List<String> split(String folders) {
+        return Arrays.stream(folders.split(",", -1)).map(String::strip).toList();
+    }
+
+    private static Setting<String> folders(String key, String defaultText, int most, String description) {
         return new Setting<>(key, defaultText, description, text -> {
-            if (text.contains(",")) {
-                throw new IllegalArgumentException("expected one folder, with no comma. A node uses a single disk");
+            List<String> folders = split(text);
+            if (folders.size() > most) {
+                throw new IllegalArgumentException(most == 1 ? "expected one folder, with no comma" : "expected at most " + most + " folders");
+            }
+            long distinct = folders.stream().map(folder -> Path.of(folder).normalize()).distinct().count();
+            if (folders.size() > 1 && (folders.contains("") || distinct < folders.size())) {
+                throw new IllegalArgumentException("expected different folders with commas between");
             }
             return text;
         });

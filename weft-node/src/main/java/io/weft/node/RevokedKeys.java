@@ -40,7 +40,7 @@ final class RevokedKeys {
 
     /** Follows the cluster's revocations, and watches the connections that this node opens. */
     static RevokedKeys start(ProcessHost host, Configuration configuration, Node node) throws IOException {
-        RevokedKeys keys = new RevokedKeys(host.disk().folder("revoked-keys"));
+        RevokedKeys keys = new RevokedKeys(host.folders().home().folder(DataFolders.REVOKED_KEYS));
         host.transport().onSecured(keys::watchDialed);
         node.useKey(KeyId.of(configuration.path(ProcessSettings.TLS_CERT)), keys::addAll);
         return keys;

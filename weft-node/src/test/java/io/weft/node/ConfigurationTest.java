@@ -53,7 +53,9 @@ class ConfigurationTest {
         assertRefused("node.id = 8", "line 4: node.id is set twice");
         assertRefused("just words", "line 4: expected KEY = VALUE");
         assertRefused("listen = 7400", "listen: expected HOST:PORT");
-        assertRefused("data.dir = /a,/b", "data.dir is '/a,/b': expected one folder");
+        assertRefused("root.dir = /a,/b", "root.dir is '/a,/b': expected one folder");
+        assertRefused("data.dir = /a,/b/../a", "expected different folders");
+        assertRefused("data.dir = /a,", "expected different folders");
         assertRefused("root.dir = a, b", "root.dir is 'a, b': expected one folder");
         assertRefused("tls.ca = ca.pem", "Set all three");
         assertThatThrownBy(() -> load(new byte[0])).hasMessageContaining("cluster.id is missing");

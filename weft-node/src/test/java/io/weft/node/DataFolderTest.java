@@ -1,5 +1,8 @@
 package io.weft.node;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.weft.core.host.Settings;
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -25,6 +28,33 @@ class DataFolderTest {
         assertThatThrownBy(() -> new DataFolder(path, "theirs", 1)).hasMessageContaining("of cluster ours");
         Files.move(path.resolve("weft.v1.ours.node1"), path.resolve("weft.v2.ours.node1"));
         assertThatThrownBy(() -> new DataFolder(path, "ours", 1)).hasMessageContaining("format 2");
+    }
+
+    @Test
+    void theRootsFilesAreFoundWhateverTheOrderOfTheDisks() throws IOException {
+        try (DataFolders folders = take("a")) {
+            folders.root().open("log").close();
+        }
+        try (DataFolders folders = take("b, a")) {
+            assertThat(folders.root().list()).containsExactly("log");
+        }
+    }
+
+    @Test
+    void aNodeDoesWithoutABrokenDiskButNotWithAnotherNodesOrWithNone() throws IOException {
+        Files.createFile(path.resolve("broken"));
+        try (DataFolders folders = take("broken,good")) {
+            assertThat(folders.disks()).extracting(disk -> disk.folder() != null).containsExactly(false, true);
+        }
+        new DataFolder(path.resolve("theirs"), "theirs", 1).close();
+
+        assertThatThrownBy(() -> take("theirs,good")).hasMessageContaining("of cluster theirs");
+        assertThatThrownBy(() -> take("broken")).isInstanceOf(IOException.class);
+    }
+
+    private DataFolders take(String dataDir) throws IOException {
+        Settings settings = new Settings(Map.of("cluster.id", "ours", "node.id", "1", "faults", "0", "seeds", "127.0.0.1:7400", "data.dir", dataDir));
+        return new DataFolders(new Configuration(settings, path), new SimpleMeterRegistry());
     }
 
     /** They take no mark but that of version 1. */

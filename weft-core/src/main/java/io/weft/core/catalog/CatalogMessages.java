@@ -81,9 +81,13 @@ public final class CatalogMessages {
      */
     public record Turn(Replica node, long number) {}
 
-    /** The node has every copy that is listed for it, but for those that it has reported missing. */
+    /** The node has every copy that is listed for it, but for those that it has reported missing. It goes on without the disks named. */
     @Tag(0x4758AACB)
-    public record Inventoried(Turn turn, long retentionBytes) implements Request<Done> {}
+    public record Inventoried(Turn turn, long retentionBytes, @Added List<String> failedDisks) implements Request<Done> {
+        public Inventoried(Turn turn, long retentionBytes) {
+            this(turn, retentionBytes, List.of());
+        }
+    }
 
     /** The node lacks these segments, or has found them damaged. One that is open closes. */
     @Tag(0xE49D0EF3)

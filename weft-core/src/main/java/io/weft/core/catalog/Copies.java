@@ -1,5 +1,7 @@
 package io.weft.core.catalog;
 
+import io.weft.core.view.ViewChange;
+import io.weft.core.view.FailedDisks;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.CatalogMessages.AskCopies;
 import io.weft.core.catalog.CatalogMessages.AskLeaderTerm;
@@ -153,7 +155,12 @@ final class Copies {
     }
 
     private Done onInventoried(Inventoried command) {
-        retention.legacy().onInventoried(take(command.turn(), true), command.retentionBytes());
+        int node = take(command.turn(), true);
+        retention.legacy().onInventoried(node, command.retentionBytes());
+        FailedDisks failed = FailedDisks.in(root.view());
+        if (!failed.of(node).equals(command.failedDisks())) {
+            root.change(ViewChange.FactSet.of(failed.with(node, command.failedDisks())));
+        }
         return new Done();
     }
 

@@ -134,7 +134,7 @@ public final class Front implements FrontRoutes {
                 fit,
                 2 * host.settings().get(NodeSettings.FAULTS) + 1,
                 barred ->
-                        reply.send(new UnfitBrokers(unfit.nodes(), List.copyOf(barred.keySet()), unfit.nodesKnown())));
+                        reply.send(new UnfitBrokers(unfit.nodes(), List.copyOf(barred.keySet()), unfit.nodesKnown(), unfit.failedDisks())));
     }
 
     /** The root decides, so that a refusal uses the ticket up. */

@@ -39,9 +39,6 @@ public interface Disk {
     /** An empty buffer of whole blocks for a {@link BlockFile}. The caller counts it against its share of memory, and releases it. */
     ByteBuf blockBuffer(int leastBytes);
 
-    /** Opens a file that exists, to overwrite it from its start with bytes that need not pass through the page cache. */
-    Appender overwrite(String name) throws IOException;
-
     /**
      * Opens a file to read what the medium holds, and not what the page cache remembers of it.
      *
@@ -62,17 +59,6 @@ public interface Disk {
 
     long freeBytes() throws IOException;
 
-    /** Writes one file in order, for one thread at a time. It may clobber the rest of the last block. */
-    interface Appender extends AutoCloseable {
-        int BLOCK_BYTES = Disk.BLOCK_BYTES;
-
-        /** Leaves the buffers' indexes alone. After a failure the appender must only be closed. */
-        void appendAndSync(List<ByteBuf> pieces) throws IOException;
-
-        @Override
-        void close() throws IOException;
-    }
-
     /** A file that is open for reading. */
     interface Reader extends AutoCloseable {
         /** Adds to the buffer, which must have room, and returns how many bytes. They are fewer at the end of the file. */
@@ -89,9 +75,6 @@ public interface Disk {
 
         /** Writes all readable bytes, and leaves the buffer's indexes alone. */
         void write(long offset, ByteBuf bytes) throws IOException;
-
-        /** The same for several buffers, and for one thread at a time. It may clobber the rest of the last block. */
-        void append(long offset, List<ByteBuf> pieces) throws IOException;
 
         /** After a failed sync, nothing written since the last good one may be trusted, whatever a retry says. */
         void sync() throws IOException;

@@ -27,8 +27,8 @@ public interface Host {
     /** Starts a thread. A loop that serves no connections may block on the disk. */
     Loop newLoop(String name);
 
-    /** The data folder. */
-    Disk disk();
+    /** The data folders, one for each disk. */
+    List<DataDisk> disks();
 
     /** The root's folder, which may be on a disk of its own. */
     Disk rootDisk();

@@ -26,8 +26,8 @@ public final class StoredRecords {
     /** The same from the start of any block. */
     public static boolean readAroundBadBlocks(Disk.Reader file, String name, long start, ByteBuf into, int size) {
         boolean readable = true;
-        for (int at = 0; at < size; at += Disk.Appender.BLOCK_BYTES) {
-            int length = Math.min(Disk.Appender.BLOCK_BYTES, size - at);
+        for (int at = 0; at < size; at += Disk.BLOCK_BYTES) {
+            int length = Math.min(Disk.BLOCK_BYTES, size - at);
             try {
                 file.read(start + at, into, length);
             } catch (IOException e) {

@@ -1,5 +1,6 @@
 package io.weft.core.recovery;
 
+import io.weft.core.store.DiskStore;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.host.Disk;
 import io.weft.core.host.Host;
@@ -38,15 +39,15 @@ public final class FolderCheck {
     private final Host host;
     private final Cluster cluster;
     private final Disk folder;
-    private final SegmentStore store;
+    private final DiskStore store;
     private final Runnable onPassed;
     private boolean waiting;
 
     /** The cluster's loop serves nobody yet, so it may block. */
-    public FolderCheck(Host host, Cluster cluster, Disk folder, SegmentStore store, Runnable onPassed) {
+    public FolderCheck(Host host, Cluster cluster, DiskStore store, Runnable onPassed) {
         this.host = host;
         this.cluster = cluster;
-        this.folder = folder;
+        this.folder = store.folder();
         this.store = store;
         this.onPassed = onPassed;
     }
@@ -164,7 +165,7 @@ public final class FolderCheck {
                 return;
             }
         }
-        store.probe().setMark(FolderMark.name(origin), FolderMark::isName);
+        store.keepMark(FolderMark.name(origin), FolderMark::isName);
         seen.follow(cluster, new DiskLoops(host, cluster.loop(), "store-seen", 1));
         onPassed.run();
     }

@@ -1,5 +1,6 @@
 package io.weft.core.recovery;
 
+import io.weft.core.host.Disk;
 import io.weft.core.consensus.RestoredLog;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
@@ -46,7 +47,9 @@ public final class Restore {
                     "node " + node + " has data already: empty its folders first, and do not run `weft init --config`");
         }
         Origin origin = Origin.restored(runOf(snapshot));
-        FolderMark.write(host.disk().folder("segments"), origin);
+        for (Disk folder : store.folders()) {
+            FolderMark.write(folder, origin);
+        }
         for (SegmentCopy segment : own) {
             store.add(segment.id(), segment.length(), sink -> backup.read(segment, sink));
         }

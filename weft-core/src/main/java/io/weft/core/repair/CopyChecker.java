@@ -1,5 +1,6 @@
 package io.weft.core.repair;
 
+import io.weft.core.store.DiskSet;
 import io.netty.buffer.ByteBufAllocator;
 import io.weft.core.catalog.CatalogMessages.Closed;
 import io.weft.core.host.Disk;
@@ -18,10 +19,10 @@ public final class CopyChecker {
     /** What {@link #check} returns for a copy that is missing, short, unreadable or damaged. */
     static final int BAD = -1;
 
-    private final SegmentStore store;
+    private final DiskSet store;
     private final ByteBufAllocator allocator;
 
-    public CopyChecker(SegmentStore store, ByteBufAllocator allocator) {
+    public CopyChecker(DiskSet store, ByteBufAllocator allocator) {
         this.store = store;
         this.allocator = allocator;
     }
@@ -32,15 +33,15 @@ public final class CopyChecker {
      * @throws IOException if no file can be opened now, which says nothing about the copy
      */
     int check(long segment, int length, int offset) throws IOException {
-        return blamingTheFile(() -> checkOnce(segment, length, offset), BAD);
+        return blamingTheFile(segment, () -> checkOnce(segment, length, offset), BAD);
     }
 
     /** A failure is the file's own if it comes again after the disk has been found working, and the process to have handles. */
-    private <T> T blamingTheFile(DiskLoops.Work<T> work, T bad) throws IOException {
+    private <T> T blamingTheFile(long segment, DiskLoops.Work<T> work, T bad) throws IOException {
         try {
             return work.run();
         } catch (IOException first) {
-            store.probe().run();
+            store.testDiskOf(segment);
             try {
                 return work.run();
             } catch (IOException again) {
@@ -59,7 +60,7 @@ public final class CopyChecker {
     }
 
     boolean isIntact(Closed segment) throws IOException {
-        return intactEnd(segment.id(), 0, segment.length()) == segment.length();
+        return !store.isOnFailedDisk(segment.id()) && intactEnd(segment.id(), 0, segment.length()) == segment.length();
     }
 
     /** Where the undamaged records that start at an offset end, up to a length. */
@@ -76,7 +77,7 @@ public final class CopyChecker {
      * since it may be from an old disk, have holes, or end in torn bytes.
      */
     boolean seal(Closed segment, boolean keepsTail) throws IOException {
-        return blamingTheFile(() -> sealOnce(segment, keepsTail), false);
+        return !store.isOnFailedDisk(segment.id()) && blamingTheFile(segment.id(), () -> sealOnce(segment, keepsTail), false);
     }
 
     /** Seals a copy that has been read through. */

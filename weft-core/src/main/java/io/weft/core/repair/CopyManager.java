@@ -1,5 +1,6 @@
 package io.weft.core.repair;
 
+import io.weft.core.store.DiskSet;
 import io.weft.core.catalog.CatalogMessages;
 import io.weft.core.catalog.CatalogMessages.AskCopies;
 import io.weft.core.catalog.CatalogMessages.AskFates;
@@ -48,10 +49,9 @@ public final class CopyManager {
     private static final int MAX_ASKED = 4096;
 
     private final Cluster cluster;
-    private final SegmentStore store;
+    private final DiskSet store;
     private final CopyChecker checker;
     private final DiskLoops disk;
-    private final DiskWatch watch;
     private final KeptCheckpoints kept;
     private final long retentionBytes;
     private final Holdings listed = new Holdings();
@@ -84,17 +84,15 @@ public final class CopyManager {
     /** {@code disk} has one loop, so files are renamed in the order of asking. */
     public CopyManager(
             Cluster cluster,
-            SegmentStore store,
+            DiskSet store,
             CopyChecker checker,
             DiskLoops disk,
-            DiskWatch watch,
             KeptCheckpoints kept,
             long retentionBytes) {
         this.cluster = cluster;
         this.store = store;
         this.checker = checker;
         this.disk = disk;
-        this.watch = watch;
         this.kept = kept;
         kept.onReleased(this::reconsider);
         this.retentionBytes = retentionBytes;
@@ -199,7 +197,7 @@ public final class CopyManager {
         long nowNs = cluster.loop().nowNs();
         ClusterView view = cluster.view();
         busy = false;
-        if (!watch.works()) {
+        if (!store.works()) {
             return;
         }
         if (!missing.isEmpty()) {
@@ -231,7 +229,8 @@ public final class CopyManager {
 
     private void onInventoryPage(List<Closed> copies) {
         if (copies.isEmpty()) {
-            ask(new Inventoried(nextTurn(), retentionBytes), done -> {
+            List<String> failedDisks = cluster.view().hasFormat(4) ? store.failedDisks() : List.of();
+            ask(new Inventoried(nextTurn(), retentionBytes, failedDisks), done -> {
                 inventoried = true;
                 step();
             });

@@ -1,5 +1,6 @@
 package io.weft.core.replica;
 
+import io.weft.core.store.DiskSet;
 import io.micrometer.core.instrument.Timer;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.Cluster;
@@ -45,7 +46,7 @@ public final class AppendLane {
     private static final Failure CLOSED = new Failure(Failure.Code.NOT_FOUND, "the segment takes no more appends");
 
     private final Cluster cluster;
-    private final SegmentStore store;
+    private final DiskSet store;
     private final Use use;
     private final MemoryShare memory;
     private final DiskLoops disks;
@@ -54,7 +55,7 @@ public final class AppendLane {
     private final SegmentStore.Lane lane;
     private final Long2ObjectLinkedOpenHashMap<Appender> appenders = new Long2ObjectLinkedOpenHashMap<>();
 
-    public AppendLane(Host host, Cluster cluster, SegmentStore store, Use use, String name) {
+    public AppendLane(Host host, Cluster cluster, DiskSet store, Use use, String name) {
         this.cluster = cluster;
         this.store = store;
         this.use = use;
@@ -110,7 +111,7 @@ public final class AppendLane {
 
     /** A disk that has failed or hangs counts as having room only once it has synced a write again. */
     private void onAskRoom(StoreMessages.AskRoom request, Reply<Done> reply) {
-        String obstacle = store.probe().obstacle();
+        String obstacle = store.obstacle();
         if (obstacle != null) {
             reply.fail(failure(new IOException(obstacle)));
             return;
@@ -190,9 +191,6 @@ public final class AppendLane {
         @Override
         public void onFailure(IOException cause) {
             LOG.warn("Refusing appends to segment {}: {}", segment, cause.getMessage());
-            if (!(cause instanceof SegmentStore.FullException)) {
-                store.probe().doubt();
-            }
             end(failure(cause));
         }
 

@@ -1,5 +1,8 @@
 package io.weft.core.replica;
 
+import io.weft.core.host.Disk;
+import java.util.List;
+import io.weft.core.store.DiskSet;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.host.Host;
 import io.weft.core.store.DiskStore;
@@ -9,7 +12,7 @@ import java.io.IOException;
 
 /** Puts whole copies of segments into the store of a node that is not running. Every call blocks. */
 public final class SegmentImport {
-    private final SegmentStore store;
+    private final DiskSet store;
 
     /** Takes the checked records of one segment, in order. It borrows them. */
     public interface Sink {
@@ -22,7 +25,14 @@ public final class SegmentImport {
     }
 
     public SegmentImport(Host host) throws IOException {
-        this.store = new DiskStore(host, host.disk().folder("segments"));
+        this.store = new DiskSet(host);
+        if (!store.failedDisks().isEmpty()) {
+            throw new IOException("cannot use " + String.join(", ", store.failedDisks()));
+        }
+    }
+
+    public List<Disk> folders() {
+        return store.disks().stream().map(DiskStore::folder).toList();
     }
 
     public boolean isEmpty() {

@@ -1,5 +1,6 @@
 package io.weft.core.root;
 
+import io.weft.core.view.FailedDisks;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.ReplicaPlacement;
 import io.weft.core.host.NodeSettings.Role;
@@ -233,7 +234,8 @@ final class Members implements RootPart {
                         .map(Member::id)
                         .toList(),
                 List.of(),
-                true);
+                true,
+                FailedDisks.in(machine.view()).disks());
     }
 
     private Led takeLead(TakeLead command) {

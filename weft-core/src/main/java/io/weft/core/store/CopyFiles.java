@@ -12,19 +12,19 @@ final class CopyFiles {
 
     private final Disk folder;
     private final CopyTable table;
-    private final DiskProbe probe;
+    private final MarkKeeper mark;
 
-    CopyFiles(Disk folder, CopyTable table, DiskProbe probe) {
+    CopyFiles(Disk folder, CopyTable table, MarkKeeper mark) {
         this.folder = folder;
         this.table = table;
-        this.probe = probe;
+        this.mark = mark;
     }
 
     /** Opens a copy's file to add to it, and makes one if it has none. */
     Disk.File openToWrite(Copy copy) throws IOException {
         String name = copy.fileName;
         if (name == null) {
-            probe.keepMark();
+            mark.keep();
             name = SegmentFiles.partName(copy.segment);
         }
         Disk.File file = folder.open(name);

@@ -24,6 +24,8 @@ final class DiskSpace {
     /** How much files may grow before the disk is asked again. */
     private long unmeasuredBytes;
 
+    private volatile long measuredBytes;
+
     DiskSpace(Disk disk, ExtentPool pool, Settings settings) {
         this.disk = disk;
         this.pool = pool;
@@ -55,7 +57,7 @@ final class DiskSpace {
             wantedBytes = Math.max(bytes, awaitedBytes[use.ordinal()]);
         }
         long keptBytes = use == Use.BATCHES ? reservedBytes : use == Use.REPAIR ? reservedBytes / 2 : reservedBytes / 4;
-        long freeBytes = disk.freeBytes();
+        long freeBytes = measure();
         pool.onRoom(freeBytes - reservedBytes);
         while (freeBytes - wantedBytes < keptBytes) {
             if (!pool.deleteOne()) {
@@ -64,7 +66,7 @@ final class DiskSpace {
                 }
                 throw new FullException();
             }
-            freeBytes = disk.freeBytes();
+            freeBytes = measure();
         }
         synchronized (this) {
             awaitedBytes[use.ordinal()] = 0;
@@ -82,8 +84,20 @@ final class DiskSpace {
         }
     }
 
-    /** Whether so many more bytes would leave publishers room beyond the reserve. It claims nothing. */
-    boolean hasSpare(long bytes) throws IOException {
-        return disk.freeBytes() + pool.spareBytes() - bytes >= reservedBytes + 2 * marginBytes;
+    /** See {@link SegmentStore#spareBytes}. It claims nothing. */
+    long spareBytes() throws IOException {
+        return measure() + pool.spareBytes() - reservedBytes - 2 * marginBytes;
+    }
+
+    /** Asks the disk for its free space. */
+    long measure() throws IOException {
+        long freeBytes = disk.freeBytes();
+        measuredBytes = freeBytes;
+        return freeBytes;
+    }
+
+    /** The room for batches, without asking the disk. */
+    long measuredRoomBytes() {
+        return measuredBytes + pool.spareBytes() - reservedBytes - marginBytes;
     }
 }

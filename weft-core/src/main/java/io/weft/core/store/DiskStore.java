@@ -1,5 +1,6 @@
 package io.weft.core.store;
 
+import java.util.function.Predicate;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.weft.core.host.Disk;
@@ -31,7 +32,9 @@ public final class DiskStore implements SegmentStore {
     private final Host host;
     private final Disk folder;
     private final ByteBufAllocator allocator;
-    private final DiskProbe probe;
+    private final String name;
+    private final MarkKeeper mark;
+    private final DiskHealth health;
     private final ExtentPool pool;
     private final DiskSpace space;
     private final CopyTable table;
@@ -40,17 +43,19 @@ public final class DiskStore implements SegmentStore {
     private volatile @Nullable Evacuator evacuator;
 
     /** Reads the folder. */
-    public DiskStore(Host host, Disk folder) throws IOException {
+    DiskStore(Host host, String name, Disk folder) throws IOException {
         Loop poolLoop = host.newLoop("store-extents");
         List<String> names = folder.list();
         this.host = host;
         this.folder = folder;
         this.allocator = poolLoop.allocator();
-        this.probe = new DiskProbe(folder, this::has);
-        this.pool = new ExtentPool(folder, probe, poolLoop, host.settings());
+        this.name = name;
+        this.mark = new MarkKeeper(folder, this::has);
+        this.pool = new ExtentPool(folder, mark, poolLoop, host.settings());
         this.space = new DiskSpace(folder, pool, host.settings());
+        this.health = new DiskHealth(name, folder, space, mark);
         this.table = new CopyTable(pool::give);
-        this.files = new CopyFiles(folder, table, probe);
+        this.files = new CopyFiles(folder, table, mark);
         this.lastFileNumber =
                 new AtomicLong(Stream.concat(names.stream(), JournalReplay.owners(folder, names).keySet().stream())
                         .filter(SegmentFiles::isOpenName)
@@ -58,6 +63,7 @@ public final class DiskStore implements SegmentStore {
                         .max()
                         .orElse(0));
         new FolderScan(folder, table).run(names);
+        space.measure();
     }
 
     /** Completes the copies that an earlier release was writing. After a failure it may be called again, on the keeper's disk loop. */
@@ -66,7 +72,7 @@ public final class DiskStore implements SegmentStore {
     }
 
     /** Begins to recycle and evacuate extents, once the folder is known to be this cluster's. Call it on the loop that owns {@code keeper}. */
-    public void start(Loop loop, DiskLoops keeper) {
+    void start(Loop loop, DiskLoops keeper) {
         evacuator = new Evacuator(
                 loop, keeper, this, table, files, space, host.metrics().counter("weft.store.evacuated.bytes"));
         loop.every(Evacuator.TICK_NS, space::forgetMeasure);
@@ -81,7 +87,7 @@ public final class DiskStore implements SegmentStore {
     @Override
     public Lane lane(Loop loop, Use use) {
         MemoryShare memory = host.memory().share(MemoryUse.TAIL_CACHE);
-        long allBytes = Math.min(MAX_CACHE_BYTES, memory.limitBytes());
+        long allBytes = Math.min(MAX_CACHE_BYTES, memory.limitBytes()) / host.disks().size();
         long systemBytes = allBytes / SYSTEM_CACHE_SHARE;
         long bytes =
                 use == Use.BATCHES ? (allBytes - systemBytes) / host.settings().get(NodeSettings.LANES) : systemBytes;
@@ -89,11 +95,11 @@ public final class DiskStore implements SegmentStore {
                 loop,
                 use,
                 new TailCache(folder, memory, bytes),
-                new LogHead.Shared(table, pool, space, probe.writes(), Objects.requireNonNull(evacuator)::wake));
+                new LogHead.Shared(table, pool, space, health, Objects.requireNonNull(evacuator)::wake));
     }
 
     @Override
-    public @Nullable CopyState find(long segment) {
+    public @Nullable Copy find(long segment) {
         return table.find(segment);
     }
 
@@ -142,7 +148,7 @@ public final class DiskStore implements SegmentStore {
 
     @Override
     public Import beginImport(long segment, Use use) throws IOException {
-        probe.keepMark();
+        mark.keep();
         return new FileImport(segment, use, SegmentFiles.openName(lastFileNumber.incrementAndGet()));
     }
 
@@ -195,17 +201,41 @@ public final class DiskStore implements SegmentStore {
     @Override
     public void requireRoom(Use use) throws IOException {
         space.claim(0, use);
-        probe.runIfDoubted();
+        if (health.isDoubted()) {
+            health.test();
+        }
     }
 
     @Override
-    public boolean hasSpare(long bytes) throws IOException {
-        return space.hasSpare(bytes);
+    public long spareBytes() throws IOException {
+        return space.spareBytes();
     }
 
-    @Override
-    public DiskProbe probe() {
-        return probe;
+    public Disk folder() {
+        return folder;
+    }
+
+    /** Names an empty file without which the next start would refuse the folder, and says which names such files have. */
+    public void keepMark(String file, Predicate<String> isMark) {
+        mark.set(file, isMark);
+    }
+
+    String name() {
+        return name;
+    }
+
+    DiskHealth health() {
+        return health;
+    }
+
+    boolean isSound() {
+        return health.obstacle() == null && !health.isDoubted();
+    }
+
+    /** A new copy's share of the room as last measured. It is negative within the reserve. */
+    long roomForANewCopy() {
+        long bytes = space.measuredRoomBytes();
+        return bytes < 0 ? bytes : bytes / (table.unsealedSegments().length + 1);
     }
 
     private Copy copyOrEmpty(long segment) {

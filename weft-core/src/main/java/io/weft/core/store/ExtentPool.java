@@ -41,7 +41,7 @@ final class ExtentPool {
     private static final long BUSY_NS = 15 * IDLE_NS;
 
     private final Disk folder;
-    private final DiskProbe probe;
+    private final MarkKeeper mark;
     private final Loop loop;
 
     /** The latest last. Empty files come first, so that they are the last choice. */
@@ -64,9 +64,9 @@ final class ExtentPool {
         }
     }
 
-    ExtentPool(Disk folder, DiskProbe probe, Loop loop, Settings settings) {
+    ExtentPool(Disk folder, MarkKeeper mark, Loop loop, Settings settings) {
         this.folder = folder;
-        this.probe = probe;
+        this.mark = mark;
         this.loop = loop;
         this.heavyNs = loop.nowNs() - IDLE_NS;
         follow(settings);
@@ -180,7 +180,7 @@ final class ExtentPool {
     }
 
     private Spare create() throws IOException {
-        probe.keepMark();
+        mark.keep();
         Extent extent = new Extent(loop.random().nextLong(), 0);
         folder.open(extent.name).close();
         return open(extent);

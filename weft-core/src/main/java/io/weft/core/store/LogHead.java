@@ -41,7 +41,7 @@ final class LogHead implements SegmentStore.Lane {
     private final ExtentPool pool;
     private final DiskSpace space;
     private final TailCache cache;
-    private final WritesUnderWay writes;
+    private final DiskHealth health;
     private final Runnable onSparse;
     private final OncePerTurn commitSoon;
     private final ExtentFormat format = new ExtentFormat();
@@ -63,7 +63,7 @@ final class LogHead implements SegmentStore.Lane {
      *
      * @param onSparse runs when an extent has ended that is to be evacuated
      */
-    record Shared(CopyTable table, ExtentPool pool, DiskSpace space, WritesUnderWay writes, Runnable onSparse) {}
+    record Shared(CopyTable table, ExtentPool pool, DiskSpace space, DiskHealth health, Runnable onSparse) {}
 
     LogHead(Loop loop, Use use, TailCache cache, Shared shared) {
         this.loop = loop;
@@ -72,7 +72,7 @@ final class LogHead implements SegmentStore.Lane {
         this.pool = shared.pool;
         this.space = shared.space;
         this.cache = cache;
-        this.writes = shared.writes;
+        this.health = shared.health;
         this.onSparse = shared.onSparse;
         this.commitSoon = new OncePerTurn(loop, this::commit);
         loop.every(TICK_NS, this::tick);
@@ -115,10 +115,10 @@ final class LogHead implements SegmentStore.Lane {
             return;
         }
         awaitsExtent = true;
-        writes.onBegin();
+        health.onWriteBegun();
         pool.refill(failure -> loop.execute(() -> {
             awaitsExtent = false;
-            writes.onEnd();
+            health.onWriteEnded();
             if (failure != null) {
                 List.copyOf(due).forEach(appender -> appender.fail(space.blame(failure, use)));
             }
@@ -229,7 +229,7 @@ final class LogHead implements SegmentStore.Lane {
             cache.advance(out.writerIndex());
             into.onCommit(out.writerIndex(), newBytes, startedNs);
             inFlight.add(this);
-            writes.onBegin();
+            health.onWriteBegun();
             try {
                 space.claim(Math.max(0, into.position - into.extent.fileBytes), use);
             } catch (IOException e) {
@@ -262,7 +262,7 @@ final class LogHead implements SegmentStore.Lane {
 
         @Override
         public void onDone(@Nullable IOException cause) {
-            writes.onEnd();
+            health.onWriteEnded();
             done = true;
             failure = cause;
             while (!inFlight.isEmpty() && inFlight.getFirst().done) {
@@ -385,6 +385,9 @@ final class LogHead implements SegmentStore.Lane {
         }
 
         void fail(IOException cause) {
+            if (!(cause instanceof SegmentStore.FullException)) {
+                health.doubt();
+            }
             if (!closed) {
                 close();
                 listener.onFailure(cause);

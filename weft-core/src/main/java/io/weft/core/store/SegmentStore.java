@@ -82,10 +82,12 @@ public interface SegmentStore {
     /** Fails exactly when an append would, so what writers and status are told is what happens. */
     void requireRoom(Use use) throws IOException;
 
-    /** Whether so many more bytes would leave publishers room. */
-    boolean hasSpare(long bytes) throws IOException;
+    /** How many more bytes would leave publishers room. It is negative if they are short of it already. */
+    long spareBytes() throws IOException;
 
-    DiskProbe probe();
+    default boolean hasSpare(long bytes) throws IOException {
+        return bytes <= spareBytes();
+    }
 
     /** What readers need to know of a copy. It follows the copy as that grows. */
     interface CopyState {

@@ -73,8 +73,9 @@ public final class LocalNode {
         return NodeSettings.address(configuration().settings());
     }
 
+    /** The first, if it has several. */
     public Path dataDir() {
-        return configuration().path(ProcessSettings.DATA_DIR);
+        return configuration().dataPaths().get(0);
     }
 
     public List<String> roles() {
@@ -175,7 +176,9 @@ public final class LocalNode {
     /** Kills the node and deletes its data. */
     public void wipe() throws IOException {
         kill();
-        LocalCluster.deleteTree(dataDir());
+        for (Path folder : configuration().dataPaths()) {
+            LocalCluster.deleteTree(folder);
+        }
     }
 
     /** The last line of the log, which says why a node stopped. */

@@ -1,5 +1,6 @@
 package io.weft.node.watch;
 
+import io.weft.protocol.front.ListUnfitBrokers.FailedDisk;
 import io.weft.protocol.front.ListUnfitBrokers.UnfitBrokers;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.front.Survival;
@@ -14,9 +15,10 @@ import org.jspecify.annotations.Nullable;
  * @param survives how many failures the cluster survives now, or null if that is not known
  * @param unfit the brokers whose disks have failed or are being checked
  * @param barred other brokers that can store nothing
+ * @param failedDisks those that other brokers go on without
  */
-record Soundness(boolean healthy, @Nullable Integer survives, List<Integer> unfit, List<Integer> barred) {
-    private static final Soundness UNKNOWN = new Soundness(false, null, List.of(), List.of());
+record Soundness(boolean healthy, @Nullable Integer survives, List<Integer> unfit, List<Integer> barred, List<FailedDisk> failedDisks) {
+    private static final Soundness UNKNOWN = new Soundness(false, null, List.of(), List.of(), List.of());
 
     static Soundness of(Optional<Status.Report> status, Optional<UnfitBrokers> disks) {
         return status.filter(report -> report.rootLeader() != 0)
@@ -29,8 +31,9 @@ record Soundness(boolean healthy, @Nullable Integer survives, List<Integer> unfi
         boolean healthy = report.ready()
                 && report.underReplicatedSegments() == 0
                 && report.absentVoters().isEmpty()
+                && disks.failedDisks().isEmpty()
                 && survives == report.faults()
                 && report.nodes().stream().allMatch(node -> node.up() && !disks.includes(node.id()));
-        return new Soundness(healthy, survives, disks.nodes(), disks.barred());
+        return new Soundness(healthy, survives, disks.nodes(), disks.barred(), disks.failedDisks());
     }
 }

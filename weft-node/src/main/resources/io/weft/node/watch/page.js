@@ -120,6 +120,7 @@ function nodeRow(node, {status, sample, soundness}, rate) {
   const [tone, state] = !node.up ? ['bad', 'down']
     : soundness.unfit.includes(node.id) ? ['bad', 'disk failed or being checked']
     : soundness.barred.includes(node.id) ? ['bad', 'cannot store']
+    : soundness.failedDisks.some(disk => disk.node === node.id) ? ['bad', 'a disk has failed']
     : node.draining ? ['warn', 'draining'] : ['good', 'up'];
   const vote = status.absentVoters.includes(node.id) ? 'absent voter' : 'voter';
   return [

@@ -16,7 +16,7 @@ class SoundnessTest {
     @Test
     void aClusterThatLacksNothingIsHealthy() {
         assertThat(Soundness.of(status(3, 1, List.of()), GOOD_DISKS))
-                .isEqualTo(new Soundness(true, 1, List.of(), List.of()));
+                .isEqualTo(new Soundness(true, 1, List.of(), List.of(), List.of()));
     }
 
     @Test
@@ -25,7 +25,7 @@ class SoundnessTest {
                         Soundness.of(status(3, 1, List.of()), Optional.empty()),
                         Soundness.of(status(3, 0, List.of()), GOOD_DISKS),
                         Soundness.of(Optional.empty(), GOOD_DISKS)))
-                .containsOnly(new Soundness(false, null, List.of(), List.of()));
+                .containsOnly(new Soundness(false, null, List.of(), List.of(), List.of()));
     }
 
     @Test
@@ -34,11 +34,11 @@ class SoundnessTest {
         Optional<UnfitBrokers> failed = Optional.of(new UnfitBrokers(List.of(4), List.of(), true));
 
         assertThat(Soundness.of(status(3, 1, List.of()), full))
-                .isEqualTo(new Soundness(false, 0, List.of(), List.of(2)));
+                .isEqualTo(new Soundness(false, 0, List.of(), List.of(2), List.of()));
         assertThat(Soundness.of(status(4, 1, List.of()), failed))
-                .isEqualTo(new Soundness(false, 1, List.of(4), List.of()));
+                .isEqualTo(new Soundness(false, 1, List.of(4), List.of(), List.of()));
         assertThat(Soundness.of(status(3, 1, List.of(3)), GOOD_DISKS))
-                .isEqualTo(new Soundness(false, 0, List.of(), List.of()));
+                .isEqualTo(new Soundness(false, 0, List.of(), List.of(), List.of()));
     }
 
     @Test
@@ -47,19 +47,19 @@ class SoundnessTest {
 
         assertThat(Soundness.of(report(1, false, three, 0, List.of()), GOOD_DISKS))
                 .as("not ready")
-                .isEqualTo(new Soundness(false, 1, List.of(), List.of()));
+                .isEqualTo(new Soundness(false, 1, List.of(), List.of(), List.of()));
         assertThat(Soundness.of(report(1, true, three, 1, List.of()), GOOD_DISKS))
                 .as("short of copies")
-                .isEqualTo(new Soundness(false, 1, List.of(), List.of()));
+                .isEqualTo(new Soundness(false, 1, List.of(), List.of(), List.of()));
         assertThat(Soundness.of(report(1, true, nodes(4, id -> id != 4, 3), 0, List.of()), GOOD_DISKS))
                 .as("a spare is down")
-                .isEqualTo(new Soundness(false, 1, List.of(), List.of()));
+                .isEqualTo(new Soundness(false, 1, List.of(), List.of(), List.of()));
         assertThat(Soundness.of(report(1, true, nodes(5, id -> true, 5), 0, List.of(5)), GOOD_DISKS))
                 .as("a voter that can be spared is absent")
-                .isEqualTo(new Soundness(false, 1, List.of(), List.of()));
+                .isEqualTo(new Soundness(false, 1, List.of(), List.of(), List.of()));
         assertThat(Soundness.of(status(2, 1, List.of()), GOOD_DISKS))
                 .as("too few nodes")
-                .isEqualTo(new Soundness(false, 0, List.of(), List.of()));
+                .isEqualTo(new Soundness(false, 0, List.of(), List.of(), List.of()));
     }
 
     private static Optional<Status.Report> status(int size, int leader, List<Integer> absentVoters) {

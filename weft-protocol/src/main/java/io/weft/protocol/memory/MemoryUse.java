@@ -14,7 +14,6 @@ public enum MemoryUse {
     WEB_ANSWERS(Pool.BUFFERS, 2, "pages and metrics that have not been read"),
     RINGS(Pool.BUFFERS, 6, "batches that wait for their copies"),
     APPENDS(Pool.BUFFERS, 6, "copies that wait for the disk"),
-    DISK_WRITES(Pool.BUFFERS, 3, "buffers of the threads that write to the disk"),
     TAIL_CACHE(Pool.BUFFERS, 6, "copies that were written last"),
     DISK_READS(Pool.BUFFERS, 4, "reads from the disk"),
     INDEX_CACHE(Pool.BUFFERS, 4, "cached epochs"),

@@ -85,7 +85,7 @@ public final class SimDisk {
         changesUntilPowerCut = changes;
     }
 
-    /** Cuts the power in the next write to the log of segments, or append that rewrites a block, before it is durable. */
+    /** Cuts the power in the next write to the log of segments, before it is durable. */
     public void cutPowerInNextAppend() {
         cutsAppend = true;
     }
@@ -259,12 +259,6 @@ public final class SimDisk {
         return cutsPowerNow();
     }
 
-    void afterRewrite() {
-        if (cutsAppend) {
-            cut();
-        }
-    }
-
     void requireWritable(String path, SimFile file, long offset, int bytes) throws IOException {
         before(Operation.WRITE, path);
         if (failsBadWrites && file.isSpoiled(offset, bytes)) {
@@ -309,11 +303,6 @@ public final class SimDisk {
         long turnNs = Math.max(nextTurnNs, world.localNs());
         nextTurnNs = turnNs + operationNs;
         return turnNs - world.localNs();
-    }
-
-    private void cut() {
-        cutPower.run();
-        throw new SimHost.Stopped();
     }
 
     private SimFolder simFolder(String path) {

@@ -20,9 +20,6 @@ import java.util.random.RandomGenerator;
 
 /** A folder on a {@link SimDisk}. A power cut keeps some first part of the changes to its names since its last sync. */
 final class SimFolder implements Disk {
-    /** What real appenders leave in the rest of their last block. */
-    private static final byte[] PADDING = new byte[Appender.BLOCK_BYTES];
-
     private final SimDisk disk;
     private final String path;
     private final SortedMap<String, SimFile> files = new TreeMap<>();
@@ -99,12 +96,6 @@ final class SimFolder implements Disk {
     }
 
     @Override
-    public Appender overwrite(String name) throws IOException {
-        before(Operation.OPEN, name);
-        return new Handle(name, existing(name), true);
-    }
-
-    @Override
     public Reader openUncached(String name) throws IOException {
         before(Operation.OPEN, name);
         return new Handle(name, existing(name), false);
@@ -166,11 +157,10 @@ final class SimFolder implements Disk {
         unsynced.clear();
     }
 
-    private final class Handle implements File, Appender {
+    private final class Handle implements File {
         private final String name;
         private final SimFile file;
         private final boolean cached;
-        private long appendedBytes;
         private boolean closed;
 
         Handle(String name, SimFile file, boolean cached) {
@@ -192,25 +182,6 @@ final class SimFolder implements Disk {
             disk.beforeChange();
             disk.world().block(bytes.readableBytes() / 4);
             file().write(offset, bytes);
-        }
-
-        @Override
-        public void appendAndSync(List<ByteBuf> pieces) throws IOException {
-            append(appendedBytes, pieces);
-            sync();
-        }
-
-        @Override
-        public void append(long offset, List<ByteBuf> pieces) throws IOException {
-            appendedBytes = offset;
-            for (ByteBuf piece : pieces) {
-                write(appendedBytes, piece);
-                appendedBytes += piece.readableBytes();
-            }
-            file().write(appendedBytes, Unpooled.wrappedBuffer(PADDING, 0, Disk.restOfBlock(appendedBytes)));
-            if (offset % BLOCK_BYTES != 0) {
-                disk.afterRewrite();
-            }
         }
 
         @Override

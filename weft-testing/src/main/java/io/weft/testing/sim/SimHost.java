@@ -1,5 +1,6 @@
 package io.weft.testing.sim;
 
+import io.weft.core.host.DataDisk;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.weft.core.host.BackgroundBudget;
@@ -86,8 +87,8 @@ public final class SimHost implements Host {
     }
 
     @Override
-    public Disk disk() {
-        return machine.disk().folder("data");
+    public List<DataDisk> disks() {
+        return machine.disks().entrySet().stream().map(disk -> new DataDisk(disk.getKey(), disk.getValue().folder("data"))).toList();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.weft.testing.sim;
 
+import java.util.LinkedHashMap;
 import io.weft.core.host.Settings;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Connection;
@@ -18,6 +19,7 @@ public final class SimMachine {
     private final SimWorld world;
     private final String address;
     private final SimDisk disk;
+    private final Map<String, SimDisk> disks = new LinkedHashMap<>();
     private final Traffic traffic = new Traffic();
     private final Map<MemoryUse, Long> memoryLimits = new EnumMap<>(MemoryUse.class);
     private final Map<SimMachine, Principal> principalsAt = new HashMap<>();
@@ -34,15 +36,27 @@ public final class SimMachine {
     SimMachine(SimWorld world, String address) {
         this.world = world;
         this.address = address;
-        this.disk = new SimDisk(world, this::cutPower);
+        this.disk = addDisk("first");
     }
 
     public String address() {
         return address;
     }
 
+    /** The first disk, which has the root's folder. */
     public SimDisk disk() {
         return disk;
+    }
+
+    /** The data disks by name. Change them only while no process runs. */
+    public Map<String, SimDisk> disks() {
+        return disks;
+    }
+
+    public SimDisk addDisk(String name) {
+        SimDisk added = new SimDisk(world, this::cutPower);
+        disks.put(name, added);
+        return added;
     }
 
     public Traffic traffic() {
@@ -87,7 +101,7 @@ public final class SimMachine {
     public void cutPower() {
         powered = false;
         kill();
-        disk.losePower();
+        disks.values().forEach(SimDisk::losePower);
     }
 
     public void pause() {

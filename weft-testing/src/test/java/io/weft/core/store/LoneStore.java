@@ -60,7 +60,7 @@ final class LoneStore {
         loop = host.newLoop("main");
         writers.clear();
         return run(() -> {
-            store = new DiskStore(host, folder());
+            store = new DiskStore(host, "data", folder());
             store.replayOldJournals();
             store.start(loop, new DiskLoops(host, loop, "keeper", 1));
             lane = store.lane(loop, Use.BATCHES);

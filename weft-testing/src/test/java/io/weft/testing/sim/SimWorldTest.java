@@ -80,19 +80,6 @@ class SimWorldTest {
     }
 
     @Test
-    void anAppenderClobbersTheRestOfItsLastBlockAndNoMore() throws IOException {
-        Disk folder = server.disk().folder("data");
-        Disk.File file = folder.open("used");
-        file.write(Disk.Appender.BLOCK_BYTES - 1, Unpooled.wrappedBuffer(new byte[] {1, 2}));
-
-        folder.overwrite("used").appendAndSync(List.of(Unpooled.copyLong(7)));
-
-        ByteBuf edge = Unpooled.buffer();
-        file.read(Disk.Appender.BLOCK_BYTES - 1, edge, 2);
-        assertThat(ByteBufUtil.getBytes(edge)).containsExactly(0, 2);
-    }
-
-    @Test
     void aPowerCutKeepsWhatWasSyncedAndMayDropTheRest() throws IOException {
         Set<Long> sizes = new HashSet<>();
         for (int trial = 0; trial < 50; trial++) {

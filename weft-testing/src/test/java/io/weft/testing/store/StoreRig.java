@@ -1,5 +1,6 @@
 package io.weft.testing.store;
 
+import io.weft.core.membership.MemberMessages.DeclareDead;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBufUtil;
@@ -230,6 +231,9 @@ final class StoreRig {
     }
 
     private <R> Runnable outcome(Request<R> request, Consumer<R> onReply, Consumer<Failure> onFailure) {
+        if (request instanceof DeclareDead) {
+            return () -> onFailure.accept(new Failure(Failure.Code.UNAVAILABLE, "only the test declares nodes dead"));
+        }
         try {
             R reply = root.ask(request);
             return () -> onReply.accept(reply);

@@ -24,47 +24,17 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class AppenderTest {
+class FileDiskTest {
     private static final int[] LENGTHS = {32, 1, 4063, 4096, 0, 4097, (2 << 20) - 1, 2 << 20, 5_000_001, 7};
 
     @TempDir
     Path folder;
 
-    @ParameterizedTest
-    @CsvSource({"true, 64", "false, 64", "false, 1"})
-    void aReaderSeesEachAppendOverTheOldBytesThatItHasCached(boolean cached, long shareMiB) throws IOException {
-        byte[] bytes = new byte[12 << 20];
-        Files.write(folder.resolve("used"), bytes);
-        new Random(1).nextBytes(bytes);
-        MemoryShare share = MemoryBudget.unlimited()
-                .with(MemoryUse.DISK_WRITES, shareMiB << 20)
-                .share(MemoryUse.DISK_WRITES);
-        Disk disk = new FileDisk(folder, DirectAppender.stages(share));
-        int end = 0;
-        try (Disk.Appender appender = cached ? new CachedAppender(disk.open("used")) : disk.overwrite("used");
-                Disk.File reader = disk.open("used")) {
-            for (int length : LENGTHS) {
-                ByteBuf all = Unpooled.wrappedBuffer(bytes);
-                ByteBuf second = all.duplicate().setIndex(end + length / 3, end + length);
-                appender.appendAndSync(List.of(all.slice(end, length / 3), second));
-                end += length;
-
-                ByteBuf read = Unpooled.buffer(end);
-                reader.read(0, read, end);
-                assertThat(read).as("the first %d bytes", end).isEqualTo(all.slice(0, end));
-                assertThat(second.readableBytes()).isEqualTo(length - length / 3);
-            }
-        }
-        assertThat(share.usedBytes()).isLessThan(share.limitBytes());
-    }
-
     @Test
     void aFileThatIsWrittenDirectlyHoldsWhatACachedOneDoes() throws IOException {
         assumeTrue(List.of("ext4", "xfs").contains(Files.getFileStore(folder).type()));
-        MemoryShare share =
-                MemoryBudget.unlimited().with(MemoryUse.DISK_WRITES, 1 << 20).share(MemoryUse.DISK_WRITES);
         Random random = new Random(3);
-        try (Disk.File direct = new DirectFile(folder.resolve("direct"), DirectAppender.stages(share));
+        try (Disk.File direct = new DirectFile(folder.resolve("direct"));
                 Disk.File cached = new CachedFile(folder.resolve("cached"))) {
             for (int step = 0; step < 300; step++) {
                 byte[] bytes = new byte[1 + random.nextInt(1 << 1 + random.nextInt(19))];
@@ -72,14 +42,7 @@ class AppenderTest {
                 ByteBuf all = Unpooled.wrappedBuffer(bytes);
                 long offset = random.nextLong(cached.size() + 1);
                 for (Disk.File file : List.of(direct, cached)) {
-                    switch (step % 4) {
-                        case 0 -> file.truncate(offset);
-                        case 1 ->
-                            file.append(
-                                    file.size(),
-                                    List.of(all.slice(0, 1), all.duplicate().readerIndex(1)));
-                        default -> file.write(offset, all);
-                    }
+                    if (step % 4 == 0) { file.truncate(offset); } else { file.write(step % 4 == 1 ? file.size() : offset, all); }
                 }
 
                 assertThat(all.readableBytes()).isEqualTo(bytes.length);
@@ -163,11 +126,5 @@ class AppenderTest {
                 .allSatisfy(call -> assertThatThrownBy(call)
                         .isInstanceOf(FileNotFoundException.class)
                         .hasMessageEndingWith(" was deleted"));
-    }
-
-    @Test
-    void aFileThatHasVanishedIsNotCreatedAgain() throws IOException {
-        Disk disk = new FileDisk(folder);
-        assertThatThrownBy(() -> disk.overwrite("gone")).isInstanceOf(NoSuchFileException.class);
     }
 }

@@ -1,0 +1,196 @@
+package io.weft.core.store;
+
+import io.netty.buffer.Unpooled;
+import io.weft.core.host.Disk;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.wire.Done;
+import java.io.IOException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The one judge of a disk. It tells a disk that has failed from one that is full or has a bad file, by syncing a file of its own. Any
+ * loop may ask, and only {@link #test} blocks. Time is counted in ticks, so a pause of the process is not held against the disk.
+ */
+final class DiskHealth {
+    private static final Logger LOG = LoggerFactory.getLogger(DiskHealth.class);
+    private static final String FILE = "write-test";
+    private static final long TICK_NS = 500_000_000;
+    private static final int TICKS_BETWEEN_TESTS = 10;
+    private static final int TICKS_FOR_A_STALL = 4;
+    private static final int TICKS_FOR_A_HANG = 60;
+    private static final int MOST_FAILURES = 4;
+
+    /** With less free space, a new file or a write may be refused for that. */
+    private static final long LEAST_FREE_BYTES = 1 << 20;
+
+    /** A test that passes leads to {@code WORKING} from any state. */
+    enum State {
+        UNTESTED,
+        WORKING,
+        FAILED,
+        HUNG
+    }
+
+    private final String name;
+    private final Disk folder;
+    private final DiskSpace space;
+    private final MarkKeeper mark;
+    private final AtomicLong begun = new AtomicLong();
+    private final AtomicLong ended = new AtomicLong();
+    private volatile State state = State.UNTESTED;
+    private volatile @Nullable String fault;
+    private volatile boolean doubted;
+    private volatile boolean hasFile;
+
+    /** How many writes had ended when a stall was last found. */
+    private volatile long stalledAt = -1;
+
+    DiskHealth(String name, Disk folder, DiskSpace space, MarkKeeper mark) {
+        this.space = space;
+        this.name = name;
+        this.folder = folder;
+        this.mark = mark;
+    }
+
+    /** Begins to test the disk. {@code onChange} runs on the loop when the state has changed. */
+    void watch(Loop loop, DiskLoops tester, Runnable onChange) {
+        Watch watch = new Watch(tester, onChange);
+        loop.every(TICK_NS, watch::tick);
+        watch.startTest();
+    }
+
+    State state() {
+        return state;
+    }
+
+    /** Why nothing can be stored just now, or null. Writes that wait while none ends show here long before the disk counts as hung. */
+    @Nullable
+    String obstacle() {
+        String cause = fault;
+        return cause == null && ended.get() == stalledAt ? "no write has ended for seconds" : cause;
+    }
+
+    void onWriteBegun() {
+        begun.incrementAndGet();
+    }
+
+    void onWriteEnded() {
+        ended.incrementAndGet();
+    }
+
+    /** Notes that something has failed which the whole disk may be to blame for. The next test that passes clears it. */
+    void doubt() {
+        doubted = true;
+    }
+
+    boolean isDoubted() {
+        return doubted;
+    }
+
+    /** Throws unless the disk works. */
+    void test() throws IOException {
+        boolean mayTakeSpace = !hasFile;
+        try (Disk.File file = folder.open(FILE)) {
+            hasFile = true;
+            mayTakeSpace = true;
+            file.write(0, Unpooled.wrappedBuffer(new byte[1]));
+            file.sync();
+        } catch (IOException e) {
+            if (!mayTakeSpace || space.measure() >= LEAST_FREE_BYTES) {
+                doubted = true;
+                // The fault may be a bad block under that one file, so the next test takes a new one.
+                forgetFile();
+                throw e;
+            }
+        }
+        space.measure();
+        doubted = false;
+        mark.keep();
+    }
+
+    private void forgetFile() {
+        try {
+            folder.delete(FILE);
+            hasFile = false;
+        } catch (IOException e) {
+            LOG.debug("Cannot delete the file {}: {}", FILE, e.toString());
+        }
+    }
+
+    private final class Watch implements DiskLoops.Job {
+        private final DiskLoops tester;
+        private final Runnable onChange;
+        private boolean testing;
+        private int ticksSinceTestBegan;
+        private int failures;
+        private long endedAtLastTick;
+        private int ticksWithoutAnEnd;
+
+        Watch(DiskLoops tester, Runnable onChange) {
+            this.tester = tester;
+            this.onChange = onChange;
+        }
+
+        void tick() {
+            lookForStall();
+            ticksSinceTestBegan++;
+            if (testing && ticksSinceTestBegan >= TICKS_FOR_A_HANG) {
+                become(State.HUNG, "a write has not ended for " + TICKS_FOR_A_HANG * TICK_NS / 1_000_000_000 + " s");
+            } else if (!testing && (failures > 0 || doubted || ticksSinceTestBegan >= TICKS_BETWEEN_TESTS)) {
+                startTest();
+            }
+        }
+
+        void startTest() {
+            testing = true;
+            ticksSinceTestBegan = 0;
+            onWriteBegun();
+            tester.submit(this);
+        }
+
+        @Override
+        public void run() throws IOException {
+            test();
+        }
+
+        @Override
+        public void onDone(@Nullable IOException failure) {
+            onWriteEnded();
+            testing = false;
+            failures = failure == null ? 0 : failures + 1;
+            if (failure == null) {
+                become(State.WORKING, null);
+            } else if (failures >= MOST_FAILURES) {
+                become(State.FAILED, failure.toString());
+            }
+        }
+
+        private void lookForStall() {
+            long waited = begun.get();
+            long now = ended.get();
+            ticksWithoutAnEnd = waited > now && now == endedAtLastTick ? ticksWithoutAnEnd + 1 : 0;
+            endedAtLastTick = now;
+            if (ticksWithoutAnEnd >= TICKS_FOR_A_STALL) {
+                stalledAt = now;
+            }
+        }
+
+        private void become(State next, @Nullable String cause) {
+            State before = state;
+            fault = cause;
+            state = next;
+            if (next == before) {
+                return;
+            }
+            if (cause != null) {
+                LOG.error("The disk of {} has failed, so its copies count as lost until it works again: {}", name, cause);
+            } else if (before != State.UNTESTED) {
+                LOG.info("The disk of {} works again, so this broker checks its copies", name);
+            }
+            onChange.run();
+        }
+    }
+}

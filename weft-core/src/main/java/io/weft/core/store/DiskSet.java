@@ -1,0 +1,265 @@
+package io.weft.core.store;
+
+import io.netty.buffer.ByteBuf;
+import io.weft.core.host.DataDisk;
+import io.weft.core.host.Disk;
+import io.weft.core.host.Host;
+import io.weft.core.store.DiskHealth.State;
+import io.weft.protocol.net.Loop;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The {@link SegmentStore} of all of a broker's disks. Each copy lies on one, so a disk that is lost costs only its own.
+ *
+ * <p>A disk that comes back may have a copy that has been made again on another. One of the two is used. It is read through before it
+ * counts, and only then is the other deleted.
+ */
+public final class DiskSet implements SegmentStore {
+    private static final Logger LOG = LoggerFactory.getLogger(DiskSet.class);
+
+    private final Host host;
+    private final List<DiskStore> disks = new ArrayList<>();
+
+    /** The names of those that could not be read at the start. They stay out until the next. */
+    private final List<String> unread = new ArrayList<>();
+
+    /** Reads the folders, and fails only if none can be read. */
+    public DiskSet(Host host) throws IOException {
+        this.host = host;
+        for (DataDisk disk : host.disks()) {
+            try {
+                if (disk.folder() == null) {
+                    throw new IOException("it could not be opened");
+                }
+                disks.add(new DiskStore(host, disk.name(), disk.folder().folder("segments")));
+            } catch (IOException e) {
+                unread.add(disk.name());
+                if (e instanceof SegmentFiles.LaterVersionException || unread.size() == host.disks().size()) {
+                    throw e;
+                }
+                LOG.error("Cannot read {}, so its copies count as lost until the next start: {}", disk.name(), e.getMessage());
+            }
+        }
+    }
+
+    public List<DiskStore> disks() {
+        return List.copyOf(disks);
+    }
+
+    /**
+     * Begins to tend and to watch the disks, once their folders are known to be this cluster's. Call it on the loop that owns {@code keeper}.
+     *
+     * @param onHealthChange runs there whenever a disk is found to work or not to work
+     */
+    public void start(Loop loop, DiskLoops keeper, Runnable onHealthChange) {
+        DiskLoops testers = new DiskLoops(host, loop, "store-probe", disks.size());
+        for (DiskStore disk : disks) {
+            disk.start(loop, keeper);
+            disk.health().watch(loop, testers, onHealthChange);
+        }
+    }
+
+    /** Whether copies can count. One disk that hangs is enough to deny it, since the loops that seal and repair are shared. */
+    public boolean works() {
+        return !in(State.WORKING).isEmpty() && in(State.UNTESTED).isEmpty() && in(State.HUNG).isEmpty();
+    }
+
+    public List<String> failedDisks() {
+        return Stream.concat(unread.stream(), in(State.FAILED).stream().map(DiskStore::name)).toList();
+    }
+
+    /** Why nothing can be stored just now, or null. */
+    public @Nullable String obstacle() {
+        return disks.stream().anyMatch(disk -> disk.health().obstacle() == null) ? null : disks.get(0).health().obstacle();
+    }
+
+    /** Such a copy is still served if it can be read, and does not count. */
+    public boolean isOnFailedDisk(long segment) {
+        return holder(segment).health().state() == State.FAILED;
+    }
+
+    /** Throws unless the disk of a copy works. */
+    public void testDiskOf(long segment) throws IOException {
+        holder(segment).health().test();
+    }
+
+    @Override
+    public Lane lane(Loop loop, Use use) {
+        List<Lane> heads = disks.stream().map(disk -> disk.lane(loop, use)).toList();
+        return (segment, segmentUse, listener) -> {
+            DiskStore disk = has(segment) ? holder(segment) : choose();
+            return heads.get(disks.indexOf(disk)).begin(segment, segmentUse, listener);
+        };
+    }
+
+    @Override
+    public @Nullable CopyState find(long segment) {
+        return holder(segment).find(segment);
+    }
+
+    @Override
+    public boolean isCached(long segment, int offset) {
+        return holder(segment).isCached(segment, offset);
+    }
+
+    @Override
+    public Disk.Reader read(long segment) {
+        return holder(segment).read(segment);
+    }
+
+    @Override
+    public Disk.Reader readMedium(long segment) {
+        return holder(segment).readMedium(segment);
+    }
+
+    @Override
+    public boolean isWhole(long segment, int length) throws IOException {
+        return disks.stream().filter(disk -> disk.has(segment)).count() == 1 && holder(segment).isWhole(segment, length);
+    }
+
+    @Override
+    public void distrust(long segment) {
+        holder(segment).distrust(segment);
+    }
+
+    @Override
+    public void seal(long segment, int length, boolean keepsTail) throws IOException {
+        DiskStore holder = holder(segment);
+        holder.seal(segment, length, keepsTail);
+        deleteBeside(holder, segment);
+    }
+
+    @Override
+    public void onBatches(long segment, long nowNs) {
+        holder(segment).onBatches(segment, nowNs);
+    }
+
+    @Override
+    public Import beginImport(long segment, Use use) throws IOException {
+        DiskStore disk = choose();
+        Import copy = disk.beginImport(segment, use);
+        return new Import() {
+            @Override
+            public void write(int offset, ByteBuf records) throws IOException {
+                copy.write(offset, records);
+            }
+
+            @Override
+            public void sync() throws IOException {
+                copy.sync();
+            }
+
+            @Override
+            public void finish(int length) throws IOException {
+                copy.finish(length);
+                deleteBeside(disk, segment);
+            }
+
+            @Override
+            public void abandon() {
+                copy.abandon();
+            }
+        };
+    }
+
+    @Override
+    public void delete(long segment) {
+        disks.forEach(disk -> disk.delete(segment));
+    }
+
+    @Override
+    public long[] segments() {
+        return union(DiskStore::segments);
+    }
+
+    @Override
+    public int size() {
+        return disks.stream().mapToInt(DiskStore::size).sum();
+    }
+
+    @Override
+    public long[] takeCreated() {
+        return union(DiskStore::takeCreated);
+    }
+
+    @Override
+    public int openBytes(long segment) {
+        return holder(segment).openBytes(segment);
+    }
+
+    @Override
+    public long[] openSegments() {
+        return union(DiskStore::openSegments);
+    }
+
+    @Override
+    public boolean isRecent(long segment) {
+        return holder(segment).isRecent(segment);
+    }
+
+    @Override
+    public long writtenBytes() {
+        return disks.stream().mapToLong(DiskStore::writtenBytes).sum();
+    }
+
+    @Override
+    public void requireRoom(Use use) throws IOException {
+        choose().requireRoom(use);
+    }
+
+    @Override
+    public long spareBytes() throws IOException {
+        long total = 0;
+        long most = Long.MIN_VALUE;
+        for (DiskStore disk : disks) {
+            long bytes = disk.health().state() == State.FAILED ? Long.MIN_VALUE : disk.spareBytes();
+            total += Math.max(0, bytes);
+            most = Math.max(most, bytes);
+        }
+        return most < 0 ? most : total;
+    }
+
+    /** The sound disk with the most room for each of its open copies. So equal disks share the load, and unequal ones fill together. */
+    private DiskStore choose() {
+        DiskStore best = disks.get(0);
+        for (DiskStore disk : disks) {
+            if (disk.isSound() && (!best.isSound() || disk.roomForANewCopy() > best.roomForANewCopy())) {
+                best = disk;
+            }
+        }
+        return best;
+    }
+
+    /** The disk whose copy is likeliest to be whole, or any if none has one. */
+    private DiskStore holder(long segment) {
+        DiskStore best = disks.get(0);
+        for (int i = 1; i < disks.size(); i++) {
+            best = rank(disks.get(i).find(segment)) > rank(best.find(segment)) ? disks.get(i) : best;
+        }
+        return best;
+    }
+
+    private static int rank(@Nullable Copy copy) {
+        return copy == null ? 0 : 1 + (copy.sealed ? 1 : 0) + (copy.writtenHere ? 2 : 0);
+    }
+
+    private void deleteBeside(DiskStore holder, long segment) {
+        disks.stream().filter(disk -> disk != holder).forEach(disk -> disk.delete(segment));
+    }
+
+    private List<DiskStore> in(State state) {
+        return disks.stream().filter(disk -> disk.health().state() == state).toList();
+    }
+
+    private long[] union(Function<DiskStore, long[]> segments) {
+        return disks.stream().map(segments).flatMapToLong(Arrays::stream).distinct().toArray();
+    }
+}

@@ -1,0 +1,153 @@
+package io.weft.testing.store;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.protocol.front.ListUnfitBrokers.FailedDisk;
+import io.weft.testing.sim.SimDisk;
+import io.weft.testing.sim.SimDisk.Operation;
+import io.weft.testing.sim.SimMachine;
+import io.weft.testing.cluster.SimCluster;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** There are two brokers and f = 1, so node 4 must have every segment on one of its two disks. */
+class SeveralDisksTest {
+    private static final long CAPACITY_BYTES = 8L << 30;
+
+    private final FilledCluster filled = start();
+    private final SimMachine broker = filled.cluster.machine(4);
+    private final SimDisk first = broker.disk();
+    private final SimDisk second = broker.disks().get("second");
+
+    @Test
+    void copiesAreSpreadAndOutliveAPowerCut() {
+        assertThat(copies(first)).hasSizeGreaterThan(copies(second).size() / 3).doesNotContainAnyElementsOf(copies(second));
+        assertThat(copies(second)).hasSizeGreaterThan(copies(first).size() / 3);
+
+        filled.publish(20);
+        restart(machine -> {});
+        assertThat(repairedBytes()).isZero();
+        assertTheBrokerHasEverything();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"first", "second"})
+    void aDiskThatDiesIsShownAndOnlyItsCopiesAreMadeAgain(String name) {
+        SimDisk dead = broker.disks().get(name);
+        filled.publish(20);
+        dead.failWhere((operation, path) -> true);
+        filled.publish(40).settle().settle();
+
+        assertThat(filled.unfitBrokers().failedDisks()).containsExactly(new FailedDisk(4, name));
+        assertThat(filled.unfitBrokers().includes(4)).isFalse();
+        assertThat(repairedBytes()).isBetween(1L, dead.usedBytes());
+        assertTheBrokerHasEverything();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDiskThatComesBackLeavesOneOfEachCopy(boolean restarts) {
+        second.failWhere((operation, path) -> true);
+        filled.settle().settle();
+        second.failWhere((operation, path) -> false);
+        if (restarts) {
+            restart(machine -> {});
+            assertThat(copies(second)).noneMatch(copies(first)::contains);
+        }
+
+        assertThat(filled.settle().unfitBrokers().failedDisks()).isEmpty();
+        assertTheBrokerHasEverything();
+    }
+
+    @Test
+    void damagedCopiesOnADiskThatComesBackDoNotTakeThePlaceOfGoodOnes() {
+        restart(machine -> machine.disks().remove("first"));
+        copies(first).forEach(path -> first.flipBit(path, 50));
+        restart(machine -> {
+            machine.disks().put("first", first);
+            machine.disks().put("second", machine.disks().remove("second"));
+        });
+
+        assertThat(filled.cluster.metric("weft.store.damaged")).as("left for the scrub to find").isZero();
+        assertTheBrokerHasEverything();
+    }
+
+    @Test
+    void theLastCopiesOnAFailedDiskAreKeptUntilItWorksAgain() {
+        filled.destroy(5);
+        second.failWhere((operation, path) -> operation == Operation.WRITE);
+        filled.run(20);
+        second.failWhere((operation, path) -> false);
+        filled.cluster.start(5);
+
+        filled.settle().settle().readAll();
+    }
+
+    @Test
+    void aDiskIsReplacedAtARestart() {
+        restart(machine -> machine.addDisk("second"));
+
+        assertThat(repairedBytes()).isBetween(1L, second.usedBytes());
+        assertThat(copies(broker.disks().get("second"))).isNotEmpty();
+        assertTheBrokerHasEverything();
+    }
+
+    @Test
+    void aBrokerStartsWithADeadDisk() {
+        restart(machine -> first.failWhere((operation, path) -> true));
+
+        assertThat(filled.unfitBrokers().failedDisks()).containsExactly(new FailedDisk(4, "first"));
+        assertTheBrokerHasEverything();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"first", "second"})
+    void aFullDiskLeavesTheOtherToPublishers(String name) {
+        broker.disks().get(name).takeAllFreeSpace(true);
+        filled.publish(100).settle();
+
+        assertThat(repairedBytes()).isZero();
+        assertTheBrokerHasEverything();
+    }
+
+    @Test
+    void aDiskThatHangsLeavesTheOtherToPublishersAtFirst() {
+        second.stall(ofSeconds(25));
+        filled.run(9);
+
+        assertThat(filled.takesAPublish()).isTrue();
+        filled.settle().settle();
+        assertTheBrokerHasEverything();
+    }
+
+    private void restart(Consumer<SimMachine> meanwhile) {
+        broker.cutPower();
+        meanwhile.accept(broker);
+        filled.cluster.start(4);
+        filled.settle().settle();
+    }
+
+    private void assertTheBrokerHasEverything() {
+        filled.publish(20).destroy(5);
+        filled.readAll();
+    }
+
+    private long repairedBytes() {
+        return (long) filled.cluster.metric("weft.store.repaired.bytes");
+    }
+
+    private static List<String> copies(SimDisk disk) {
+        return disk.paths().stream().filter(path -> path.endsWith(".segment")).toList();
+    }
+
+    private static FilledCluster start() {
+        SimCluster cluster = FilledCluster.withBrokers(2);
+        cluster.machine(4).addDisk("second");
+        cluster.machine(4).disks().values().forEach(disk -> disk.setCapacity(CAPACITY_BYTES));
+        return new FilledCluster(cluster).publish(200).settle();
+    }
+}
