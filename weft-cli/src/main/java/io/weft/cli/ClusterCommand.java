@@ -1,6 +1,5 @@
 package io.weft.cli;
 
-import io.weft.node.ProcessSettings;
 import io.weft.cli.common.Output;
 import io.weft.cli.common.UsageException;
 import io.weft.cli.local.Layout;
@@ -9,6 +8,7 @@ import io.weft.cli.local.LocalNode;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Setting;
 import io.weft.node.Configuration;
+import io.weft.node.ProcessSettings;
 import io.weft.protocol.net.netty.Addresses;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -147,7 +147,10 @@ final class ClusterCommand {
                 String old = node.configuration().settings().get(setting);
                 String wanted = changes.getOrDefault(setting.key(), old);
                 UsageException.require(
-                        wanted.equals(old) || ProcessSettings.split(wanted).stream().map(folder.path::resolve).anyMatch(Files::isDirectory),
+                        wanted.equals(old)
+                                || ProcessSettings.split(wanted).stream()
+                                        .map(folder.path::resolve)
+                                        .anyMatch(Files::isDirectory),
                         "to change " + setting.key() + ", first move node " + node.id() + "'s folder to " + wanted);
             }
         }

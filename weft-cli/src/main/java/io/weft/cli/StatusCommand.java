@@ -1,6 +1,5 @@
 package io.weft.cli;
 
-import io.weft.protocol.front.ListUnfitBrokers.FailedDisk;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.weft.cli.common.Caller;
 import io.weft.cli.common.Output;
@@ -9,6 +8,7 @@ import io.weft.core.settings.SharedSetting;
 import io.weft.protocol.admin.SettingsMessages.ClusterSetting;
 import io.weft.protocol.admin.SettingsMessages.ListSettings;
 import io.weft.protocol.front.AskRetention;
+import io.weft.protocol.front.ListUnfitBrokers.FailedDisk;
 import io.weft.protocol.front.ListUnfitBrokers.UnfitBrokers;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.front.Survival;
@@ -45,7 +45,8 @@ final class StatusCommand implements Callable<Integer> {
             int survives,
             String history,
             Map<String, String> settings,
-            @Nullable List<Integer> unfitBrokers, @Nullable List<FailedDisk> failedDisks,
+            @Nullable List<Integer> unfitBrokers,
+            @Nullable List<FailedDisk> failedDisks,
             @Nullable Boolean retentionBehind) {}
 
     @Override
@@ -73,7 +74,8 @@ final class StatusCommand implements Callable<Integer> {
                     survival.map(Survival::failures).orElse(-1),
                     history,
                     values,
-                    disks.map(UnfitBrokers::nodes).orElse(null), disks.map(UnfitBrokers::failedDisks).orElse(null),
+                    disks.map(UnfitBrokers::nodes).orElse(null),
+                    disks.map(UnfitBrokers::failedDisks).orElse(null),
                     behind.orElse(null)));
         } else {
             print(
@@ -166,8 +168,7 @@ final class StatusCommand implements Callable<Integer> {
                 report.nodes().stream()
                         .map(node -> List.of(
                                 node.id(),
-                                state(node)
-                                        + (node.up() ? diskFaults(node.id(), unfit) : ""),
+                                state(node) + (node.up() ? diskFaults(node.id(), unfit) : ""),
                                 node.address(),
                                 String.join(",", node.roles()),
                                 seat(report, node)))

@@ -1,13 +1,10 @@
 package io.weft.core;
 
-import java.util.Iterator;
-import io.weft.core.store.DiskSet;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.SettingsInForce;
-import io.weft.core.host.Disk;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.recovery.FolderCheck;
@@ -30,6 +27,7 @@ import io.weft.core.segment.StoreMessages.OldCheckpoints;
 import io.weft.core.segment.StoreMessages.ReadOldCheckpoints;
 import io.weft.core.segment.StoreSettings;
 import io.weft.core.store.DiskLoops;
+import io.weft.core.store.DiskSet;
 import io.weft.core.store.DiskStore;
 import io.weft.core.store.SegmentStore.Use;
 import io.weft.protocol.net.Loop;
@@ -40,6 +38,7 @@ import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -77,7 +76,8 @@ public final class Store {
         this.replayed = replayJournals();
         this.lanes = host.settings().get(NodeSettings.LANES);
         Gauge.builder("weft.store.segments", copies, DiskSet::size).register(host.metrics());
-        Gauge.builder("weft.store.failed.disks", () -> copies.failedDisks().size()).register(host.metrics());
+        Gauge.builder("weft.store.failed.disks", () -> copies.failedDisks().size())
+                .register(host.metrics());
         FunctionCounter.builder("weft.store.written.bytes", copies, DiskSet::writtenBytes)
                 .register(host.metrics());
     }
@@ -89,7 +89,10 @@ public final class Store {
         system.execute(() -> {
             try {
                 Store store = new Store(host, agent, new DiskSet(host), pusher);
-                agent.onJoined(system, cluster -> store.checkFolders(cluster, store.copies.disks().iterator()));
+                agent.onJoined(
+                        system,
+                        cluster ->
+                                store.checkFolders(cluster, store.copies.disks().iterator()));
             } catch (IOException e) {
                 host.halt("cannot read the folder of segments: " + e.getMessage());
             }
@@ -151,7 +154,8 @@ public final class Store {
         DiskLoops managerDisk = new DiskLoops(host, loop, "store-keeper", 1);
         DiskLoops bulkDisk = new DiskLoops(host, loop, "store-repair", 1);
         copies.start(loop, managerDisk, new DiskWatch(cluster, copies)::onHealthChange);
-        SettingsInForce.follow(cluster, host.settings(), inForce -> copies.disks().forEach(disk -> disk.follow(inForce)));
+        SettingsInForce.follow(
+                cluster, host.settings(), inForce -> copies.disks().forEach(disk -> disk.follow(inForce)));
         CopyChecker checker = new CopyChecker(copies, loop.allocator());
         long retentionBytes = host.settings().get(StoreSettings.RETENTION_BYTES);
         KeptCheckpoints kept = new KeptCheckpoints(cluster, copies);

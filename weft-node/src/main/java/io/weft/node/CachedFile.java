@@ -12,7 +12,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.WritableByteChannel;
 import java.nio.file.Path;
-import java.util.List;
 
 /** A file that is read and written through the page cache. */
 class CachedFile implements Disk.File, FileSource {

@@ -109,8 +109,9 @@ final class DataFolder implements AutoCloseable {
             }
             int version = Integer.parseInt(mark.group(1));
             if (!VERSIONS.contains(version)) {
-                throw new RefusedException(path + " holds data of format " + version + ", and this Weft reads up to format "
-                        + NEWEST_VERSION + ". Run the version that wrote it, or a later one");
+                throw new RefusedException(
+                        path + " holds data of format " + version + ", and this Weft reads up to format "
+                                + NEWEST_VERSION + ". Run the version that wrote it, or a later one");
             }
             if (!mark.group(2).equals(clusterId) || Integer.parseInt(mark.group(3)) != node) {
                 throw new RefusedException(path + " belongs to node " + mark.group(3) + " of cluster " + mark.group(2)

@@ -92,7 +92,8 @@ final class DataFolders implements AutoCloseable {
     }
 
     private static long lastAtHomeMs(Path folder) {
-        return lastWrittenMs(Stream.of(ROOT, REVOKED_KEYS).map(name -> folder.resolve(name).toFile()));
+        return lastWrittenMs(
+                Stream.of(ROOT, REVOKED_KEYS).map(name -> folder.resolve(name).toFile()));
     }
 
     private static long lastWrittenMs(Stream<File> entries) {

@@ -1,17 +1,13 @@
 package io.weft.node;
 
 import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.core.host.BlockFile;
 import io.weft.core.host.Disk;
 import io.weft.node.ThreadedBlockFile.Route;
-import io.weft.protocol.memory.MemoryBudget;
-import io.weft.protocol.memory.MemoryUse;
 import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileStore;

@@ -1,11 +1,11 @@
 package io.weft.node;
 
-import io.weft.core.host.DataDisk;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.internal.PlatformDependent;
 import io.weft.core.host.BackgroundBudget;
+import io.weft.core.host.DataDisk;
 import io.weft.core.host.Disk;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
@@ -22,8 +22,6 @@ import io.weft.protocol.net.netty.Listener;
 import io.weft.protocol.net.netty.NettyLoop;
 import io.weft.protocol.net.netty.Transport;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;

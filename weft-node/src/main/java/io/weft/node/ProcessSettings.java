@@ -1,15 +1,16 @@
 package io.weft.node;
 
+import io.weft.core.host.Setting;
 import java.nio.file.Path;
 import java.util.Arrays;
-import io.weft.core.host.Setting;
 import java.util.List;
 
 /** The settings that only a real process has. A relative path starts at the folder of the settings file. */
 public final class ProcessSettings {
     private static final int MAX_DISKS = 32;
 
-    public static final Setting<String> DATA_DIR = folders("data.dir", "data", MAX_DISKS, "The node's data folder, or one on each of its disks with commas between");
+    public static final Setting<String> DATA_DIR = folders(
+            "data.dir", "data", MAX_DISKS, "The node's data folder, or one on each of its disks with commas between");
     public static final Setting<String> ROOT_DIR =
             folders("root.dir", "", 1, "A folder for the root's files, if they should have a disk of their own");
     public static final Setting<Integer> MAX_CONNECTIONS =
@@ -36,9 +37,13 @@ public final class ProcessSettings {
         return new Setting<>(key, defaultText, description, text -> {
             List<String> folders = split(text);
             if (folders.size() > most) {
-                throw new IllegalArgumentException(most == 1 ? "expected one folder, with no comma" : "expected at most " + most + " folders");
+                throw new IllegalArgumentException(
+                        most == 1 ? "expected one folder, with no comma" : "expected at most " + most + " folders");
             }
-            long distinct = folders.stream().map(folder -> Path.of(folder).normalize()).distinct().count();
+            long distinct = folders.stream()
+                    .map(folder -> Path.of(folder).normalize())
+                    .distinct()
+                    .count();
             if (folders.size() > 1 && (folders.contains("") || distinct < folders.size())) {
                 throw new IllegalArgumentException("expected different folders with commas between");
             }

@@ -1,18 +1,18 @@
 package io.weft.node;
 
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.weft.core.host.Settings;
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.core.host.Disk;
+import io.weft.core.host.Settings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -44,7 +44,9 @@ class DataFolderTest {
     void aNodeDoesWithoutABrokenDiskButNotWithAnotherNodesOrWithNone() throws IOException {
         Files.createFile(path.resolve("broken"));
         try (DataFolders folders = take("broken,good")) {
-            assertThat(folders.disks()).extracting(disk -> disk.folder() != null).containsExactly(false, true);
+            assertThat(folders.disks())
+                    .extracting(disk -> disk.folder() != null)
+                    .containsExactly(false, true);
         }
         new DataFolder(path.resolve("theirs"), "theirs", 1).close();
 
@@ -53,7 +55,8 @@ class DataFolderTest {
     }
 
     private DataFolders take(String dataDir) throws IOException {
-        Settings settings = new Settings(Map.of("cluster.id", "ours", "node.id", "1", "faults", "0", "seeds", "127.0.0.1:7400", "data.dir", dataDir));
+        Settings settings = new Settings(Map.of(
+                "cluster.id", "ours", "node.id", "1", "faults", "0", "seeds", "127.0.0.1:7400", "data.dir", dataDir));
         return new DataFolders(new Configuration(settings, path), new SimpleMeterRegistry());
     }
 

@@ -7,13 +7,9 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.core.host.Disk;
-import io.weft.protocol.memory.MemoryBudget;
-import io.weft.protocol.memory.MemoryShare;
-import io.weft.protocol.memory.MemoryUse;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
@@ -42,7 +38,11 @@ class FileDiskTest {
                 ByteBuf all = Unpooled.wrappedBuffer(bytes);
                 long offset = random.nextLong(cached.size() + 1);
                 for (Disk.File file : List.of(direct, cached)) {
-                    if (step % 4 == 0) { file.truncate(offset); } else { file.write(step % 4 == 1 ? file.size() : offset, all); }
+                    if (step % 4 == 0) {
+                        file.truncate(offset);
+                    } else {
+                        file.write(step % 4 == 1 ? file.size() : offset, all);
+                    }
                 }
 
                 assertThat(all.readableBytes()).isEqualTo(bytes.length);

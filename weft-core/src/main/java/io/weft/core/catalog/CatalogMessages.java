@@ -83,7 +83,8 @@ public final class CatalogMessages {
 
     /** The node has every copy that is listed for it, but for those that it has reported missing. It goes on without the disks named. */
     @Tag(0x4758AACB)
-    public record Inventoried(Turn turn, long retentionBytes, @Added List<String> failedDisks) implements Request<Done> {
+    public record Inventoried(
+            Turn turn, long retentionBytes, @Added List<String> failedDisks) implements Request<Done> {
         public Inventoried(Turn turn, long retentionBytes) {
             this(turn, retentionBytes, List.of());
         }

@@ -1,7 +1,5 @@
 package io.weft.core.catalog;
 
-import io.weft.core.view.ViewChange;
-import io.weft.core.view.FailedDisks;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.CatalogMessages.AskCopies;
 import io.weft.core.catalog.CatalogMessages.AskLeaderTerm;
@@ -22,7 +20,9 @@ import io.weft.core.root.Requests;
 import io.weft.core.root.RootState;
 import io.weft.core.segment.SegmentInfo;
 import io.weft.core.segment.SegmentInfo.Replica;
+import io.weft.core.view.FailedDisks;
 import io.weft.core.view.Member;
+import io.weft.core.view.ViewChange;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import it.unimi.dsi.fastutil.ints.IntList;

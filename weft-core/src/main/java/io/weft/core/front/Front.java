@@ -133,8 +133,8 @@ public final class Front implements FrontRoutes {
                 loop(),
                 fit,
                 2 * host.settings().get(NodeSettings.FAULTS) + 1,
-                barred ->
-                        reply.send(new UnfitBrokers(unfit.nodes(), List.copyOf(barred.keySet()), unfit.nodesKnown(), unfit.failedDisks())));
+                barred -> reply.send(new UnfitBrokers(
+                        unfit.nodes(), List.copyOf(barred.keySet()), unfit.nodesKnown(), unfit.failedDisks())));
     }
 
     /** The root decides, so that a refusal uses the ticket up. */

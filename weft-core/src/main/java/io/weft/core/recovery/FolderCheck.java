@@ -1,6 +1,5 @@
 package io.weft.core.recovery;
 
-import io.weft.core.store.DiskStore;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.host.Disk;
 import io.weft.core.host.Host;
@@ -8,7 +7,7 @@ import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.membership.MemberMessages.AcceptRollback;
 import io.weft.core.segment.StoreSettings;
 import io.weft.core.store.DiskLoops;
-import io.weft.core.store.SegmentStore;
+import io.weft.core.store.DiskStore;
 import io.weft.core.timeline.Lineage;
 import io.weft.core.timeline.Origin;
 import io.weft.core.timeline.Rollback;

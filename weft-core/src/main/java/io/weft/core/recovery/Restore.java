@@ -1,7 +1,7 @@
 package io.weft.core.recovery;
 
-import io.weft.core.host.Disk;
 import io.weft.core.consensus.RestoredLog;
+import io.weft.core.host.Disk;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.NodeSettings.Role;

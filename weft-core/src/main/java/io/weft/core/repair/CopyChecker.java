@@ -1,12 +1,11 @@
 package io.weft.core.repair;
 
-import io.weft.core.store.DiskSet;
 import io.netty.buffer.ByteBufAllocator;
 import io.weft.core.catalog.CatalogMessages.Closed;
 import io.weft.core.host.Disk;
 import io.weft.core.host.StoredRecords;
 import io.weft.core.store.DiskLoops;
-import io.weft.core.store.SegmentStore;
+import io.weft.core.store.DiskSet;
 import io.weft.protocol.wire.Done;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -77,7 +76,8 @@ public final class CopyChecker {
      * since it may be from an old disk, have holes, or end in torn bytes.
      */
     boolean seal(Closed segment, boolean keepsTail) throws IOException {
-        return !store.isOnFailedDisk(segment.id()) && blamingTheFile(segment.id(), () -> sealOnce(segment, keepsTail), false);
+        return !store.isOnFailedDisk(segment.id())
+                && blamingTheFile(segment.id(), () -> sealOnce(segment, keepsTail), false);
     }
 
     /** Seals a copy that has been read through. */

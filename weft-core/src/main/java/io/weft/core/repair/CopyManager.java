@@ -1,6 +1,5 @@
 package io.weft.core.repair;
 
-import io.weft.core.store.DiskSet;
 import io.weft.core.catalog.CatalogMessages;
 import io.weft.core.catalog.CatalogMessages.AskCopies;
 import io.weft.core.catalog.CatalogMessages.AskFates;
@@ -16,7 +15,7 @@ import io.weft.core.cluster.Cluster;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.segment.SegmentInfo.Replica;
 import io.weft.core.store.DiskLoops;
-import io.weft.core.store.SegmentStore;
+import io.weft.core.store.DiskSet;
 import io.weft.core.timeline.Rollback;
 import io.weft.core.view.ClusterView;
 import io.weft.protocol.wire.Done;

@@ -1,8 +1,8 @@
 package io.weft.core.repair;
 
 import io.weft.core.cluster.Cluster;
-import io.weft.core.store.DiskSet;
 import io.weft.core.membership.MemberMessages.DeclareDead;
+import io.weft.core.store.DiskSet;
 
 /**
  * Ends a broker's incarnation when one of its disks fails, hangs or works again. That closes its open segments, and the next

@@ -1,6 +1,5 @@
 package io.weft.core.replica;
 
-import io.weft.core.store.DiskSet;
 import io.micrometer.core.instrument.Timer;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.Cluster;
@@ -10,6 +9,7 @@ import io.weft.core.segment.SegmentInfo;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.segment.StoreMessages;
 import io.weft.core.store.DiskLoops;
+import io.weft.core.store.DiskSet;
 import io.weft.core.store.SegmentStore;
 import io.weft.core.store.SegmentStore.Use;
 import io.weft.core.writer.Spares;

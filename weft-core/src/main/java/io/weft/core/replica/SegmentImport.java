@@ -1,14 +1,14 @@
 package io.weft.core.replica;
 
-import io.weft.core.host.Disk;
-import java.util.List;
-import io.weft.core.store.DiskSet;
 import io.netty.buffer.ByteBuf;
+import io.weft.core.host.Disk;
 import io.weft.core.host.Host;
+import io.weft.core.store.DiskSet;
 import io.weft.core.store.DiskStore;
 import io.weft.core.store.SegmentStore;
 import io.weft.core.store.SegmentStore.Use;
 import java.io.IOException;
+import java.util.List;
 
 /** Puts whole copies of segments into the store of a node that is not running. Every call blocks. */
 public final class SegmentImport {

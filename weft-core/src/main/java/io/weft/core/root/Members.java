@@ -1,6 +1,5 @@
 package io.weft.core.root;
 
-import io.weft.core.view.FailedDisks;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.ReplicaPlacement;
 import io.weft.core.host.NodeSettings.Role;
@@ -12,6 +11,7 @@ import io.weft.core.membership.MemberMessages.Joined;
 import io.weft.core.timeline.LeaderTerms;
 import io.weft.core.timeline.Rollback;
 import io.weft.core.timeline.TermStart;
+import io.weft.core.view.FailedDisks;
 import io.weft.core.view.Member;
 import io.weft.core.view.Tree;
 import io.weft.core.view.Upgrade;

@@ -3,7 +3,6 @@ package io.weft.core.store;
 import io.netty.buffer.Unpooled;
 import io.weft.core.host.Disk;
 import io.weft.protocol.net.Loop;
-import io.weft.protocol.wire.Done;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -186,7 +185,8 @@ final class DiskHealth {
                 return;
             }
             if (cause != null) {
-                LOG.error("The disk of {} has failed, so its copies count as lost until it works again: {}", name, cause);
+                LOG.error(
+                        "The disk of {} has failed, so its copies count as lost until it works again: {}", name, cause);
             } else if (before != State.UNTESTED) {
                 LOG.info("The disk of {} works again, so this broker checks its copies", name);
             }

@@ -42,10 +42,14 @@ public final class DiskSet implements SegmentStore {
                 disks.add(new DiskStore(host, disk.name(), disk.folder().folder("segments")));
             } catch (IOException e) {
                 unread.add(disk.name());
-                if (e instanceof SegmentFiles.LaterVersionException || unread.size() == host.disks().size()) {
+                if (e instanceof SegmentFiles.LaterVersionException
+                        || unread.size() == host.disks().size()) {
                     throw e;
                 }
-                LOG.error("Cannot read {}, so its copies count as lost until the next start: {}", disk.name(), e.getMessage());
+                LOG.error(
+                        "Cannot read {}, so its copies count as lost until the next start: {}",
+                        disk.name(),
+                        e.getMessage());
             }
         }
     }
@@ -69,16 +73,21 @@ public final class DiskSet implements SegmentStore {
 
     /** Whether copies can count. One disk that hangs is enough to deny it, since the loops that seal and repair are shared. */
     public boolean works() {
-        return !in(State.WORKING).isEmpty() && in(State.UNTESTED).isEmpty() && in(State.HUNG).isEmpty();
+        return !in(State.WORKING).isEmpty()
+                && in(State.UNTESTED).isEmpty()
+                && in(State.HUNG).isEmpty();
     }
 
     public List<String> failedDisks() {
-        return Stream.concat(unread.stream(), in(State.FAILED).stream().map(DiskStore::name)).toList();
+        return Stream.concat(unread.stream(), in(State.FAILED).stream().map(DiskStore::name))
+                .toList();
     }
 
     /** Why nothing can be stored just now, or null. */
     public @Nullable String obstacle() {
-        return disks.stream().anyMatch(disk -> disk.health().obstacle() == null) ? null : disks.get(0).health().obstacle();
+        return disks.stream().anyMatch(disk -> disk.health().obstacle() == null)
+                ? null
+                : disks.get(0).health().obstacle();
     }
 
     /** Such a copy is still served if it can be read, and does not count. */
@@ -122,7 +131,8 @@ public final class DiskSet implements SegmentStore {
 
     @Override
     public boolean isWhole(long segment, int length) throws IOException {
-        return disks.stream().filter(disk -> disk.has(segment)).count() == 1 && holder(segment).isWhole(segment, length);
+        return disks.stream().filter(disk -> disk.has(segment)).count() == 1
+                && holder(segment).isWhole(segment, length);
     }
 
     @Override
@@ -260,6 +270,10 @@ public final class DiskSet implements SegmentStore {
     }
 
     private long[] union(Function<DiskStore, long[]> segments) {
-        return disks.stream().map(segments).flatMapToLong(Arrays::stream).distinct().toArray();
+        return disks.stream()
+                .map(segments)
+                .flatMapToLong(Arrays::stream)
+                .distinct()
+                .toArray();
     }
 }

@@ -1,6 +1,5 @@
 package io.weft.core.store;
 
-import java.util.function.Predicate;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.weft.core.host.Disk;
@@ -15,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -87,7 +87,8 @@ public final class DiskStore implements SegmentStore {
     @Override
     public Lane lane(Loop loop, Use use) {
         MemoryShare memory = host.memory().share(MemoryUse.TAIL_CACHE);
-        long allBytes = Math.min(MAX_CACHE_BYTES, memory.limitBytes()) / host.disks().size();
+        long allBytes =
+                Math.min(MAX_CACHE_BYTES, memory.limitBytes()) / host.disks().size();
         long systemBytes = allBytes / SYSTEM_CACHE_SHARE;
         long bytes =
                 use == Use.BATCHES ? (allBytes - systemBytes) / host.settings().get(NodeSettings.LANES) : systemBytes;

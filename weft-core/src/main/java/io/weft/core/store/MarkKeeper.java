@@ -1,8 +1,6 @@
 package io.weft.core.store;
 
-import io.netty.buffer.Unpooled;
 import io.weft.core.host.Disk;
-import io.weft.protocol.wire.Done;
 import java.io.IOException;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;

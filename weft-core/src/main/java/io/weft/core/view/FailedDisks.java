@@ -11,11 +11,19 @@ public record FailedDisks(List<FailedDisk> disks) {
     /** Without those of nodes that have been removed. */
     public static FailedDisks in(ClusterView view) {
         FailedDisks fact = view.fact(FailedDisks.class);
-        return new FailedDisks(fact == null ? List.of() : fact.disks.stream().filter(disk -> view.members().containsKey(disk.node())).toList());
+        return new FailedDisks(
+                fact == null
+                        ? List.of()
+                        : fact.disks.stream()
+                                .filter(disk -> view.members().containsKey(disk.node()))
+                                .toList());
     }
 
     public List<String> of(int node) {
-        return disks.stream().filter(disk -> disk.node() == node).map(FailedDisk::folder).toList();
+        return disks.stream()
+                .filter(disk -> disk.node() == node)
+                .map(FailedDisk::folder)
+                .toList();
     }
 
     public FailedDisks with(int node, List<String> folders) {

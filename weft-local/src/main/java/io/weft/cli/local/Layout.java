@@ -138,7 +138,11 @@ public final class Layout {
         for (Setting<String> folder : FOLDERS) {
             values.computeIfPresent(
                     folder.key(),
-                    (key, paths) -> ProcessSettings.split(paths).stream().map(path -> path.equals("data-1") ? "data-" + id : path.replaceFirst("/node-1$", "") + "/node-" + id).collect(Collectors.joining(",")));
+                    (key, paths) -> ProcessSettings.split(paths).stream()
+                            .map(path -> path.equals("data-1")
+                                    ? "data-" + id
+                                    : path.replaceFirst("/node-1$", "") + "/node-" + id)
+                            .collect(Collectors.joining(",")));
         }
         return values;
     }

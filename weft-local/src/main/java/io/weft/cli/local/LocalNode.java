@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Settings;
 import io.weft.node.Configuration;
-import io.weft.node.ProcessSettings;
 import io.weft.node.SettingsFile;
 import java.io.File;
 import java.io.IOException;

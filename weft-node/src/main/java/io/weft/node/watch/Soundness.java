@@ -17,7 +17,12 @@ import org.jspecify.annotations.Nullable;
  * @param barred other brokers that can store nothing
  * @param failedDisks those that other brokers go on without
  */
-record Soundness(boolean healthy, @Nullable Integer survives, List<Integer> unfit, List<Integer> barred, List<FailedDisk> failedDisks) {
+record Soundness(
+        boolean healthy,
+        @Nullable Integer survives,
+        List<Integer> unfit,
+        List<Integer> barred,
+        List<FailedDisk> failedDisks) {
     private static final Soundness UNKNOWN = new Soundness(false, null, List.of(), List.of(), List.of());
 
     static Soundness of(Optional<Status.Report> status, Optional<UnfitBrokers> disks) {

@@ -1,8 +1,8 @@
 package io.weft.protocol.front;
 
-import io.weft.protocol.wire.Sized;
 import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Sized;
 import io.weft.protocol.wire.Tag;
 import java.util.List;
 
@@ -21,7 +21,11 @@ public record ListUnfitBrokers() implements Request<ListUnfitBrokers.UnfitBroker
      * @param nodesKnown always true. Release 0.3 reads it
      * @param failedDisks those that brokers with several disks go on without
      */
-    public record UnfitBrokers(List<Integer> nodes, List<Integer> barred, boolean nodesKnown, @Added List<FailedDisk> failedDisks) {
+    public record UnfitBrokers(
+            List<Integer> nodes,
+            List<Integer> barred,
+            boolean nodesKnown,
+            @Added List<FailedDisk> failedDisks) {
         public static final UnfitBrokers NONE = new UnfitBrokers(List.of(), List.of(), true);
 
         public UnfitBrokers(List<Integer> nodes, List<Integer> barred, boolean nodesKnown) {

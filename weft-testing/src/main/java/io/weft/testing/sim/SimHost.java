@@ -1,9 +1,9 @@
 package io.weft.testing.sim;
 
-import io.weft.core.host.DataDisk;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.weft.core.host.BackgroundBudget;
+import io.weft.core.host.DataDisk;
 import io.weft.core.host.Disk;
 import io.weft.core.host.FileStore;
 import io.weft.core.host.Host;
@@ -88,7 +88,9 @@ public final class SimHost implements Host {
 
     @Override
     public List<DataDisk> disks() {
-        return machine.disks().entrySet().stream().map(disk -> new DataDisk(disk.getKey(), disk.getValue().folder("data"))).toList();
+        return machine.disks().entrySet().stream()
+                .map(disk -> new DataDisk(disk.getKey(), disk.getValue().folder("data")))
+                .toList();
     }
 
     @Override

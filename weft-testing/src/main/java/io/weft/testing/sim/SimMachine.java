@@ -1,6 +1,5 @@
 package io.weft.testing.sim;
 
-import java.util.LinkedHashMap;
 import io.weft.core.host.Settings;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Connection;
@@ -9,6 +8,7 @@ import io.weft.protocol.net.Principal;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 

@@ -4,10 +4,10 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.protocol.front.ListUnfitBrokers.FailedDisk;
+import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimDisk;
 import io.weft.testing.sim.SimDisk.Operation;
 import io.weft.testing.sim.SimMachine;
-import io.weft.testing.cluster.SimCluster;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -25,7 +25,9 @@ class SeveralDisksTest {
 
     @Test
     void copiesAreSpreadAndOutliveAPowerCut() {
-        assertThat(copies(first)).hasSizeGreaterThan(copies(second).size() / 3).doesNotContainAnyElementsOf(copies(second));
+        assertThat(copies(first))
+                .hasSizeGreaterThan(copies(second).size() / 3)
+                .doesNotContainAnyElementsOf(copies(second));
         assertThat(copies(second)).hasSizeGreaterThan(copies(first).size() / 3);
 
         filled.publish(20);
@@ -72,7 +74,9 @@ class SeveralDisksTest {
             machine.disks().put("second", machine.disks().remove("second"));
         });
 
-        assertThat(filled.cluster.metric("weft.store.damaged")).as("left for the scrub to find").isZero();
+        assertThat(filled.cluster.metric("weft.store.damaged"))
+                .as("left for the scrub to find")
+                .isZero();
         assertTheBrokerHasEverything();
     }
 

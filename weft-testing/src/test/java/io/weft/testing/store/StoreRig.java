@@ -1,6 +1,5 @@
 package io.weft.testing.store;
 
-import io.weft.core.membership.MemberMessages.DeclareDead;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBufUtil;
@@ -8,6 +7,7 @@ import io.weft.core.Store;
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.host.Settings;
+import io.weft.core.membership.MemberMessages.DeclareDead;
 import io.weft.core.replica.Pusher;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.Refusal;
