@@ -4,8 +4,10 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.ReaderBuilder;
+import io.weft.core.store.StoredCopies;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.testing.sim.SimMachine;
+import java.io.IOException;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -101,7 +103,7 @@ class CrowdedReadersTest {
     }
 
     @Test
-    void aReaderThatStopsIsLeftAloneUntilItKeepsATrimmedCopyOnTheDisk() {
+    void aReaderThatStopsIsLeftAloneAndKeepsNoTrimmedCopyOnTheDisk() throws IOException {
         start(Way.DIRECT);
         SimMachine machine = scene.cluster.clientMachine("app-0");
         scene.cluster.world().network().shape(machine, THIN_BYTES_PER_S);
@@ -113,7 +115,11 @@ class CrowdedReadersTest {
 
         scene.cluster.await(scene.cluster.client("admin").admin().trim(scene.end()));
 
-        scene.runUntil("no replica sends to it", () -> sendingReplicas(machine) == 0);
+        scene.run(10_000);
+        for (SimMachine node : scene.cluster.machines()) {
+            assertThat(StoredCopies.on(node.disk()).values()).allMatch(copy -> copy.readableBytes() < VALUE_BYTES);
+        }
+        assertThat(sendingReplicas(machine)).as("from memory").isPositive();
     }
 
     private int sendingReplicas(SimMachine reader) {
