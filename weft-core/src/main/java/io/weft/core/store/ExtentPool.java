@@ -24,6 +24,9 @@ import org.slf4j.LoggerFactory;
  * whole disk. Nothing is written ahead of need: a log that is never trimmed would pay for that with half of its disk's speed.
  */
 final class ExtentPool {
+    /** A file of this size is never too large for a load. */
+    static final int SLIGHT_BYTES = 256 << 10;
+
     private static final Logger LOG = LoggerFactory.getLogger(ExtentPool.class);
     private static final int LEAST_EXTENT_BYTES = 128 << 10;
     private static final int MOST_EXTENT_BYTES = 128 << 20;
@@ -101,20 +104,17 @@ final class ExtentPool {
         roomBytes = bytes + spareBytes();
     }
 
-    /** The latest is taken first, so that those beyond what the load needs grow old. Null if none is ready. */
-    synchronized @Nullable Spare take(boolean heavy) {
+    /**
+     * A spare of about the size that a head has just used, or null if none is ready. The latest is taken first, so that those beyond
+     * what the load needs grow old.
+     */
+    synchronized @Nullable Spare take(int expectedBytes, boolean heavy) {
         heavyNs = heavy ? loop.nowNs() : heavyNs;
-        Spare spare = heavy ? pollLast(Spare::isLarge) : null;
-        if (spare == null) {
-            spare = pollLast(other -> !other.isLarge());
-            loop.execute(this::tend);
-        }
-        return spare;
-    }
-
-    synchronized @Nullable Spare takeEmpty() {
+        long mostBytes = Math.max(SLIGHT_BYTES, 8L * expectedBytes);
+        Predicate<Spare> fits = spare -> spare.extent.fileBytes <= mostBytes && (heavy || !spare.isLarge());
+        Spare spare = pollLast(fits.and(other -> other.extent.fileBytes >= expectedBytes / 2));
         loop.execute(this::tend);
-        return pollLast(spare -> !spare.isUsed());
+        return spare != null ? spare : pollLast(fits);
     }
 
     /** Makes more ready, and then says, on its own loop, what failed if anything did. */

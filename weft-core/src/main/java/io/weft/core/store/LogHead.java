@@ -33,8 +33,6 @@ final class LogHead implements SegmentStore.Lane {
     /** Less than this waits for the commit in flight, since it would cost an operation and gain little. */
     private static final int SECOND_COMMIT_BYTES = 32 << 10;
 
-    private static final int RESTING_BYTES = 256 << 10;
-
     private final Loop loop;
     private final Use use;
     private final CopyTable table;
@@ -53,10 +51,9 @@ final class LogHead implements SegmentStore.Lane {
 
     private final ArrayDeque<Commit> inFlight = new ArrayDeque<>();
     private @Nullable OpenExtent open;
-    private @Nullable Extent latest;
+    private @Nullable OpenExtent latest;
     private long waitingBytes;
     private boolean awaitsExtent;
-    private boolean keptLast;
 
     /**
      * What all heads of a disk share.
@@ -109,7 +106,7 @@ final class LogHead implements SegmentStore.Lane {
     }
 
     private void takeExtent() {
-        ExtentPool.Spare spare = pool.take(keptLast);
+        ExtentPool.Spare spare = latest == null ? pool.take(0, false) : pool.take(latest.position, latest.kept);
         if (spare != null) {
             beginExtent(spare);
             return;
@@ -129,7 +126,7 @@ final class LogHead implements SegmentStore.Lane {
     private OpenExtent beginExtent(ExtentPool.Spare spare) {
         OpenExtent extent = new OpenExtent(spare, pool.extentBytes(), cache, loop.nowNs());
         open = extent;
-        latest = extent.extent;
+        latest = extent;
         // Idle segments carry their last blocks along too, or each would keep an extent from being freed.
         appenders.stream().filter(Appender::hasLastBlock).forEach(Appender::makeDue);
         return extent;
@@ -137,7 +134,7 @@ final class LogHead implements SegmentStore.Lane {
 
     /** Takes the last blocks of open segments to a small extent, so that an idle head keeps no large one. */
     private void rest() {
-        ExtentPool.Spare spare = appenders.stream().anyMatch(Appender::hasLastBlock) ? pool.takeEmpty() : null;
+        ExtentPool.Spare spare = appenders.stream().anyMatch(Appender::hasLastBlock) ? pool.take(0, false) : null;
         if (spare != null) {
             new Commit(beginExtent(spare)).write();
         }
@@ -154,7 +151,7 @@ final class LogHead implements SegmentStore.Lane {
                 && inFlight.isEmpty()
                 && !awaitsExtent
                 && latest != null
-                && latest.fileBytes > RESTING_BYTES) {
+                && latest.extent.fileBytes > ExtentPool.SLIGHT_BYTES) {
             rest();
         }
         // On a stalled disk, an old slab may still be in use.
@@ -163,7 +160,6 @@ final class LogHead implements SegmentStore.Lane {
 
     private void end(OpenExtent extent, boolean keeps) {
         open = null;
-        keptLast = keeps;
         extent.ended = true;
         extent.kept = keeps;
         finishIfDone(extent);
