@@ -26,7 +26,8 @@ public final class WeftBuilder {
 
     private final List<String> seeds;
     private Credentials credentials = Credentials.NONE;
-    private History history = History.FIRST_MET;
+    private String rack = "";
+private History history = History.FIRST_MET;
     private int threads = Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 4));
     private long bufferBytes = defaultBufferBytes();
     private Duration connectTimeout = Duration.ofSeconds(5);
@@ -66,7 +67,13 @@ public final class WeftBuilder {
         return this;
     }
 
-    /** How many threads carry its connections. By default a quarter of the cores, from 1 to 4. */
+    /** Names the zone that it runs in, as the nodes' {@code rack} does. Its readers then take copies and servers there, where they can. */
+public WeftBuilder rack(String name) {
+this.rack = name.strip();
+return this;
+}
+
+/** How many threads carry its connections. By default a quarter of the cores, from 1 to 4. */
     public WeftBuilder threads(int threads) {
         if (threads < 1 || threads > MAX_THREADS) {
             throw new IllegalArgumentException("threads is " + threads + ": it must be from 1 to " + MAX_THREADS);
@@ -118,7 +125,7 @@ public final class WeftBuilder {
         List<NettyLoop> loops = IntStream.range(0, threads)
                 .mapToObj(i -> transport.newLoop("weft-client-" + i))
                 .toList();
-        return new Weft(loops, seeds, history, bufferBytes, transport::close);
+        return new Weft(loops, seeds, history, bufferBytes, transport::close).inRack(rack);
     }
 
     private WeftBuilder secure(Path ca, String token, @Nullable Path certificate, @Nullable Path key) {

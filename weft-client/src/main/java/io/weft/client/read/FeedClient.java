@@ -25,7 +25,7 @@ public final class FeedClient {
     private static final long AVOID_NS = 5_000_000_000L;
 
     private final Loop loop;
-    private final int lane;
+    private final Map<Endpoint, Link> links = new LinkedHashMap<>();
     private final Sessions sessions;
     private final ChunkDecoder decoder = new ChunkDecoder();
     private final Map<String, Long> avoidedUntilNs = new HashMap<>();
@@ -34,16 +34,14 @@ public final class FeedClient {
     private int silences;
     private long lastSilenceNs;
 
-    /** {@code striped} says whether its readers go from server to server. */
-    FeedClient(Loop loop, int lane, boolean striped) {
-        this.loop = loop;
-        this.lane = lane;
+    FeedClient(Loop loop) {
+this.loop = loop;
         Routes routes = new Routes()
                 .onFrame(FrameType.CHUNK, this::onChunk)
                 .onNotice(PullFailed.class, (session, notice) -> fail(link(session), notice.pull(), notice.failure()))
                 .onClose((session, cause) -> failAll(link(session), cause));
         this.sessions = new Sessions(loop, routes);
-        this.slow = new SlowRelays(loop, striped);
+        this.slow = new SlowRelays(loop, this::leave);
     }
 
     /** False for a few seconds after a server has failed or been slow. */
@@ -77,19 +75,15 @@ public final class FeedClient {
     }
 
     /** See {@link SlowRelays#watch}. */
-    public void watch(String server, List<String> ring, Consumer<String> onSlow) {
-        slow.watch(server, ring, onSlow);
-    }
+    void watch(String server, List<String> ring) {
+slow.watch(server, ring);
+}
 
-    /** See {@link SlowRelays#onReceiving}. */
-    void onReceiving() {
-        slow.onReceiving();
-    }
-
-    /** Avoids a server, and fails the pulls that it has. */
-    public void leave(String server) {
+/** Avoids a server, and fails the pulls that it has. */
+    private void leave(String server) {
         if (isUsable(server)) {
-            failAll(linkTo(server), new Failure(Failure.Code.UNAVAILABLE, server + " is slow"));
+            Failure cause = new Failure(Failure.Code.UNAVAILABLE, server + " is slow");
+links.entrySet().stream().filter(link -> link.getKey().address().equals(server)).map(Map.Entry::getValue).toList().forEach(link -> failAll(link, cause));
         }
         avoid(server);
     }
@@ -102,8 +96,9 @@ public final class FeedClient {
         return nextPull++;
     }
 
-    Link linkTo(String server) {
-        return link(sessions.to(new Endpoint(server, Service.FEED, lane)));
+    Link linkTo(Endpoint server) {
+links.values().removeIf(link -> !link.session.isOpen());
+return links.computeIfAbsent(server, unused -> link(sessions.to(server)));
     }
 
     void close() {

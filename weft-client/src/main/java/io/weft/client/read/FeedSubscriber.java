@@ -1,9 +1,13 @@
 package io.weft.client.read;
 
+import java.util.Comparator;
+import java.util.stream.Stream;
+import io.weft.protocol.feed.Ranking;
+import io.weft.protocol.net.Service;
+import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.feed.FeedMessages.Echo;
 import io.weft.protocol.feed.FeedMessages.ReadPlan;
 import io.weft.protocol.feed.Filter;
-import io.weft.protocol.feed.Stripes;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.wire.Failure;
 import java.util.List;
@@ -13,16 +17,23 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a range of the log through one standing pull, from a feed server that assembles it. Readers of the same topic rank
- * the servers alike, so they meet at one. When that fails or is slow they go on at the next, and come back once it answers.
+ * the servers alike, so they meet at one, unless they are advised otherwise. When that fails or is slow they go on at the next, and come back once it answers.
  */
 final class FeedSubscriber implements ChunkSource, ChunkSource.Listener {
     private static final int RETURN_TICKS = 20;
-    private static final Stripes RANKING = new Stripes(1);
 
-    private final FeedClient client;
+/** How long it keeps away from a server on which it lost ground. It leaves no other for that meanwhile. */
+private static final int PASS_OVER_TICKS = 60 * RETURN_TICKS;
+    
+
+    /** As many servers may be down at once by default. */
+private static final int QUICK_MOVES = 2;
+
+private final FeedClient client;
     private final long to;
     private final Filter filter;
-    private final long readScope;
+    private final int key;
+private final long readScope;
     private final int creditBytes;
     private final BooleanSupplier hasRoom;
     private final Listener listener;
@@ -31,15 +42,25 @@ final class FeedSubscriber implements ChunkSource, ChunkSource.Listener {
     private long nextPosition;
     private @Nullable Pull pull;
     private String server = "";
-    private int pullTicks;
-    private int stalledTicks;
-    private boolean flowing;
+private String advised;
+    private String passedOver = "";
+private int passedOverTicks;
 
-    /** A pull is opened only while {@code hasRoom} holds, since each begins with all the credit. */
+/** Since a frame last took a whole tick. A move would waste what is on its way. */
+private int calmTicks;
+
+/** Pulls that have failed since the last chunk. Each makes a server begin afresh, so the next ones wait longer. */
+private int failures;
+
+private int pauseTicks;
+private int pullTicks;
+    private int stalledTicks;
+    
+
+    /** {@code key} ranks the servers. A pull is opened only while {@code hasRoom} holds, since each begins with all the credit. */
     FeedSubscriber(
             FeedClient client,
-            ReadPlan plan,
-            long from,
+            ReadPlan plan, int key, String advised, long from,
             long to,
             Filter filter,
             long readScope,
@@ -48,6 +69,8 @@ final class FeedSubscriber implements ChunkSource, ChunkSource.Listener {
             Listener listener) {
         this.client = client;
         this.plan = plan;
+this.key = key;
+this.advised = advised;
         this.nextPosition = from;
         this.to = to;
         this.filter = filter;
@@ -59,14 +82,26 @@ final class FeedSubscriber implements ChunkSource, ChunkSource.Listener {
         open();
     }
 
-    /** The first usable server in the ranking for a filter. */
-    static @Nullable String serverFor(Filter filter, List<String> servers, Predicate<String> usable) {
-        return RANKING.serverOf(filter.firstTopic().hashCode(), servers, usable, 0);
-    }
+    void replan(ReadPlan newPlan, String newAdvised) {
+plan = newPlan;
+boolean first = advised.isEmpty() && !newAdvised.isEmpty();
+advised = newAdvised;
+if (pull != null) {
+pull.among(plan.ring());
+if (first && calmTicks == pullTicks) {
+tryBetterServer(pull);
+}
+}
+}
 
-    void replan(ReadPlan newPlan) {
-        plan = newPlan;
-    }
+/** The reader is far behind, wants more, and still loses ground. Echoes do not show a server that cannot take its bytes in. */
+void onLosingGround() {
+if (pull != null && passedOver.isEmpty() && calmTicks == pullTicks && plan.ring().size() > 1) {
+passedOver = server;
+passedOverTicks = PASS_OVER_TICKS;
+tryBetterServer(pull);
+}
+}
 
     @Override
     public int stalledTicks() {
@@ -82,8 +117,9 @@ final class FeedSubscriber implements ChunkSource, ChunkSource.Listener {
     @Override
     public void onChunk(Chunk chunk) {
         nextPosition = chunk.endPosition();
+failures = 0;
         stalledTicks = 0;
-        flowing |= chunk.batches() > 0;
+        
         if (nextPosition >= to) {
             close();
         }
@@ -92,6 +128,8 @@ final class FeedSubscriber implements ChunkSource, ChunkSource.Listener {
 
     @Override
     public void onProgress() {
+calmTicks = 0;
+
         stalledTicks = 0;
     }
 
@@ -101,24 +139,29 @@ final class FeedSubscriber implements ChunkSource, ChunkSource.Listener {
         if (Pull.isLasting(failure)) {
             close();
             listener.onFailure(failure);
-        } else if (usableServer() != null) {
-            open();
-        }
+        } else if (++failures > QUICK_MOVES) {
+pauseTicks = client.loop().random().nextInt(Math.min(Pull.SETTLED_TICKS, failures * failures));
+} else if (usableServer() != null) {
+open();
+}
     }
 
     private void tick() {
         pullTicks++;
+calmTicks++;
+if (passedOverTicks > 0 && --passedOverTicks == 0) {
+passedOver = "";
+}
         boolean waiting = (pull == null || pullTicks < Pull.SETTLED_TICKS) && hasRoom.getAsBoolean();
         stalledTicks = waiting ? stalledTicks + 1 : 0;
-        if (pull == null) {
-            open();
-        } else if (pullTicks % RETURN_TICKS == 0) {
+        if (pauseTicks > 0) {
+pauseTicks--;
+} else if (pull == null) {
+open();
+} else if (pullTicks % RETURN_TICKS == 0 && calmTicks >= Math.min(pullTicks, Pull.SETTLED_TICKS)) {
             tryBetterServer(pull);
         }
-        if (flowing) {
-            client.watch(server, plan.ring(), client::leave);
-        }
-        flowing = false;
+        
     }
 
     private void tryBetterServer(Pull current) {
@@ -130,7 +173,7 @@ final class FeedSubscriber implements ChunkSource, ChunkSource.Listener {
                     open();
                 }
             };
-            client.linkTo(better).session.call(new Echo(), RETURN_TICKS * TICK_NS, done -> move.run(), silence -> {});
+            client.linkTo(endpoint(better)).session.call(new Echo(), RETURN_TICKS * TICK_NS, done -> move.run(), silence -> {});
         }
     }
 
@@ -140,14 +183,20 @@ final class FeedSubscriber implements ChunkSource, ChunkSource.Listener {
         if (chosen != null && hasRoom.getAsBoolean()) {
             server = chosen;
             pullTicks = 0;
-            pull = Pull.standing(client, chosen, nextPosition, to, filter, readScope, creditBytes, this);
+calmTicks = 0;
+            pull = new Pull(client, endpoint(chosen), nextPosition, to, filter, readScope, creditBytes, this).among(plan.ring());
         }
     }
 
     private @Nullable String usableServer() {
-        String inRing = serverFor(filter, plan.ring(), client::isUsable);
-        return inRing != null ? inRing : serverFor(filter, plan.spares(), client::isUsable);
-    }
+        Stream<String> ring = Ranking.of(key, plan.ring()).stream().sorted(Comparator.comparing(passedOver::equals).thenComparing(each -> !advised.equals(each)));
+return Stream.concat(ring, Ranking.of(key, plan.spares()).stream()).filter(client::isUsable).findFirst().orElse(null);
+}
+
+/** A relay's loops share the work. A broker serves all on one, so that it is sent one stream from each of the others. */
+private Endpoint endpoint(String address) {
+return new Endpoint(address, Service.FEED, plan.relayed() ? Math.floorMod(key, 1 << 20) : 0);
+}
 
     private void closePull() {
         if (pull != null) {

@@ -1,5 +1,8 @@
 package io.weft.client.read;
 
+import io.weft.protocol.feed.Ranking;
+import io.weft.protocol.net.Service;
+import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.feed.FeedMessages.Advice;
 import io.weft.protocol.feed.FeedMessages.DropInterest;
 import io.weft.protocol.feed.FeedMessages.Interest;
@@ -41,7 +44,12 @@ final class InterestReporter {
         return advice;
     }
 
-    void count(Chunk chunk) {
+    /** Empty if there is none. */
+String advisedServer() {
+return advice == null ? "" : advice.server();
+}
+
+void count(Chunk chunk) {
         bytes += chunk.bytes();
         batches += chunk.batches();
     }
@@ -51,11 +59,11 @@ final class InterestReporter {
         return session != null && bytes > SURGE_BYTES + 8 * reportedBytesPerS;
     }
 
-    void report(List<String> ring) {
+    void report(List<String> ring, int key, String rack) {
         if (ring.isEmpty()) {
             return;
         }
-        Session counting = client.linkTo(ring.get(ring.size() - 1)).session;
+        Session counting = client.linkTo(new Endpoint(ring.get(ring.size() - 1), Service.FEED, 0)).session;
         // A server that has just taken over has not heard from the other readers yet.
         boolean believed = advice == null || counting == session;
         if (counting != session) {
@@ -64,9 +72,9 @@ final class InterestReporter {
         }
         long nowNs = client.loop().nowNs();
         double seconds = Math.max(1, nowNs - sinceNs) / 1e9;
-        String server = Objects.requireNonNull(FeedSubscriber.serverFor(filter, ring, any -> true));
+        String server = ring.contains(advisedServer()) ? advisedServer() : Ranking.of(key, ring).get(0);
         Interest interest = new Interest(
-                number, filter, maySubscribe, server, (long) (bytes / seconds), (long) (batches / seconds));
+                number, filter, maySubscribe, server, (long) (bytes / seconds), (long) (batches / seconds), rack);
         reportedBytesPerS = interest.bytesPerS();
         sinceNs = nowNs;
         bytes = 0;

@@ -38,7 +38,7 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
     private final long to;
     private final BooleanSupplier followsTail;
     private final Listener listener;
-    private final int reader;
+    private final int key;
     private final InterestReporter interest;
     private final AtomicLong heldBytes = new AtomicLong();
     private final Loop.Timer watcher;
@@ -50,7 +50,10 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
     /** Where the log ended when it was last advised to subscribe. It is at the tail if it gets there before the next advice. */
     private long tailPosition = NOWHERE;
 
-    private boolean planning;
+    /** How many positions it was behind then. */
+private long lag;
+
+private boolean planning;
     private int watchesLeft = FIRST_REPLAN_WATCHES;
     private boolean closed;
 
@@ -63,9 +66,8 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
 
     private enum Path {
         DIRECT,
-        SUBSCRIBED,
-        STRIPED
-    }
+        SUBSCRIBED
+}
 
     PlannedSource(ReadLoop home, Wish wish, long from, long to, BooleanSupplier followsTail, Listener listener) {
         this.home = home;
@@ -74,13 +76,11 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
         this.to = to;
         this.followsTail = followsTail;
         this.listener = listener;
-        // The readers of a topic can meet only if they are in the same ring.
-        this.reader = wish.filter.topics().isEmpty()
-                ? home.loop().random().nextInt()
-                : wish.filter.firstTopic().hashCode();
+        // Every relay has the whole log from another, so its readers need not meet.
+this.key = wish.filter.isAll() ? home.loop().random().nextInt() : wish.filter.rankingKey();
         // What a pull brings is not counted in a node's memory.
         boolean maySubscribe = to == Long.MAX_VALUE && !home.isMetered();
-        this.interest = new InterestReporter(home.subscriptions(), wish.filter, maySubscribe, this::onAdvice);
+        this.interest = new InterestReporter(home.feeds(), wish.filter, maySubscribe, this::onAdvice);
         this.watcher = home.loop().every(WATCH_NS, this::watch);
         plan();
     }
@@ -145,7 +145,7 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
 
     private void plan() {
         planning = true;
-        home.client().ask(new PlanSelectedRead(reader), ReadLoop.TIMEOUT_NS, this::follow, failure -> {
+        home.client().ask(home.planRequest(key), ReadLoop.TIMEOUT_NS, this::follow, failure -> {
             planning = false;
             if (!failure.isPassing()) {
                 onFailure(failure);
@@ -156,47 +156,43 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
     private void follow(ReadPlan latest) {
         planning = false;
         plan = latest;
-        if (source instanceof FeedFollower follower) {
-            follower.replan(latest);
-        } else if (source instanceof FeedSubscriber subscriber) {
-            subscriber.replan(latest);
-        }
+        home.workers().forEach(worker -> worker.setZone(latest.zone()));
         boolean counts = wish.relays != RelayUse.NEVER && (!wish.filter.isAll() || latest.relayed());
         if (!closed && (counts || !latest.mayFetch())) {
-            interest.report(latest.ring());
+            interest.report(latest.ring(), key, home.rack());
         }
         choose();
     }
 
     private void onAdvice() {
-        tailPosition = NOWHERE;
-        Advice advice = interest.advice();
-        if (closed || isLimited() || path == Path.SUBSCRIBED || advice == null || !advice.subscribe()) {
-            choose();
-            return;
-        }
-        Consumer<Bounds> onBounds = bounds -> {
-            tailPosition = bounds.end();
-            if (nextPosition >= tailPosition) {
-                choose();
-            }
-        };
-        home.askIndex(new AskBounds(), onBounds, failure -> {});
-    }
+Advice advice = interest.advice();
+if (!closed && (path == Path.SUBSCRIBED || (advice != null && advice.subscribe()))) {
+long earlierEnd = tailPosition;
+home.askIndex(new AskBounds(), bounds -> onEnd(earlierEnd, bounds.end()), failure -> {});
+}
+tailPosition = NOWHERE;
+choose();
+}
 
-    private Path bestPath(ReadPlan latest) {
+private void onEnd(long earlierEnd, long end) {
+long earlierLag = lag;
+tailPosition = end;
+lag = Math.min(end, to) - nextPosition;
+boolean losing = earlierEnd != NOWHERE && nextPosition < earlierEnd && lag > earlierLag;
+if (losing && !closed && heldBytes.get() < wish.bufferBytes / 8 && source instanceof FeedSubscriber subscriber) {
+subscriber.onLosingGround();
+}
+choose();
+}
+
+private Path bestPath(ReadPlan latest) {
         Advice advice = interest.advice();
         boolean relayed = latest.relayed() && wish.relays != RelayUse.NEVER;
-        if (!latest.mayFetch()) {
-            boolean subscribe = !wish.filter.topics().isEmpty() && (advice == null || advice.subscribe());
-            return subscribe ? Path.SUBSCRIBED : Path.STRIPED;
-        } else if (wish.filter.isAll()) {
-            return relayed ? Path.STRIPED : Path.DIRECT;
-        } else if (advice != null && advice.subscribe() && (path == Path.SUBSCRIBED || nextPosition >= tailPosition)) {
-            return Path.SUBSCRIBED;
-        }
-        boolean shared = wish.relays == RelayUse.ALWAYS || (advice != null && advice.shared());
-        return relayed && shared ? Path.STRIPED : Path.DIRECT;
+        if (!latest.mayFetch() || (relayed && (wish.filter.isAll() || wish.relays == RelayUse.ALWAYS))) {
+return Path.SUBSCRIBED;
+}
+boolean advised = advice != null && advice.subscribe() && !wish.filter.isAll();
+return advised && (path == Path.SUBSCRIBED || nextPosition >= tailPosition) ? Path.SUBSCRIBED : Path.DIRECT;
     }
 
     /** A new source begins with an empty buffer, so it waits until the application has taken most of the old one's. */
@@ -205,6 +201,9 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
     }
 
     private void choose() {
+if (plan != null && source instanceof FeedSubscriber subscriber) {
+subscriber.replan(plan, interest.advisedServer());
+}
         if (closed || plan == null || nextPosition >= to || !hasRoom() || bestPath(plan) == path) {
             return;
         }
@@ -225,9 +224,7 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
                         () -> to == Long.MAX_VALUE && followsTail.getAsBoolean(),
                         this);
             case SUBSCRIBED ->
-                new FeedSubscriber(
-                        home.subscriptions(),
-                        plan,
+                new FeedSubscriber(home.feeds(), plan, key, interest.advisedServer(),
                         nextPosition,
                         to,
                         filter,
@@ -235,9 +232,7 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
                         wish.bufferBytes / 2,
                         this::hasRoom,
                         this);
-            case STRIPED ->
-                new FeedFollower(
-                        home.workers(), plan, nextPosition, to, filter, wish.readScope, wish.bufferBytes, this);
+            
         };
     }
 }

@@ -1,5 +1,7 @@
 package io.weft.client.read;
 
+import java.util.List;
+import io.weft.protocol.net.Endpoint;
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.feed.Chunks;
 import io.weft.protocol.feed.FeedMessages.CancelPull;
@@ -53,75 +55,38 @@ public final class Pull implements ChunkSource {
 
     private int linkSilentTicks;
     private int silentTicks;
+private List<String> ring = List.of();
+private boolean hasDelivered;
     private boolean closed;
 
-    /** {@code stretch} is how many times longer than usual the server may be silent. */
-    public Pull(
-            FeedClient client,
-            String server,
-            long from,
-            long to,
-            Filter filter,
-            long readScope,
-            int limitBytes,
-            int stretch,
-            Listener listener) {
-        this(
-                client,
-                server,
-                new OpenPull(client.nextPull(), from, to, filter, limitBytes),
-                false,
-                readScope,
-                stretch,
-                listener);
-    }
+    public Pull(FeedClient client, Endpoint server, long from, long to, Filter filter, long readScope, int limitBytes, Listener listener) {
+this.client = client;
+this.server = server.address();
+this.link = client.linkTo(server);
+this.id = client.nextPull();
+this.to = to;
+this.limitBytes = limitBytes;
+this.listener = listener;
+this.nextPosition = from;
+this.creditBytes = limitBytes;
+this.linkFrames = link.frames;
+this.receivedBytes = link.session.connection().receivedBytes();
+this.ticker = client.loop().every(TICK_NS, this::tick);
+link.pulls.put(id, this);
+OpenPull open = new OpenPull(id, from, to, filter, limitBytes);
+// A server that lacks the right to a named topic denies the pull, but would silently leave out an unnamed one.
+boolean scoped = readScope != Principal.UNKNOWN_SCOPE && filter.topics().isEmpty();
+link.session.tell(scoped ? new OpenScopedPull(open, true, readScope) : new Subscribe(open));
+}
 
-    private Pull(
-            FeedClient client,
-            String server,
-            OpenPull open,
-            boolean standing,
-            long readScope,
-            int stretch,
-            Listener listener) {
-        this.client = client;
-        this.server = server;
-        this.link = client.linkTo(server);
-        this.id = open.pull();
-        this.to = open.to();
-        this.limitBytes = open.creditBytes();
-        this.listener = listener;
-        this.nextPosition = open.from();
-        this.creditBytes = limitBytes;
-        this.linkFrames = link.frames;
-        this.receivedBytes = link.session.connection().receivedBytes();
-        this.ticker = client.loop().every(stretch * TICK_NS, this::tick);
-        link.pulls.put(id, this);
-        // A server that lacks the right to a named topic denies the pull, but would leave out an unnamed one in
-        // silence.
-        if (readScope != Principal.UNKNOWN_SCOPE && open.filter().topics().isEmpty()) {
-            link.session.tell(new OpenScopedPull(open, standing, readScope));
-        } else {
-            link.session.tell(standing ? new Subscribe(open) : open);
-        }
-    }
+/** Has its server timed against some others while messages flow, and left if it alone is slow. */
+public Pull among(List<String> servers) {
+ring = servers;
+return this;
+}
 
-    /** One that {@linkplain Subscribe subscribes}. */
-    static Pull standing(
-            FeedClient client,
-            String server,
-            long from,
-            long to,
-            Filter filter,
-            long readScope,
-            int limitBytes,
-            Listener listener) {
-        OpenPull open = new OpenPull(client.nextPull(), from, to, filter, limitBytes);
-        return new Pull(client, server, open, true, readScope, 1, listener);
-    }
-
-    @Override
-    public int stalledTicks() {
+@Override
+public int stalledTicks() {
         return silentTicks;
     }
 
@@ -155,7 +120,8 @@ public final class Pull implements ChunkSource {
             return;
         }
         Chunk chunk = decoder.decode(header, items);
-        creditBytes -= cost;
+        hasDelivered |= chunk.batches() > 0;
+creditBytes -= cost;
         nextPosition = header.end();
         if (nextPosition == to) {
             close();
@@ -194,7 +160,13 @@ public final class Pull implements ChunkSource {
         receivedBytes = connection.receivedBytes();
         boolean flows = link.frames == linkFrames && receivedBytes > receivedBefore;
         investedTicks = link.frames != linkFrames ? investedTicks / 2 : investedTicks + (flows ? 1 : 0);
-        if (flows || connection.isKeptWaiting()) {
+        if (hasDelivered || flows) {
+hasDelivered = false;
+client.watch(server, ring);
+}
+if (closed) {
+return;
+} else if (flows || connection.isKeptWaiting()) {
             // The next server would begin the same frame again.
             linkSilentTicks = 0;
             listener.onProgress();

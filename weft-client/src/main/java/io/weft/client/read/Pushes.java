@@ -56,7 +56,7 @@ final class Pushes {
             nextRestTicks = Math.min(RETRY_TICKS, 2 * nextRestTicks);
         } else if (restTicks == 0 && tailTicks == TAIL_TICKS) {
             nextRestTicks = links.isEmpty() ? nextRestTicks : FIRST_REST_TICKS;
-            connect(workers.get(0).indexServers());
+            connect(workers.get(0).pushServers());
             restTicks = RETRY_TICKS;
         }
     }

@@ -1,5 +1,6 @@
 package io.weft.client.read;
 
+import java.util.Set;
 import io.weft.protocol.memory.MemoryBudget;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
@@ -17,8 +18,7 @@ public final class ReadContext {
     private static final long LOCATE_TIMEOUT_NS = 2_000_000_000L;
 
     private final Loop loop;
-    private final Supplier<List<String>> indexServers;
-    private final boolean ranked;
+    private final Supplier<List<String>> allServers;
     private final IntSupplier lane;
     private final AtomicLong fetchingBytes = new AtomicLong();
     private final AtomicInteger pushLinks = new AtomicInteger();
@@ -26,27 +26,26 @@ public final class ReadContext {
     private @Nullable IndexClient index;
     private @Nullable Fetcher fetcher;
     private @Nullable FeedClient feeds;
-    private @Nullable FeedClient subscriptions;
-    private String ownNode = "";
+    private volatile Set<String> zone = Set.of();
+    private Supplier<List<String>> indexServers;
+private boolean ranked;
 
     /**
      * @param indexServers gives the addresses of those that are up, or none while they are not known
-     * @param lane asked on the loop, for the lane of its connections to replicas and feed servers
+     * @param lane asked on the loop, for the lane of its connections to replicas
      */
     ReadContext(Loop loop, Supplier<List<String>> indexServers, IntSupplier lane) {
-        this(loop, indexServers, lane, false);
-    }
-
-    private ReadContext(Loop loop, Supplier<List<String>> indexServers, IntSupplier lane, boolean ranked) {
         this.loop = loop;
-        this.indexServers = indexServers;
-        this.lane = lane;
-        this.ranked = ranked;
+this.allServers = indexServers;
+this.indexServers = indexServers;
+this.lane = lane;
     }
 
     /** A context that tries its index servers from the first on, where others begin at random. */
     public static ReadContext ranked(Loop loop, Supplier<List<String>> indexServers) {
-        return new ReadContext(loop, indexServers, () -> loop.random().nextInt(1 << 20), true);
+        ReadContext context = new ReadContext(loop, indexServers, () -> loop.random().nextInt(1 << 20));
+context.rank(indexServers);
+return context;
     }
 
     public Loop loop() {
@@ -78,19 +77,41 @@ public final class ReadContext {
 
     /** Where in that list to begin, modulo its size. */
     int firstIndexServer() {
-        int place = ownNode.isEmpty() ? -1 : indexServers().indexOf(ownNode);
-        return ranked ? 0 : place >= 0 ? place : loop.random().nextInt(1 << 20);
-    }
+        if (ranked) {
+return 0;
+}
+int any = loop.random().nextInt(1 << 20);
+List<String> servers = zone.isEmpty() ? List.of() : indexServers();
+List<String> near = servers.stream().filter(this::isNear).toList();
+return near.isEmpty() ? any : servers.indexOf(near.get(any % near.size()));
+}
+
+/** Names the servers of its readers' zone, or none. Any thread may call it. */
+public void setZone(List<String> servers) {
+zone = Set.copyOf(servers);
+}
+
+/** True of every server if there is no zone. */
+boolean isNear(String server) {
+Set<String> near = zone;
+return near.isEmpty() || near.contains(server);
+}
 
     /** The servers that read for subscribers are few. If they share a lane, a broker passes over its batches once for all. */
     int pushLane() {
-        return ownNode.isEmpty() ? loop.random().nextInt(1 << 20) : 0;
+        return ranked ? 0 : loop.random().nextInt(1 << 20);
     }
 
-    /** Names the node that it runs in, whose index server it tries first. */
-    void runIn(String address) {
-        ownNode = address;
-    }
+    /** Those of its zone. What other brokers take is fetched from its copy there. */
+List<String> pushServers() {
+return allServers.get().stream().filter(this::isNear).toList();
+}
+
+/** Has it use only these index servers, from the first on. Call it before any reader is opened. */
+void rank(Supplier<List<String>> servers) {
+indexServers = servers;
+ranked = true;
+}
 
     public IndexClient index() {
         if (index == null) {
@@ -101,17 +122,9 @@ public final class ReadContext {
 
     public FeedClient feeds() {
         if (feeds == null) {
-            feeds = new FeedClient(loop, lane.getAsInt(), true);
+            feeds = new FeedClient(loop);
         }
         return feeds;
-    }
-
-    /** All readers use the same loop of a server for these, so that it takes each topic from the brokers once. */
-    FeedClient subscriptions() {
-        if (subscriptions == null) {
-            subscriptions = new FeedClient(loop, 0, false);
-        }
-        return subscriptions;
     }
 
     Fetcher fetcher() {
@@ -120,6 +133,7 @@ public final class ReadContext {
                     loop,
                     lane.getAsInt(),
                     (locate, onReply, onFailure) -> index().ask(locate, LOCATE_TIMEOUT_NS, onReply, onFailure));
+fetcher.prefer(this::isNear);
         }
         return fetcher;
     }
@@ -131,9 +145,7 @@ public final class ReadContext {
         if (feeds != null) {
             feeds.close();
         }
-        if (subscriptions != null) {
-            subscriptions.close();
-        }
+        
         index().close();
     }
 }

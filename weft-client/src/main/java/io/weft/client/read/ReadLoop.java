@@ -1,5 +1,7 @@
 package io.weft.client.read;
 
+import java.util.function.Supplier;
+import io.weft.protocol.feed.FeedMessages.PlanSelectedRead;
 import io.weft.client.context.Binding;
 import io.weft.client.context.Call;
 import io.weft.client.context.Change;
@@ -55,7 +57,9 @@ public final class ReadLoop {
     private final TopicIndexClient topicIndex;
     private final ArchiveClient archive;
     private volatile boolean sharing = true;
-    private long refreshedNs;
+    private volatile String rack = "";
+private volatile String node = "";
+private long refreshedNs;
 
     /** The loops take consecutive lanes from a random one. If each drew its own, some of a server's loops would get most. */
     private ReadLoop(
@@ -98,14 +102,13 @@ public final class ReadLoop {
         return loops;
     }
 
-    /** A home for the readers that a node runs for its clients. They follow its own index, and draw on a share of its memory. */
-    public static ReadLoop inNode(Loop loop, String address, MemoryShare share) {
+    /** A home for the readers that a node runs for its clients. They try the index servers in order, and draw on a share of its memory. */
+    public static ReadLoop inNode(Loop loop, String address, Supplier<List<String>> indexServers, MemoryShare share) {
         ReadLoop home = of(List.of(new ClientContext(loop, List.of(address), new Binding(History.NONE))))
                 .get(0);
         home.context.drawOn(share);
-        home.context.runIn(address);
-        // Its first reader need not wait to hear of the others.
-        home.servers.set(List.of(address));
+        home.context.rank(indexServers);
+home.locate("", address);
         home.refreshedNs -= REFRESH_NS;
         return home;
     }
@@ -198,9 +201,27 @@ public final class ReadLoop {
         return !sharing;
     }
 
-    FeedClient subscriptions() {
-        return context.subscriptions();
-    }
+    FeedClient feeds() {
+return context.feeds();
+}
+
+/** Says where its readers run: in a rack, or in the node with an address. Either may be empty. Any thread may call it. */
+public void locate(String inRack, String inNode) {
+rack = inRack;
+node = inNode;
+}
+
+String rack() {
+return rack;
+}
+
+PlanSelectedRead planRequest(int reader) {
+// The brokers must be known by the time that it asks them to push.
+if (known().isEmpty()) {
+indexServers();
+}
+return new PlanSelectedRead(reader, rack, node);
+}
 
     ClientContext client() {
         return client;

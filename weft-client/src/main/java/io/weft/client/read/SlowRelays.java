@@ -38,41 +38,32 @@ final class SlowRelays {
     private final Set<String> suspects = new LinkedHashSet<>();
     private final Map<String, Long> restingUntilNs = new LinkedHashMap<>();
     private final Map<String, Backoff> rests = new LinkedHashMap<>();
-    private Consumer<String> onSlow = server -> {};
+    private final Consumer<String> onSlow;
     private final Set<String> awaited = new LinkedHashSet<>();
-    private final boolean surveys;
+    
     private List<String> ring = List.of();
     private long watchedNs;
-    private long receivingUntilNs;
+    
     private boolean probing;
     private int turn;
 
-    /** {@code surveys} has it probe the rest of the ring even while all is well, for readers that will come to each in turn. */
-    SlowRelays(Loop loop, boolean surveys) {
-        this.surveys = surveys;
+    /** {@code onSlow} hears of a slow server at each probe while that rests. */
+SlowRelays(Loop loop, Consumer<String> onSlow) {
+this.onSlow = onSlow;
         this.loop = loop;
         this.sessions = new Sessions(loop, new Routes());
         this.delays = new Delays(loop);
-        this.receivingUntilNs = loop.nowNs();
+        
     }
 
-    /** Says that one of some servers is being pulled from. The listener hears of a slow one at each probe while it rests. */
-    void watch(String server, List<String> servers, Consumer<String> listener) {
-        onSlow = listener;
-        if (surveys) {
-            awaited.clear();
-        }
-        awaited.add(server);
+    /** Says that one of some servers is being pulled from. */
+void watch(String server, List<String> servers) {
+awaited.add(server);
         ring = servers;
         watchedNs = loop.nowNs();
         if (!probing) {
             probe();
         }
-    }
-
-    /** A large frame is on its way. Leaving would waste it, and if the reader's own link is full, any echo may be late. */
-    void onReceiving() {
-        receivingUntilNs = loop.nowNs() + Connection.WAITING_NS;
     }
 
     void close() {
@@ -96,15 +87,13 @@ final class SlowRelays {
         long periodNs = restingUntilNs.keySet().containsAll(suspects) ? Delays.PERIOD_NS : Delays.PERIOD_NS / 2;
         loop.schedule(Backoff.jitterNs(periodNs, loop.random()), this::probe);
         suspects.addAll(awaited);
-        if (surveys || suspects.stream().anyMatch(delays::mayBeSlow)) {
-            for (int left = surveys ? 1 : WITNESSES; left > 0; left--) {
+        if (suspects.stream().anyMatch(delays::mayBeSlow)) {
+            for (int left = WITNESSES; left > 0; left--) {
                 turn += suspects.contains(ring.get(Math.floorMod(turn, ring.size()))) ? 1 : 0;
                 suspects.add(ring.get(Math.floorMod(turn++, ring.size())));
             }
         }
-        if (!surveys) {
-            awaited.clear();
-        }
+        awaited.clear();
         suspects.forEach(server -> delays.probe(server, sessions.to(new Endpoint(server, Service.FEED))));
     }
 
@@ -113,8 +102,8 @@ final class SlowRelays {
         Long untilNs = restingUntilNs.get(server);
         boolean mayLeave = restingUntilNs.size() < Math.max(1, ring.size() / 3) || !ring.contains(server);
         // A subscriber's move is much work for the next server, so in an overload each move would cause more.
-        boolean strict = !surveys || receivingUntilNs - loop.nowNs() > 0;
-        if (untilNs == null && mayLeave && (strict ? delays.isAloneSlow(server) : delays.isSlow(server))) {
+        
+        if (untilNs == null && mayLeave && delays.isAloneSlow(server)) {
             Backoff rest = rests.computeIfAbsent(server, unused -> new Backoff(FIRST_REST_NS, LONGEST_REST_NS));
             restingUntilNs.put(server, loop.nowNs() + rest.nextNs());
         } else if (untilNs != null && untilNs - loop.nowNs() <= 0 && delays.lateEchoes(server) == 0) {

@@ -5,7 +5,6 @@ import io.weft.client.read.Chunk;
 import io.weft.client.read.ChunkSource;
 import io.weft.client.read.Pull;
 import io.weft.protocol.feed.FeedMessages;
-import io.weft.protocol.feed.Stripes;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.wire.Failure;
@@ -19,16 +18,16 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The stripes that one loop of a feed server is responsible for. It owns pieces, and the fills that are building more.
+ * The blocks of the whole log that one loop of a feed server is responsible for. It owns pieces, and the fills that are building more.
  * No position lies in two of these, so each is pulled and built once for all the readers that want it at about the same
- * time. A fill ends with the last stripe of the pull that began it, and builds only on demand.
+ * time. A fill ends with its block, or with the pull that began it, and builds only on demand.
  *
  * <p>Beyond its size it drops the piece that was used longest ago. Each fill reads ahead by a small share of that size.
  * When there are too many fills and none can be spared, a demand that needs another waits for the next heartbeat.
  */
 final class ChunkCache {
     private static final int MAX_FILLS = 64;
-    private static final int MAX_FILL_BYTES = 8 << 20;
+    private static final int MAX_FILL_BYTES = 32 << 20;
     private static final int ANSWER_BYTES = 1 << 20;
     private static final int IDLE_FILL_BEATS = 30;
     private static final int QUIET_FILL_BEATS = 5;
@@ -38,7 +37,7 @@ final class ChunkCache {
     private static final int STALLED_TICKS = 40;
 
     private final Loop loop;
-    private final Stripes stripes;
+    
     private final long limitBytes;
     private final int fillBytes;
     private final MemoryShare reads;
@@ -63,11 +62,11 @@ final class ChunkCache {
     }
 
     /** The upstream's sources draw on {@code reads}. While any waits for it, fills that nobody is asking are closed. */
-    ChunkCache(Loop loop, Stripes stripes, long limitBytes, MemoryShare reads, Upstream upstream, Counter pulledBytes) {
+    ChunkCache(Loop loop,  long limitBytes, MemoryShare reads, Upstream upstream, Counter pulledBytes) {
         this.loop = loop;
-        this.stripes = stripes;
+        
         this.limitBytes = limitBytes;
-        this.fillBytes = (int) Math.min(MAX_FILL_BYTES, Math.min(limitBytes / 4, reads.limitBytes() / MAX_FILLS));
+        this.fillBytes = (int) Math.min(MAX_FILL_BYTES, Math.min(limitBytes / 4, reads.limitBytes() / 16));
         this.reads = reads;
         this.upstream = upstream;
         this.pulledBytes = pulledBytes;
@@ -131,8 +130,7 @@ final class ChunkCache {
         }
         long nextPiece = Objects.requireNonNullElse(pieces.higherKey(position), Long.MAX_VALUE);
         long nextFill = Objects.requireNonNullElse(fills.higherKey(position), Long.MAX_VALUE);
-        long end = stripes.endOf(
-                Math.min(to, stripes.stretched(Stripes.MAX_STRETCH_FOR_BATCHES).endOf(position)) - 1);
+        long end = position + Math.min(to - position, FeedServers.BLOCK_POSITIONS - position % FeedServers.BLOCK_POSITIONS);
         Fill fill = new Fill(position, Math.min(end, Math.min(nextPiece, nextFill)));
         fills.put(position, fill);
         return fill;

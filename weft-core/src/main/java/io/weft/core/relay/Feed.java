@@ -1,5 +1,6 @@
 package io.weft.core.relay;
 
+import io.weft.protocol.net.Endpoint;
 import io.micrometer.core.instrument.Counter;
 import io.weft.client.read.Assembler;
 import io.weft.client.read.ChunkSource;
@@ -21,7 +22,6 @@ import io.weft.protocol.feed.FeedMessages.Echo;
 import io.weft.protocol.feed.FeedMessages.PlanSelectedRead;
 import io.weft.protocol.feed.FeedMessages.ReadPlan;
 import io.weft.protocol.feed.Filter;
-import io.weft.protocol.feed.Stripes;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Loop;
@@ -39,45 +39,40 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * The {@code FEED} service of a broker or a relay. Each of its loops caches some of the stripes and serves some of the
- * readers. So the node pulls a stripe once, and all its threads can send it.
+ * The {@code FEED} service of a broker or a relay. Each of its loops caches some blocks of the log and serves some of the
+ * readers. So the node pulls a block once, and all its threads can send it.
  */
 public final class Feed {
     private static final int BROKER_LOOPS = 4;
 
-    /** A loop that pulls stripes connects to every broker, so a broker of a large cluster pulls on fewer loops. */
-    private static final int BROKER_CONNECTIONS = 256;
+    
 
     private static final int SPARE_INDEX_SERVERS = 2;
 
-    private final Stripes stripes;
+    
     private final Cluster cluster;
     private final ReadContext context;
     private final ChunkCache cache;
-    private final int stripePositions;
+    private final int copies;
 
-    /** Those of all the node's loops. The first times the other relays for all. */
+    /** Those of all the node's loops.  */
     private final List<Feed> feeds;
 
-    private Rings rings;
+    
     private Object facts = List.of();
 
     private GivenUp givenUp = GivenUp.NOTHING;
 
     private Feed(Host host, Cluster cluster, int loops, List<Feed> feeds) {
         this.feeds = feeds;
-        this.rings = rings(SettingsInForce.over(host.settings(), cluster.view()));
-        this.stripePositions = rings.stripePositions();
-        this.stripes = new Stripes(stripePositions);
-        cluster.loop()
-                .execute(() -> SettingsInForce.follow(cluster, host.settings(), inForce -> rings = rings(inForce)));
-        this.cluster = cluster;
+        this.copies = copies(host);
+this.cluster = cluster;
         this.context = ReadContext.ranked(cluster.loop(), this::indexServers);
         long cacheBytes = host.settings().get(RelaySettings.CACHE_BYTES) / loops;
         Counter pulledBytes = host.metrics().counter("weft.relay.pulled.bytes");
         MemoryShare reads = host.memory().share(MemoryUse.FEED_READS);
         context.drawOn(reads);
-        this.cache = new ChunkCache(cluster.loop(), stripes, cacheBytes, reads, this::openUpstream, pulledBytes);
+        this.cache = new ChunkCache(cluster.loop(), cacheBytes, reads, this::openUpstream, pulledBytes);
         cluster.loop().execute(() -> {
             cluster.onChange(this::followRecoveries);
             followRecoveries();
@@ -100,7 +95,7 @@ public final class Feed {
         front.onRequest(
                 PlanSelectedRead.class,
                 (Cluster cluster, PlanSelectedRead request, Reply<ReadPlan> reply) ->
-                        plan(host, cluster, request.reader(), reply));
+                        plan(host, cluster, request, reply));
         Set<Role> roles = host.settings().get(NodeSettings.ROLES);
         if (roles.contains(Role.RELAY) || roles.contains(Role.BROKER)) {
             int most = roles.contains(Role.RELAY) ? Integer.MAX_VALUE : BROKER_LOOPS;
@@ -109,12 +104,13 @@ public final class Feed {
         }
     }
 
-    private static void plan(Host host, Cluster cluster, int number, Reply<ReadPlan> reply) {
+    private static void plan(Host host, Cluster cluster, PlanSelectedRead request, Reply<ReadPlan> reply) {
         Principal reader = reply.session().connection().principal();
         Failure denial = Filter.ALL.denialFor(reader);
         if (denial == null) {
-            Rings rings = rings(SettingsInForce.over(host.settings(), cluster.view()));
-            reply.send(rings.plan(cluster.view(), number, reader.mayAll(Principal.Right.READ)));
+            FeedServers servers = new FeedServers(cluster.view(), copies(host));
+String rack = request.node().isEmpty() ? request.rack() : servers.rackOf(request.node());
+reply.send(servers.plan(rack, reader.mayAll(Principal.Right.READ)));
         } else {
             reply.fail(denial);
         }
@@ -130,22 +126,19 @@ public final class Feed {
             Feed feed = new Feed(host, agent.cluster(loop), count, feeds);
             feeds.add(feed);
             Subscriptions subscriptions =
-                    new Subscriptions(loop, feed.cluster.self().address(), host.memory());
-            FeedLane lane = new FeedLane(feed.cluster, feed.stripes, feed::route, subscriptions, filters, sentBytes);
+                    new Subscriptions(loop, feed.cluster.self().address(), feed::indexServers, host.memory());
+            FeedLane lane = new FeedLane(feed.cluster,  feed::route, subscriptions, filters, sentBytes);
             Consumer<Reply<Done>> answer = feed.cluster.self().has(Role.RELAY)
                     ? new LossProbe(feed.cluster)::answer
                     : reply -> reply.send(new Done());
             Routes routes = lane.routes().onRequest(Echo.class, (Echo echo, Reply<Done> reply) -> answer.accept(reply));
-            lanes.add(new Host.Lane(loop, new InterestTable(filters).addTo(routes)));
+            lanes.add(new Host.Lane(loop, new InterestTable(filters, rack -> feed.servers().plan(rack, true)).addTo(routes)));
         }
         host.serve(Service.FEED, lanes);
     }
 
     private void route(Demand demand) {
-        int most = cluster.self().has(Role.RELAY)
-                ? feeds.size()
-                : Math.max(1, BROKER_CONNECTIONS / cluster.view().members().size());
-        Feed owner = feeds.get(stripes.laneOf(demand.to() - 1, Math.min(most, feeds.size())));
+        Feed owner = feeds.get((int) (FeedServers.blockOf(demand.from()) % feeds.size()));
         owner.cluster.loop().execute(() -> owner.read(demand));
     }
 
@@ -159,7 +152,7 @@ public final class Feed {
     }
 
     /**
-     * A server needs the entries of its own stripes only. Asking a node above spares it, and the tree, all the others. Its
+     * A server needs the entries of its own blocks and topics only. Asking a node above spares it, and the tree, all the others. Its
      * last resort is the top of the tree, which has them anyway. If it were its own index, an election would have every
      * server fetch all recent epochs at once.
      */
@@ -179,42 +172,23 @@ public final class Feed {
     }
 
     /**
-     * Several stripes at once are asked only of the server that ranks first for them. A cache that was made for
-     * stripes of another size asks no relay, since two that rank each other differently could wait for each other. Nor is one asked for what
-     * a recovery may have given up, since it may not have heard of that yet.
-     */
-    private ChunkSource openUpstream(long from, long to, int bufferBytes, ChunkSource.Listener listener) {
-        String relay = stripes.stretchOf(from, to) > 1
-                        || stripePositions != rings.stripePositions()
-                        || from < givenUp.endPosition()
-                ? null
-                : rings.upstream(cluster.view(), cluster.self(), from, context.feeds()::isUsable);
-        if (relay != null) {
-            feeds.get(0).cluster.loop().execute(() -> feeds.get(0).watch(relay));
-        }
-        return relay == null
-                ? new Assembler(context, from, to, bufferBytes, listener)
-                : new Pull(
-                        context.feeds(),
-                        relay,
-                        from,
-                        to,
-                        Filter.ALL,
-                        Principal.UNKNOWN_SCOPE,
-                        bufferBytes,
-                        1,
-                        listener);
-    }
+     * No relay is asked for what a recovery may have given up, since it may not have heard of that yet. */
+private ChunkSource openUpstream(long from, long to, int bufferBytes, ChunkSource.Listener listener) {
+FeedServers servers = servers();
+String relay = from < givenUp.endPosition() ? null : servers.upstream(cluster.self(), from, context.feeds()::isUsable);
+if (relay == null) {
+context.setZone(servers.zone(cluster.self().rack()));
+return new Assembler(context, from, to, bufferBytes, listener);
+}
+Endpoint endpoint = new Endpoint(relay, Service.FEED, cluster.self().id());
+return new Pull(context.feeds(), endpoint, from, to, Filter.ALL, Principal.UNKNOWN_SCOPE, bufferBytes, listener).among(servers.peers(cluster.self()));
+}
 
-    private void watch(String relay) {
-        context.feeds().watch(relay, Rings.otherRelays(cluster.view(), cluster.self()), slow -> {
-            for (Feed feed : feeds) {
-                feed.cluster.loop().execute(() -> feed.context.feeds().leave(slow));
-            }
-        });
-    }
+private FeedServers servers() {
+return new FeedServers(cluster.view(), copies);
+}
 
-    private static Rings rings(Settings settings) {
-        return new Rings(settings.get(RelaySettings.STRIPE_POSITIONS), settings.get(RelaySettings.RING_SIZE));
+private static int copies(Host host) {
+return host.settings().get(NodeSettings.FAULTS) + 1;
     }
 }

@@ -12,7 +12,6 @@ import io.weft.protocol.feed.FeedMessages.OpenScopedPull;
 import io.weft.protocol.feed.FeedMessages.PullFailed;
 import io.weft.protocol.feed.FeedMessages.Subscribe;
 import io.weft.protocol.feed.Filter;
-import io.weft.protocol.feed.Stripes;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.Reservation;
 import io.weft.protocol.net.FrameType;
@@ -43,7 +42,7 @@ import java.util.function.Consumer;
  */
 final class FeedLane {
     private final Loop loop;
-    private final Stripes stripes;
+    
     private final Consumer<Demand> caches;
     private final Subscriptions subscriptions;
     private final MemoryShare filters;
@@ -54,14 +53,14 @@ final class FeedLane {
     /** {@code caches} passes a demand to the loop that caches its first position. */
     FeedLane(
             Cluster cluster,
-            Stripes stripes,
+            
             Consumer<Demand> caches,
             Subscriptions subscriptions,
             MemoryShare filters,
             Counter sentBytes) {
         this.filters = filters;
         this.loop = cluster.loop();
-        this.stripes = stripes;
+        
         this.caches = caches;
         this.subscriptions = subscriptions;
         this.sentBytes = sentBytes;
@@ -130,19 +129,14 @@ final class FeedLane {
     private void beat(Session session, Peer peer) {
         peer.beats++;
         for (Served pull : peer.pulls.values()) {
-            boolean hasNews = pull.sentPosition < pull.position && peer.beats % pull.stretch == 0;
-            boolean isSilent = pull.creditBytes > 0 && peer.beats - peer.spokenBeat >= quietBeats(pull.stretch);
+            boolean hasNews = pull.sentPosition < pull.position ;
+            boolean isSilent = pull.creditBytes > 0 && peer.beats > peer.spokenBeat;
             if ((hasNews || isSilent) && session.connection().isWritable()) {
                 pull.sendRange();
             }
         }
         peer.beating = false;
         keepBeating(session, peer);
-    }
-
-    /** A reader waits two and a half beats for each stripe of a pull. This leaves it a margin of one and a half at least. */
-    private static int quietBeats(int stretch) {
-        return 2 * stretch - 1;
     }
 
     private static void with(Session session, int id, Consumer<Served> action) {
@@ -175,13 +169,13 @@ final class FeedLane {
         private final PieceSource source;
         private final long memoryBytes;
         private final boolean whole;
-        private final int stretch;
+        
         private Reservation room = Reservation.NONE;
         private long position;
         private long sentPosition;
         private long creditBytes;
         private long lastTurn = ++turns;
-        private int emptyAnswers;
+        
         private boolean demanding;
 
         Served(Session session, OpenPull open, boolean standing) {
@@ -189,9 +183,10 @@ final class FeedLane {
             this.open = open;
             this.whole =
                     open.filter().isAll() && session.connection().principal().mayAll(Principal.Right.READ);
-            this.source = standing ? subscriptions.open(open.filter()) : new CachedPieces(loop, caches);
-            this.memoryBytes = open.filter().memoryBytes() + (standing ? Subscriptions.OVERHEAD_BYTES : 0);
-            this.stretch = standing ? 1 : stripes.stretchOf(open.from(), open.to());
+            boolean gathered = standing && !open.filter().isAll();
+this.source = gathered ? subscriptions.open(open.filter()) : new CachedPieces(loop, caches);
+            this.memoryBytes = open.filter().memoryBytes() + (gathered ? Subscriptions.OVERHEAD_BYTES : 0);
+            
             this.position = open.from();
             this.sentPosition = open.from();
             this.creditBytes = open.creditBytes();
@@ -261,7 +256,7 @@ final class FeedLane {
 
         private void onPieces(List<Piece> pieces) {
             demanding = false;
-            if (pieces.isEmpty() && isOpen() && ++emptyAnswers % stretch == 0) {
+            if (pieces.isEmpty() && isOpen() ) {
                 sendRange();
             }
             for (Piece piece : pieces) {

@@ -1,5 +1,9 @@
 package io.weft.core.relay;
 
+import io.weft.protocol.feed.FeedMessages.ReadPlan;
+import io.weft.protocol.feed.Ranking;
+import java.util.function.Function;
+import java.util.Comparator;
 import io.weft.protocol.feed.FeedMessages.Advice;
 import io.weft.protocol.feed.FeedMessages.DropInterest;
 import io.weft.protocol.feed.FeedMessages.Interest;
@@ -21,7 +25,8 @@ import java.util.Map;
  * advice costs bytes or frames, never a message.
  *
  * <p>Through a feed server a message crosses one more link. That pays only if several readers want it: it then spares the
- * brokers bytes, and if batches are small, a subscription spares everybody most of the frames.
+ * brokers bytes, and if batches are small, a subscription spares everybody most of the frames. A topic's readers
+ * meet at the first server in rank that has room. Those of the whole log are spread evenly.
  */
 final class InterestTable {
     /** Messages count as shared once this many slots of their topic are wanted, by all readers together. */
@@ -39,16 +44,21 @@ final class InterestTable {
     private static final String ALL = Filter.ALL.firstTopic();
 
     private final MemoryShare memory;
+private final Function<String, ReadPlan> plans;
     private final Map<Session, Map<Integer, Entry>> readers = new HashMap<>();
     private final Map<String, Long> slotsByTopic = new HashMap<>();
     private final Map<String, Long> bytesByFirstTopic = new HashMap<>();
     private final Map<String, Long> batchesByFirstTopic = new HashMap<>();
     private final Map<String, Long> bytesByServer = new HashMap<>();
 
-    /** {@code load} is the bytes a second that it counts for at its server. */
-    private record Entry(Interest interest, boolean subscribed, long load) {}
+    private final Map<String, Long> wholeReadersByServer = new HashMap<>();
 
-    InterestTable(MemoryShare memory) {
+/** {@code load} is the bytes a second that it counts for at its server. */
+    private record Entry(Interest interest, boolean subscribed, String server, long load) {}
+
+    /** {@code plans} gives the plan for a rack. */
+InterestTable(MemoryShare memory, Function<String, ReadPlan> plans) {
+this.plans = plans;
         this.memory = memory;
     }
 
@@ -73,32 +83,40 @@ final class InterestTable {
             reply.fail(denial);
         } else if (!memory.tryTake(memoryBytes(interest))) {
             memory.noteShortage();
-            reply.send(new Advice(true, wasSubscribed));
+            reply.send(new Advice(false, wasSubscribed, interest.server()));
         } else {
             count(interest, 1);
-            boolean shared = wantedSlots(interest.filter()) >= SHARED_SLOTS;
-            Entry entry = judge(interest, shared, !reader.mayAll(Principal.Right.READ), wasSubscribed ? 1.5 : 1);
-            add(bytesByServer, interest.server(), entry.load);
+            ReadPlan plan = plans.apply(interest.rack());
+Entry entry = interest.filter().isAll() ? spread(interest, plan) : gather(interest, plan, !reader.mayAll(Principal.Right.READ), wasSubscribed ? 1.5 : 1);
+countAtServer(entry, 1);
             entries(reply.session()).put(interest.reader(), entry);
-            reply.send(new Advice(shared, entry.subscribed));
+            reply.send(new Advice(false, entry.subscribed, entry.server));
         }
     }
 
-    /** {@code leeway} widens the limits for a reader that has subscribed, so that it does not go back and forth. */
-    private Entry judge(Interest interest, boolean shared, boolean limited, double leeway) {
-        // Stripes would read the whole log for a reader with limited rights, so one quick replay does not send it
-        // there.
-        long load = limited ? Math.min(interest.bytesPerS(), SERVER_BYTES_PER_S / 4) : interest.bytesPerS();
-        boolean fits = get(bytesByServer, interest.server()) + load <= leeway * SERVER_BYTES_PER_S;
-        String topic = interest.filter().firstTopic();
+    private Entry spread(Interest interest, ReadPlan plan) {
+String server = plan.ring().stream().min(Comparator.comparingLong((String each) -> get(wholeReadersByServer, each)).thenComparing(each -> !each.equals(interest.server()))).orElse("");
+return new Entry(interest, false, server, 0);
+}
+
+/** {@code leeway} widens the limits for a reader that has subscribed, so that it does not go back and forth. */
+private Entry gather(Interest interest, ReadPlan plan, boolean limited, double leeway) {
+// A limited reader's replay also goes through its server, and must not drive the topic's other readers away.
+long load = limited ? Math.min(interest.bytesPerS(), SERVER_BYTES_PER_S / 4) : interest.bytesPerS();
+double meanLoad = plan.ring().stream().mapToLong(each -> get(bytesByServer, each)).average().orElse(0);
+// Relays are there to spare the brokers, so one of them always has room.
+double limit = plan.relayed() ? Math.max(SERVER_BYTES_PER_S, meanLoad + load) : SERVER_BYTES_PER_S;
+boolean stays = leeway > 1 && plan.ring().contains(interest.server()) && get(bytesByServer, interest.server()) + load <= leeway * limit;
+String server = Ranking.of(interest.filter().rankingKey(), plan.ring()).stream()
+.filter(each -> (stays && each.equals(interest.server())) || get(bytesByServer, each) + load <= limit).findFirst().orElse("");
+String topic = interest.filter().firstTopic();
         long batches = get(batchesByFirstTopic, topic);
         // An idle topic counts as small. If many small batches found its readers on their own, they might never catch
         // up.
         boolean small = batches == 0 || get(bytesByFirstTopic, topic) < leeway * SMALL_BATCH_BYTES * batches;
-        boolean subscribed = limited
-                ? !topic.equals(ALL) && (fits || !shared)
-                : interest.maySubscribe() && !interest.filter().isAll() && shared && small && fits;
-        return new Entry(interest, subscribed, subscribed ? load : 0);
+        boolean pays = wantedSlots(interest.filter()) >= SHARED_SLOTS && (small || plan.relayed());
+boolean subscribed = limited || (interest.maySubscribe() && pays && !server.isEmpty());
+return new Entry(interest, subscribed, server, subscribed ? load : 0);
     }
 
     /** For the most wanted of a filter's topics. A filter that names none is compared with others of its kind. */
@@ -117,12 +135,17 @@ final class InterestTable {
             return false;
         }
         count(entry.interest, -1);
-        add(bytesByServer, entry.interest.server(), -entry.load);
+        countAtServer(entry, -1);
         memory.giveBack(memoryBytes(entry.interest));
         return entry.subscribed;
     }
 
-    private void count(Interest interest, int sign) {
+    private void countAtServer(Entry entry, int sign) {
+add(bytesByServer, entry.server, sign * entry.load);
+add(wholeReadersByServer, entry.server, entry.interest.filter().isAll() ? sign : 0);
+}
+
+private void count(Interest interest, int sign) {
         Filter filter = interest.filter();
         for (String topic : filter.topics().isEmpty() ? List.of(ALL) : filter.topics()) {
             add(slotsByTopic, topic, (long) sign * filter.slots().size());
@@ -136,7 +159,7 @@ final class InterestTable {
     }
 
     private static long memoryBytes(Interest interest) {
-        return 2 * interest.filter().memoryBytes() + 2L * interest.server().length();
+        return 2 * interest.filter().memoryBytes() + 2L * (interest.server().length() + interest.rack().length());
     }
 
     private static long get(Map<String, Long> sums, String key) {

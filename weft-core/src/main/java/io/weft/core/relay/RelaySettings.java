@@ -17,19 +17,8 @@ public final class RelaySettings {
             1,
             256,
             "Threads that serve readers on a relay. A broker that stands in for relays uses up to four");
-    public static final Setting<Integer> STRIPE_POSITIONS = Setting.number(
-            "relay.stripe.positions",
-            4096,
-            1,
-            1 << 30,
-            "How many positions in a row one relay serves. A relay follows a change fully at its next start");
-    public static final Setting<Integer> RING_SIZE = Setting.number(
-            "relay.ring.size",
-            1024,
-            1,
-            1024,
-            "How many relays one reader spreads over. Twice as many form two rings, and so on");
-    public static final List<Setting<?>> ALL = List.of(CACHE_BYTES, THREADS, STRIPE_POSITIONS, RING_SIZE);
+    
+public static final List<Setting<?>> ALL = List.of(CACHE_BYTES, THREADS);
 
     private RelaySettings() {}
 }

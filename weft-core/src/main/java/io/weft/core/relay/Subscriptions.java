@@ -1,5 +1,6 @@
 package io.weft.core.relay;
 
+import java.util.function.Supplier;
 import io.weft.client.read.Chunk;
 import io.weft.client.read.Ending;
 import io.weft.client.read.Inbox;
@@ -57,10 +58,10 @@ final class Subscriptions {
     private final OncePerTurn answering;
     private boolean beating;
 
-    Subscriptions(Loop loop, String ownAddress, MemoryBudget budget) {
+    Subscriptions(Loop loop, String ownAddress, Supplier<List<String>> indexServers, MemoryBudget budget) {
         this.loop = loop;
         this.memory = budget.share(MemoryUse.FEED_READS);
-        this.home = ReadLoop.inNode(loop, ownAddress, memory);
+        this.home = ReadLoop.inNode(loop, ownAddress, indexServers, memory);
         this.answering = new OncePerTurn(loop::execute, this::answerAll);
     }
 

@@ -32,8 +32,7 @@ public record SharedSetting(Setting<? extends Number> setting, Predicate<Member>
             of(ShardSettings.NAME_EXPIRY, Role.SEQUENCER),
             of(ShardSettings.MAX_PUBLISHERS, Role.SEQUENCER),
             of(ShardSettings.MAX_NAMES, Role.SEQUENCER),
-            new SharedSetting(RelaySettings.STRIPE_POSITIONS, SharedSetting::servesReaders),
-            new SharedSetting(RelaySettings.RING_SIZE, SharedSetting::servesReaders),
+            
             new SharedSetting(KafkaSettings.PARTITIONS, SharedSetting::servesKafka),
             new SharedSetting(KafkaSettings.GROUP_EXPIRY, SharedSetting::servesKafka),
             new SharedSetting(KafkaSettings.TIMESTAMP_LEAD, SharedSetting::servesKafka));
@@ -53,10 +52,6 @@ public record SharedSetting(Setting<? extends Number> setting, Predicate<Member>
 
     private static SharedSetting of(Setting<? extends Number> setting, Role role) {
         return new SharedSetting(setting, member -> member.has(role));
-    }
-
-    private static boolean servesReaders(Member member) {
-        return member.has(Role.BROKER) || member.has(Role.RELAY);
     }
 
     private static boolean servesKafka(Member member) {

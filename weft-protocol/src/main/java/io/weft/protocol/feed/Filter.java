@@ -53,7 +53,12 @@ public record Filter(
         return topics.stream().map(Topics::check).sorted().distinct().toList();
     }
 
-    /** Readers that have the same one meet at the same server. It is empty if no topic is named. */
+    /** Readers with the same one meet at the same feed server: those of a topic, or else those of the same slots. */
+public int rankingKey() {
+return topics.isEmpty() ? slots.stream().findFirst().orElse(0) : firstTopic().hashCode();
+}
+
+/** It is empty if no topic is named. */
     public String firstTopic() {
         return topics.isEmpty() ? "" : topics.get(0);
     }

@@ -1,5 +1,6 @@
 package io.weft.protocol.segment;
 
+import java.util.function.Predicate;
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.net.Endpoint;
@@ -57,7 +58,8 @@ public final class Fetcher {
     private final Selections selections = new Selections();
     private final Map<Endpoint, Source> sources = new LinkedHashMap<>();
     private final HedgeBudget hedges;
-    private int nextId;
+    private Predicate<String> isNear = address -> true;
+private int nextId;
     private long allOutstandingBytes;
     private long usualWaitNs;
     private long nextSweepNs;
@@ -121,7 +123,12 @@ public final class Fetcher {
         return this;
     }
 
-    /** Passes over a node for a while, where there is a choice, because the caller has found it silent. */
+    /** Takes other replicas only while the near ones are far slower. */
+public void prefer(Predicate<String> near) {
+isNear = near;
+}
+
+/** Passes over a node for a while, where there is a choice, because the caller has found it silent. */
     public void shun(String address) {
         source(address).health.shun(loop.nowNs());
     }
@@ -317,7 +324,7 @@ public final class Fetcher {
 
         /** Bytes outstanding only break ties. */
         long cost(long nowNs) {
-            return outstandingBytes / 64
+            return outstandingBytes / 64 + (isNear.test(endpoint.address()) ? 0 : LEAST_PATIENCE_NS / 2)
                     + health.slownessNs(nowNs)
                     + (wasLate || probing || health.isShunned(nowNs) ? SHUNNED_COST : 0);
         }

@@ -1,5 +1,7 @@
 package io.weft.testing.read;
 
+import io.weft.testing.sim.SimNetwork.Verdict;
+import io.weft.protocol.net.FrameType;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -39,7 +41,6 @@ class FeedTest {
 
     private static void readOnePercent(int relays, UnaryOperator<ReaderBuilder> way) {
         Scene scene = new Scene(1, relays).valueBytes(1024);
-        scene.cluster.set("relay.stripe.positions", "1000");
         scene.start().publish(20_000);
         App all = scene.app("all", reader -> reader);
         App topic = scene.app("topic", reader -> way.apply(reader.topics("topic-7")));
@@ -53,20 +54,19 @@ class FeedTest {
     }
 
     @Test
-    void aReaderThatIsBehindPullsMoreStripesAtOnceIfItsFilterLeavesRoom() {
+    void aFilteredReplayPassesTheLogFaster() {
         assertThat(replayNs(reader -> reader.keyShare(0, 8).useRelays(true)))
                 .isLessThan(replayNs(reader -> reader) / 2);
     }
 
     @Test
-    void aFilteredReaderKeepsUpWithMoreStripesUnderWayIfThereAreMoreServers() {
+    void aFarFilteredReaderKeepsUp() {
         Scene scene = new Scene(9, 48);
-        scene.cluster.set("relay.stripe.positions", "5");
         scene.start();
         scene.cluster.world().network().slow(scene.cluster.clientMachine("app"), Duration.ofMillis(60));
         App app = scene.app("app", reader -> reader.topics("topic-7").useRelays(true));
 
-        // 1,100 stripes a second, of which 130 pass in a round trip.
+        
         scene.publish(40_000);
         long behind = scene.end() - app.reader.position();
 
@@ -75,9 +75,8 @@ class FeedTest {
     }
 
     @Test
-    void allRelaysShareTheReadersOfASlowStripe() {
+    void allRelaysShareTheReadersOfTheWholeLog() {
         Scene scene = new Scene(4, 6).valueBytes(1024);
-        scene.cluster.set("relay.stripe.positions", "4096");
         scene.start();
         List<App> apps = IntStream.range(0, 60)
                 .mapToObj(i -> scene.app("app-" + i, reader -> reader))
@@ -115,9 +114,8 @@ class FeedTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 2})
-    void batchesThatSpanManyStripesAreNotFetchedForEach(int relays) {
+    void longBatchesAreFetchedOnce(int relays) {
         Scene scene = new Scene(2, relays).batchMessages(320).topics(batch -> "topic-3");
-        scene.cluster.set("relay.stripe.positions", "20");
         scene.start().publish(20_000);
         scene.cluster.clientMachine("app").actAs(new Limited("topic-3", "mine"));
 
@@ -128,7 +126,7 @@ class FeedTest {
     }
 
     @Test
-    void aReaderThatHasCaughtUpClosesItsExtraPulls() {
+    void aReaderThatHasCaughtUpGetsOnlyHeartbeats() {
         Scene scene = new Scene(9, 1).start();
         scene.publish(20_000);
         App app = scene.app("app", reader -> reader.keyShare(0, 8).useRelays(true));
@@ -160,13 +158,13 @@ class FeedTest {
 
     @Test
     void bytesThatLeaveBrokersStayLevelFromFiveGroupsToThreeHundred() {
-        assertThat((double) bytesFromBrokers(300, 3, 16) / bytesFromBrokers(5, 3, 16))
+        assertThat((double) bytesFromBrokers(300, 3) / bytesFromBrokers(5, 3))
                 .isBetween(0.95, 1.05);
     }
 
     @Test
-    void ringsOfRelaysPullFromEachOther() {
-        assertThat((double) bytesFromBrokers(40, 12, 2) / bytesFromBrokers(5, 2, 2))
+    void relaysPullFromEachOther() {
+        assertThat((double) bytesFromBrokers(40, 12) / bytesFromBrokers(5, 2))
                 .isBetween(0.95, 1.05);
     }
 
@@ -178,7 +176,7 @@ class FeedTest {
         App some = scene.app("some", reader -> reader.keyShare(0, 2).useRelays(true));
         scene.startLoad(Duration.ofMillis(5));
         scene.run(1_000);
-        SimMachine relay = scene.cluster.machine(scene.relays.get(1));
+        SimMachine relay = serverOf(scene, all);
         assertThat(relay.traffic().bytesSent(Service.FEED)).isGreaterThan(10_000);
         switch (fault) {
             case "kill" -> relay.kill();
@@ -204,12 +202,14 @@ class FeedTest {
     @ValueSource(strings = {"kill", "pause", "cut off"})
     void relaysMoveOnFromTheNodeThatGivesThemEntriesAndPlaces(String fault) {
         Scene scene = new Scene(5, 77).start();
-        SimMachine parent = scene.cluster.machine(4);
-        List<SimMachine> children = scene.cluster.machines().subList(4 * Tree.FANOUT, 5 * Tree.FANOUT);
         App early = scene.app("early", reader -> reader.keyShare(0, 2).useRelays(true));
         scene.startLoad(Duration.ofMillis(2));
         scene.run(1_000);
-        assertThat(parent.traffic().bytesSent(Service.INDEX)).isPositive();
+        List<SimMachine> nodes = scene.cluster.machines();
+int above = nodes.indexOf(serverOf(scene, early)) / Tree.FANOUT;
+SimMachine parent = scene.cluster.machine(above);
+List<SimMachine> children = nodes.subList(above * Tree.FANOUT, (above + 1) * Tree.FANOUT);
+assertThat(parent.traffic().bytesSent(Service.INDEX)).isPositive();
         switch (fault) {
             case "kill" -> parent.kill();
             case "pause" -> parent.pause();
@@ -325,7 +325,17 @@ class FeedTest {
         scene.assertRead(limited, 0, sent -> sent.topic().equals("topic-7"));
     }
 
-    /** Simulated time for 400 stripes over a slow link, with a buffer that holds about ten whole ones. */
+    private static SimMachine serverOf(Scene scene, App app) {
+SimMachine[] server = {null};
+scene.cluster.world().network().intercept(frame -> {
+server[0] = frame.type() == FrameType.CHUNK && frame.to() == app.machine ? frame.from() : server[0];
+return Verdict.DELIVER;
+});
+scene.run(100);
+return server[0];
+}
+
+/** Simulated time for 40,000 messages over a slow link, with a buffer that holds about a thousand. */
     private static long replayNs(UnaryOperator<ReaderBuilder> filter) {
         Scene scene = new Scene(9, 2).start();
         scene.publish(40_000);
@@ -336,9 +346,8 @@ class FeedTest {
     }
 
     /** For each message. */
-    private static long bytesFromBrokers(int groups, int relays, int ringSize) {
+    private static long bytesFromBrokers(int groups, int relays) {
         Scene scene = new Scene(3, relays).valueBytes(1024);
-        scene.cluster.set("relay.ring.size", String.valueOf(ringSize));
         scene.start();
         List<App> apps = IntStream.range(0, groups)
                 .mapToObj(i -> scene.app("app-" + i, reader -> reader.group("group-" + i)))

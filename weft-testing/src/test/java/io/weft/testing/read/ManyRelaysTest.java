@@ -33,7 +33,7 @@ class ManyRelaysTest {
     @Test
     void filteredReadersThatStartBehindCatchUpAtLittleCostToThemselvesTheTreeAndTheRoot() {
         scene.cluster
-                .set("relay.stripe.positions", "20")
+                
                 .set("segment.bytes", "1MiB")
                 .set("relay.threads", "1");
         scene.cluster.set("index.cache.bytes", "256KiB");

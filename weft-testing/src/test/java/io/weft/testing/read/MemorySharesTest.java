@@ -180,7 +180,6 @@ class MemorySharesTest {
     @Test
     void aRelayThatIsRefusedSpareMemoryGoesOnThoughTheLogIsIdle() {
         cluster.addNode("relay");
-        cluster.set("relay.stripe.positions", "64");
         limit(MemoryUse.FEED_READS, 4 << 20);
         scene.valueBytes(1_000).start().publish(500);
         // Under half is spent with one window, and over half with two.

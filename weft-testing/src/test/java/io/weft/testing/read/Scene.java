@@ -43,6 +43,7 @@ final class Scene {
     private final SplittableRandom random;
     private final List<Publisher> publishers = new ArrayList<>();
     private final Map<String, Weft> clients = new HashMap<>();
+private String rack = "";
     private IntFunction<String> topics;
     private int batches;
     private int valueBytes = 100;
@@ -55,7 +56,7 @@ final class Scene {
     Scene(long seed, int relayCount) {
         random = new SplittableRandom(seed);
         topics = batch -> "topic-" + random.nextInt(TOPICS);
-        cluster = new SimCluster(seed, 1).set("relay.stripe.positions", "100").set("relay.cache.bytes", "4MiB");
+        cluster = new SimCluster(seed, 1).set("relay.cache.bytes", "4MiB");
         for (int i = 0; i < relayCount; i++) {
             relays.add(cluster.addNode("relay"));
         }
@@ -74,7 +75,13 @@ final class Scene {
         return this;
     }
 
-    Scene valueBytes(int bytes) {
+    /** That of the clients which are opened from now on. */
+Scene rack(String name) {
+rack = name;
+return this;
+}
+
+Scene valueBytes(int bytes) {
         valueBytes = bytes;
         return this;
     }
@@ -134,7 +141,7 @@ final class Scene {
                 name,
                 unused -> Weft.on(
                         List.<Loop>of(machine.newLoop(), machine.newLoop(), machine.newLoop()),
-                        cluster.machines().stream().map(SimMachine::address).toList()));
+                        cluster.machines().stream().map(SimMachine::address).toList(), rack));
         return new App(
                 cluster.world(),
                 machine,

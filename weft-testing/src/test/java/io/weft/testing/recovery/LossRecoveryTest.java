@@ -266,7 +266,7 @@ class LossRecoveryTest {
     /** Otherwise two readers could see different logs. */
     @Test
     void relaysDeliverNothingThatWasGivenUp() {
-        SimCluster cluster = cluster(8).set("relay.stripe.positions", "100");
+        SimCluster cluster = cluster(8);
         cluster.addNode("relay");
         cluster.addNode("relay");
         Ledger ledger = new Ledger(cluster.start());

@@ -180,11 +180,10 @@ class ClusterSettingsTest {
         cluster.addNode("relay");
         cluster.addNode("relay");
         SimLoad load = new SimLoad(cluster.start());
-        for (String stripe : List.of("7", "64", "3")) {
-            change(cluster, "relay.stripe.positions", stripe);
-            change(cluster, "failure.timeout", stripe + "00ms");
-            change(cluster, "retention.bytes", stripe + "GB");
-            restart(cluster, stripe.equals("64") ? 4 : 5);
+        for (String value : List.of("7", "64", "3")) {
+            change(cluster, "failure.timeout", value + "00ms");
+            change(cluster, "retention.bytes", value + "GB");
+            restart(cluster, value.equals("64") ? 4 : 5);
             cluster.world().run(ofSeconds(1));
         }
         assertThat(load.finish().acknowledged()).isGreaterThan(1000);
