@@ -45,6 +45,7 @@ final class WeftDriver implements Driver {
     private final PublishStats before;
     private final long from;
     private final String useRelays;
+private final int readers;
     private final Set<String> groups = ConcurrentHashMap.newKeySet();
 
     /** The first client publishes, and readers take turns at the others. */
@@ -55,6 +56,7 @@ final class WeftDriver implements Driver {
         topics = Mix.topics(workload);
         api = workload.get(Workload.API);
         useRelays = workload.get(Workload.USE_RELAYS);
+readers = workload.get(Workload.READERS);
         publishers = publishing
                 .publisher()
                 .ownConnections(workload.get(Workload.OWN_CONNECTIONS))
@@ -83,8 +85,10 @@ final class WeftDriver implements Driver {
 
     @Override
     public Source openSource(Subscription subscription, int member) {
-        ReaderBuilder builder =
-                reading.get(sources.getAndIncrement() % reading.size()).reader().from(from);
+        // A group has a client to itself, unless there are enough for its members to have their own.
+int client = reading.size() == readers ? subscription.index() : sources.getAndIncrement();
+ReaderBuilder builder =
+                reading.get(client % reading.size()).reader().from(from);
         if (subscription.tags() != History.ALL_TAGS) {
             builder.topics(IntStream.range(0, Long.SIZE)
                     .filter(tag -> (subscription.tags() >>> tag & 1) != 0)

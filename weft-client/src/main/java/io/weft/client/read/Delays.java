@@ -115,15 +115,14 @@ final class Delays {
         worst.merge(address, sample, (old, latest) -> 2 * latest.delayNs > old.delayNs ? latest : old);
     }
 
-    boolean isAwaited(String address) {
-        Server server = servers.get(address);
-        return server != null && server.state != State.IDLE;
-    }
-
     /** False if its last echoes were all so quick that no comparison could count against it. A starved server has quick ones too. */
     boolean mayBeSlow(String address) {
         Server server = servers.get(address);
-        return server != null && (server.state != State.IDLE || server.lateEchoes(0) > 0);
+        if (server == null) {
+return false;
+}
+long busyNs = 2 * busyNs(address);
+return server.lateEchoes(busyNs) > 0 || (server.state != State.IDLE && loop.nowNs() - server.sentNs > 2 * busyNs);
     }
 
     boolean isSlow(String address) {
@@ -148,15 +147,13 @@ final class Delays {
                 .flatMapToLong(server -> Arrays.stream(server.samplesNs))
                 .max()
                 .orElse(0);
-        long busyNs = worst.entrySet().stream()
-                .filter(entry -> !entry.getKey().equals(address))
-                .map(entry -> entry.getValue().delayNs)
-                .sorted(Comparator.reverseOrder())
-                .skip(1)
-                .findFirst()
-                .orElse(0L);
-        return judged.lateEchoes(2 * Math.max(recentNs, busyNs)) > SAMPLES / 2;
-    }
+        return judged.lateEchoes(2 * Math.max(recentNs, busyNs(address))) > SAMPLES / 2;
+}
+
+/** How late two of the other servers have been lately. */
+private long busyNs(String address) {
+return worst.entrySet().stream().filter(entry -> !entry.getKey().equals(address)).map(entry -> entry.getValue().delayNs).sorted(Comparator.reverseOrder()).skip(1).findFirst().orElse(0L);
+}
 
     /** How many of its last echoes were late. */
     int lateEchoes(String address) {

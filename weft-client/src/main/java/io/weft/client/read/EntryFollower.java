@@ -29,7 +29,10 @@ final class EntryFollower {
     /** The limit begins this low and doubles, since a follow that ends soon would be sent much that it never uses. */
     private static final int FIRST_LIMIT_BYTES = 512 * Entries.BYTES;
 
-    private final Patience patience = new Patience(2, 100);
+    /** If more servers in a row are silent, they are likely busy, and each new one must find the position afresh. */
+private static final int SILENT_BY_CHANCE = 2;
+
+private final Patience patience = new Patience(2, 100);
     private final ReadContext context;
     private final long to;
     private final @Nullable Filter filter;
@@ -127,7 +130,7 @@ final class EntryFollower {
     boolean tick() {
         if (session != null
                 && creditBytes > 0
-                && patience.runsOut(context.indexServers().size())) {
+                && patience.runsOut(Math.min(SILENT_BY_CHANCE, context.indexServers().size()))) {
             patience.onLeft();
             forgetLeft();
             left = new Left(session, address, creditBytes);

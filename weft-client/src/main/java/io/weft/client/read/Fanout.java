@@ -1,5 +1,6 @@
 package io.weft.client.read;
 
+import java.util.function.BooleanSupplier;
 import io.weft.protocol.index.TagTable;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.ThrottledTask;
@@ -40,9 +41,13 @@ final class Fanout {
         }
     }
 
-    Fanout(Loop loop) {
+    /** {@code wakesThreads} is false where the applications run on the loop itself. */
+Fanout(Loop loop, BooleanSupplier wakesThreads) {
         this.loop = loop;
-        this.waking = new ThrottledTask(loop, LONGEST_REST_NS, this::wake);
+        this.waking = new ThrottledTask(loop, LONGEST_REST_NS, () -> {
+int woken = wake();
+return wakesThreads.getAsBoolean() ? woken : 0;
+});
     }
 
     Loop loop() {

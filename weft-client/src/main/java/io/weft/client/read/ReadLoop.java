@@ -70,7 +70,7 @@ private long refreshedNs;
             int number) {
         this.tails = tails;
         this.fanouts = Stream.of(RelayUse.values())
-                .map(use -> new Fanout(client.loop()))
+                .map(use -> new Fanout(client.loop(), () -> node.isEmpty()))
                 .toList();
         this.client = client;
         this.topicIndex = new TopicIndexClient(client.loop(), this::findIndexers);

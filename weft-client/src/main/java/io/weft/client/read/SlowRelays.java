@@ -109,6 +109,6 @@ awaited.add(server);
         } else if (untilNs != null && untilNs - loop.nowNs() <= 0 && delays.lateEchoes(server) == 0) {
             restingUntilNs.remove(server);
         }
-        return restingUntilNs.containsKey(server) || delays.isAwaited(server) || delays.lateEchoes(server) > 0;
+        return restingUntilNs.containsKey(server) || delays.mayBeSlow(server);
     }
 }

@@ -1,5 +1,6 @@
 package io.weft.core.relay;
 
+import io.weft.protocol.net.ThrottledTask;
 import java.util.function.Supplier;
 import io.weft.client.read.Chunk;
 import io.weft.client.read.Ending;
@@ -25,7 +26,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The standing pulls of one loop. It reads for each as a client would, so those at the tail share one stream from the
- * brokers, and each gets one frame for all that an epoch brings it.
+ * brokers, and each gets one frame for all that has come since its last.
+ *
+ * <p>A frame costs far more than its bytes, so those at the tail take turns, a few at a time and with a rest in between. If all were
+ * answered at once, the last would get old news, and their clients would all want a core together.
  *
  * <p>A pull holds only chunks, which are counted and shared. They are copied just as they are sent, for one pull at a time.
  *
@@ -41,6 +45,11 @@ final class Subscriptions {
     private static final int PIECE_BYTES = 512 << 10;
     private static final int IDLE_BEATS = 2;
 
+/** However many wait at the tail, all have had their turn after this long. */
+private static final long LONGEST_WAIT_NS = FeedMessages.HEARTBEAT_NS / Integer.getInteger("wait", 16);
+
+private static final int ROUNDS = 5;
+
     /** With the half second before a source counts as stalled, a reader is sent to another server after one to two seconds. */
     private static final long STALL_NS = 400_000_000;
 
@@ -55,7 +64,11 @@ final class Subscriptions {
     /** Those that may be able to answer. */
     private final Set<Source> due = new LinkedHashSet<>();
 
-    private final OncePerTurn answering;
+    /** Those at the tail that have news, in the order of their turns. */
+private final Set<Source> inLine = new LinkedHashSet<>();
+
+private final OncePerTurn answering;
+private final ThrottledTask takingTurns;
     private boolean beating;
 
     Subscriptions(Loop loop, String ownAddress, Supplier<List<String>> indexServers, MemoryBudget budget) {
@@ -63,6 +76,7 @@ final class Subscriptions {
         this.memory = budget.share(MemoryUse.FEED_READS);
         this.home = ReadLoop.inNode(loop, ownAddress, indexServers, memory);
         this.answering = new OncePerTurn(loop::execute, this::answerAll);
+this.takingTurns = new ThrottledTask(loop, LONGEST_WAIT_NS / ROUNDS, this::answerNext);
     }
 
     PieceSource open(Filter filter) {
@@ -75,7 +89,18 @@ final class Subscriptions {
         all.forEach(Source::answer);
     }
 
-    private void keepBeating() {
+    private int answerNext() {
+int count = Math.max(ThrottledTask.FEW + 1, (reading.size() + ROUNDS - 1) / ROUNDS);
+List<Source> next = inLine.stream().limit(count).toList();
+next.forEach(inLine::remove);
+next.forEach(Source::answer);
+if (!inLine.isEmpty()) {
+takingTurns.request();
+}
+return next.size();
+}
+
+private void keepBeating() {
         if (!beating && !reading.isEmpty()) {
             beating = true;
             loop.schedule(FeedMessages.HEARTBEAT_NS, () -> {
@@ -96,8 +121,11 @@ final class Subscriptions {
 
         private @Nullable Demand waiting;
 
-        /** Chunks wait in the inbox for its signal, which the shared tail throttles. */
-        private boolean signalled;
+        /** Whether the inbox may have something. */
+private boolean signalled;
+
+/** Whether its last frame was full, so that waiting would save none. */
+private boolean backlogged;
 
         /** Since the last demand. */
         private int beats;
@@ -117,9 +145,11 @@ final class Subscriptions {
             while (!taken.isEmpty() && taken.get(0).endPosition() <= demand.from()) {
                 taken.remove(0).release();
             }
-            if (settled && (subscription == null || signalled || !taken.isEmpty())) {
-                answerSoon();
-            }
+            if (settled && (subscription == null || !taken.isEmpty())) {
+answerSoon();
+} else if (settled && signalled) {
+onSignal();
+}
         }
 
         private void onSettled() {
@@ -150,6 +180,7 @@ final class Subscriptions {
             taken.clear();
             reading.remove(this);
             due.remove(this);
+inLine.remove(this);
         }
 
         private void subscribe(long from, long to) {
@@ -194,9 +225,11 @@ final class Subscriptions {
 
         private void onSignal() {
             signalled = true;
-            if (waiting != null) {
-                answerSoon();
-            }
+            if (waiting != null && backlogged) {
+answerSoon();
+} else if (waiting != null && inLine.add(this)) {
+takingTurns.request();
+}
         }
 
         private void answerSoon() {
@@ -235,7 +268,8 @@ final class Subscriptions {
                 taken.add(chunk);
                 bytes += chunk.bytes();
             }
-            signalled = bytes >= PIECE_BYTES;
+            backlogged = bytes >= PIECE_BYTES;
+signalled = backlogged;
         }
     }
 

@@ -9,9 +9,9 @@ import java.util.function.IntSupplier;
  */
 public final class ThrottledTask {
     /** About three times what it costs both sides to send a frame and wake its reader. */
-    private static final long REST_FOR_EACH_NS = 100_000;
+    private static final long REST_FOR_EACH_NS = 300_000;
 
-    private static final int FEW = 4;
+    public static final int FEW = 4;
 
     private final Loop loop;
     private final long longestRestNs;
