@@ -92,11 +92,11 @@ public final class Weft implements AutoCloseable {
     }
 
     /** The same in a {@linkplain WeftBuilder#rack rack}. */
-public static Weft on(List<? extends Loop> loops, List<String> seeds, String rack) {
-return on(loops, seeds).inRack(rack);
-}
+    public static Weft on(List<? extends Loop> loops, List<String> seeds, String rack) {
+        return on(loops, seeds).inRack(rack);
+    }
 
-/** A client on a node's loops. It has that node's history, and gets no answer until the node has joined. */
+    /** A client on a node's loops. It has that node's history, and gets no answer until the node has joined. */
     public static Weft inNode(List<? extends Loop> loops, String address) {
         return new Weft(loops, List.of(address), History.NONE, WeftBuilder.defaultBufferBytes(), () -> {});
     }
@@ -105,14 +105,14 @@ return on(loops, seeds).inRack(rack);
     public static Weft inNode(List<? extends Loop> loops, String address, MemoryShare reads) {
         Weft weft = inNode(loops, address);
         weft.readLoops.forEach(loop -> loop.drawOn(reads));
-weft.readLoops.forEach(loop -> loop.locate("", address));
-return weft;
-}
+        weft.readLoops.forEach(loop -> loop.locate("", address));
+        return weft;
+    }
 
-Weft inRack(String rack) {
-readLoops.forEach(loop -> loop.locate(rack, ""));
-return this;
-}
+    Weft inRack(String rack) {
+        readLoops.forEach(loop -> loop.locate(rack, ""));
+        return this;
+    }
 
     /**
      * The id of the history to which this client's positions belong. A new cluster has a new one, and so has a recovered

@@ -27,7 +27,7 @@ public final class WeftBuilder {
     private final List<String> seeds;
     private Credentials credentials = Credentials.NONE;
     private String rack = "";
-private History history = History.FIRST_MET;
+    private History history = History.FIRST_MET;
     private int threads = Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 4));
     private long bufferBytes = defaultBufferBytes();
     private Duration connectTimeout = Duration.ofSeconds(5);
@@ -68,12 +68,12 @@ private History history = History.FIRST_MET;
     }
 
     /** Names the zone that it runs in, as the nodes' {@code rack} does. Its readers then take copies and servers there, where they can. */
-public WeftBuilder rack(String name) {
-this.rack = name.strip();
-return this;
-}
+    public WeftBuilder rack(String name) {
+        this.rack = name.strip();
+        return this;
+    }
 
-/** How many threads carry its connections. By default a quarter of the cores, from 1 to 4. */
+    /** How many threads carry its connections. By default a quarter of the cores, from 1 to 4. */
     public WeftBuilder threads(int threads) {
         if (threads < 1 || threads > MAX_THREADS) {
             throw new IllegalArgumentException("threads is " + threads + ": it must be from 1 to " + MAX_THREADS);

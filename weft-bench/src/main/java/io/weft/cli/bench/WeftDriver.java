@@ -45,7 +45,7 @@ final class WeftDriver implements Driver {
     private final PublishStats before;
     private final long from;
     private final String useRelays;
-private final int readers;
+    private final int readers;
     private final Set<String> groups = ConcurrentHashMap.newKeySet();
 
     /** The first client publishes, and readers take turns at the others. */
@@ -56,7 +56,7 @@ private final int readers;
         topics = Mix.topics(workload);
         api = workload.get(Workload.API);
         useRelays = workload.get(Workload.USE_RELAYS);
-readers = workload.get(Workload.READERS);
+        readers = workload.get(Workload.READERS);
         publishers = publishing
                 .publisher()
                 .ownConnections(workload.get(Workload.OWN_CONNECTIONS))
@@ -86,9 +86,8 @@ readers = workload.get(Workload.READERS);
     @Override
     public Source openSource(Subscription subscription, int member) {
         // A group has a client to itself, unless there are enough for its members to have their own.
-int client = reading.size() == readers ? subscription.index() : sources.getAndIncrement();
-ReaderBuilder builder =
-                reading.get(client % reading.size()).reader().from(from);
+        int client = reading.size() == readers ? subscription.index() : sources.getAndIncrement();
+        ReaderBuilder builder = reading.get(client % reading.size()).reader().from(from);
         if (subscription.tags() != History.ALL_TAGS) {
             builder.topics(IntStream.range(0, Long.SIZE)
                     .filter(tag -> (subscription.tags() >>> tag & 1) != 0)

@@ -119,10 +119,11 @@ final class Delays {
     boolean mayBeSlow(String address) {
         Server server = servers.get(address);
         if (server == null) {
-return false;
-}
-long busyNs = 2 * busyNs(address);
-return server.lateEchoes(busyNs) > 0 || (server.state != State.IDLE && loop.nowNs() - server.sentNs > 2 * busyNs);
+            return false;
+        }
+        long busyNs = 2 * busyNs(address);
+        return server.lateEchoes(busyNs) > 0
+                || (server.state != State.IDLE && loop.nowNs() - server.sentNs > 2 * busyNs);
     }
 
     boolean isSlow(String address) {
@@ -148,12 +149,18 @@ return server.lateEchoes(busyNs) > 0 || (server.state != State.IDLE && loop.nowN
                 .max()
                 .orElse(0);
         return judged.lateEchoes(2 * Math.max(recentNs, busyNs(address))) > SAMPLES / 2;
-}
+    }
 
-/** How late two of the other servers have been lately. */
-private long busyNs(String address) {
-return worst.entrySet().stream().filter(entry -> !entry.getKey().equals(address)).map(entry -> entry.getValue().delayNs).sorted(Comparator.reverseOrder()).skip(1).findFirst().orElse(0L);
-}
+    /** How late two of the other servers have been lately. */
+    private long busyNs(String address) {
+        return worst.entrySet().stream()
+                .filter(entry -> !entry.getKey().equals(address))
+                .map(entry -> entry.getValue().delayNs)
+                .sorted(Comparator.reverseOrder())
+                .skip(1)
+                .findFirst()
+                .orElse(0L);
+    }
 
     /** How many of its last echoes were late. */
     int lateEchoes(String address) {

@@ -30,9 +30,9 @@ final class EntryFollower {
     private static final int FIRST_LIMIT_BYTES = 512 * Entries.BYTES;
 
     /** If more servers in a row are silent, they are likely busy, and each new one must find the position afresh. */
-private static final int SILENT_BY_CHANCE = 2;
+    private static final int SILENT_BY_CHANCE = 2;
 
-private final Patience patience = new Patience(2, 100);
+    private final Patience patience = new Patience(2, 100);
     private final ReadContext context;
     private final long to;
     private final @Nullable Filter filter;
@@ -130,7 +130,8 @@ private final Patience patience = new Patience(2, 100);
     boolean tick() {
         if (session != null
                 && creditBytes > 0
-                && patience.runsOut(Math.min(SILENT_BY_CHANCE, context.indexServers().size()))) {
+                && patience.runsOut(
+                        Math.min(SILENT_BY_CHANCE, context.indexServers().size()))) {
             patience.onLeft();
             forgetLeft();
             left = new Left(session, address, creditBytes);

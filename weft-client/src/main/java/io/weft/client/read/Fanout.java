@@ -1,6 +1,5 @@
 package io.weft.client.read;
 
-import java.util.function.BooleanSupplier;
 import io.weft.protocol.index.TagTable;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.ThrottledTask;
@@ -9,6 +8,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -42,12 +42,12 @@ final class Fanout {
     }
 
     /** {@code wakesThreads} is false where the applications run on the loop itself. */
-Fanout(Loop loop, BooleanSupplier wakesThreads) {
+    Fanout(Loop loop, BooleanSupplier wakesThreads) {
         this.loop = loop;
         this.waking = new ThrottledTask(loop, LONGEST_REST_NS, () -> {
-int woken = wake();
-return wakesThreads.getAsBoolean() ? woken : 0;
-});
+            int woken = wake();
+            return wakesThreads.getAsBoolean() ? woken : 0;
+        });
     }
 
     Loop loop() {

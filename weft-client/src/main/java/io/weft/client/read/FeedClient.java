@@ -8,7 +8,6 @@ import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Routes;
-import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
 import io.weft.protocol.net.Sessions;
 import io.weft.protocol.wire.Failure;
@@ -16,7 +15,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +33,7 @@ public final class FeedClient {
     private long lastSilenceNs;
 
     FeedClient(Loop loop) {
-this.loop = loop;
+        this.loop = loop;
         Routes routes = new Routes()
                 .onFrame(FrameType.CHUNK, this::onChunk)
                 .onNotice(PullFailed.class, (session, notice) -> fail(link(session), notice.pull(), notice.failure()))
@@ -76,14 +74,18 @@ this.loop = loop;
 
     /** See {@link SlowRelays#watch}. */
     void watch(String server, List<String> ring) {
-slow.watch(server, ring);
-}
+        slow.watch(server, ring);
+    }
 
-/** Avoids a server, and fails the pulls that it has. */
+    /** Avoids a server, and fails the pulls that it has. */
     private void leave(String server) {
         if (isUsable(server)) {
             Failure cause = new Failure(Failure.Code.UNAVAILABLE, server + " is slow");
-links.entrySet().stream().filter(link -> link.getKey().address().equals(server)).map(Map.Entry::getValue).toList().forEach(link -> failAll(link, cause));
+            links.entrySet().stream()
+                    .filter(link -> link.getKey().address().equals(server))
+                    .map(Map.Entry::getValue)
+                    .toList()
+                    .forEach(link -> failAll(link, cause));
         }
         avoid(server);
     }
@@ -97,8 +99,8 @@ links.entrySet().stream().filter(link -> link.getKey().address().equals(server))
     }
 
     Link linkTo(Endpoint server) {
-links.values().removeIf(link -> !link.session.isOpen());
-return links.computeIfAbsent(server, unused -> link(sessions.to(server)));
+        links.values().removeIf(link -> !link.session.isOpen());
+        return links.computeIfAbsent(server, unused -> link(sessions.to(server)));
     }
 
     void close() {

@@ -1,18 +1,16 @@
 package io.weft.client.read;
 
-import java.util.Comparator;
-import java.util.stream.Stream;
-import io.weft.protocol.feed.Ranking;
-import io.weft.protocol.net.Service;
-import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.feed.FeedMessages.Echo;
 import io.weft.protocol.feed.FeedMessages.ReadPlan;
 import io.weft.protocol.feed.Filter;
+import io.weft.protocol.feed.Ranking;
+import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Service;
 import io.weft.protocol.wire.Failure;
-import java.util.List;
+import java.util.Comparator;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,18 +20,17 @@ import org.jspecify.annotations.Nullable;
 final class FeedSubscriber implements ChunkSource, ChunkSource.Listener {
     private static final int RETURN_TICKS = 20;
 
-/** How long it keeps away from a server on which it lost ground. It leaves no other for that meanwhile. */
-private static final int PASS_OVER_TICKS = 60 * RETURN_TICKS;
-    
+    /** How long it keeps away from a server on which it lost ground. It leaves no other for that meanwhile. */
+    private static final int PASS_OVER_TICKS = 60 * RETURN_TICKS;
 
     /** As many servers may be down at once by default. */
-private static final int QUICK_MOVES = 2;
+    private static final int QUICK_MOVES = 2;
 
-private final FeedClient client;
+    private final FeedClient client;
     private final long to;
     private final Filter filter;
     private final int key;
-private final long readScope;
+    private final long readScope;
     private final int creditBytes;
     private final BooleanSupplier hasRoom;
     private final Listener listener;
@@ -42,25 +39,27 @@ private final long readScope;
     private long nextPosition;
     private @Nullable Pull pull;
     private String server = "";
-private String advised;
+    private String advised;
     private String passedOver = "";
-private int passedOverTicks;
+    private int passedOverTicks;
 
-/** Since a frame last took a whole tick. A move would waste what is on its way. */
-private int calmTicks;
+    /** Since a frame last took a whole tick. A move would waste what is on its way. */
+    private int calmTicks;
 
-/** Pulls that have failed since the last chunk. Each makes a server begin afresh, so the next ones wait longer. */
-private int failures;
+    /** Pulls that have failed since the last chunk. Each makes a server begin afresh, so the next ones wait longer. */
+    private int failures;
 
-private int pauseTicks;
-private int pullTicks;
+    private int pauseTicks;
+    private int pullTicks;
     private int stalledTicks;
-    
 
     /** {@code key} ranks the servers. A pull is opened only while {@code hasRoom} holds, since each begins with all the credit. */
     FeedSubscriber(
             FeedClient client,
-            ReadPlan plan, int key, String advised, long from,
+            ReadPlan plan,
+            int key,
+            String advised,
+            long from,
             long to,
             Filter filter,
             long readScope,
@@ -69,8 +68,8 @@ private int pullTicks;
             Listener listener) {
         this.client = client;
         this.plan = plan;
-this.key = key;
-this.advised = advised;
+        this.key = key;
+        this.advised = advised;
         this.nextPosition = from;
         this.to = to;
         this.filter = filter;
@@ -83,25 +82,25 @@ this.advised = advised;
     }
 
     void replan(ReadPlan newPlan, String newAdvised) {
-plan = newPlan;
-boolean first = advised.isEmpty() && !newAdvised.isEmpty();
-advised = newAdvised;
-if (pull != null) {
-pull.among(plan.ring());
-if (first && calmTicks == pullTicks) {
-tryBetterServer(pull);
-}
-}
-}
+        plan = newPlan;
 
-/** The reader is far behind, wants more, and still loses ground. Echoes do not show a server that cannot take its bytes in. */
-void onLosingGround() {
-if (pull != null && passedOver.isEmpty() && calmTicks == pullTicks && plan.ring().size() > 1) {
-passedOver = server;
-passedOverTicks = PASS_OVER_TICKS;
-tryBetterServer(pull);
-}
-}
+        advised = newAdvised;
+        if (pull != null) {
+            pull.among(plan.ring());
+        }
+    }
+
+    /** The reader is far behind, wants more, and still loses ground. Echoes do not show a server that cannot take its bytes in. */
+    void onLosingGround() {
+        if (pull != null
+                && passedOver.isEmpty()
+                && calmTicks == pullTicks
+                && plan.ring().size() > 1) {
+            passedOver = server;
+            passedOverTicks = PASS_OVER_TICKS;
+            tryBetterServer(pull);
+        }
+    }
 
     @Override
     public int stalledTicks() {
@@ -117,9 +116,9 @@ tryBetterServer(pull);
     @Override
     public void onChunk(Chunk chunk) {
         nextPosition = chunk.endPosition();
-failures = 0;
+        failures = 0;
         stalledTicks = 0;
-        
+
         if (nextPosition >= to) {
             close();
         }
@@ -128,7 +127,7 @@ failures = 0;
 
     @Override
     public void onProgress() {
-calmTicks = 0;
+        calmTicks = 0;
 
         stalledTicks = 0;
     }
@@ -140,28 +139,27 @@ calmTicks = 0;
             close();
             listener.onFailure(failure);
         } else if (++failures > QUICK_MOVES) {
-pauseTicks = client.loop().random().nextInt(Math.min(Pull.SETTLED_TICKS, failures * failures));
-} else if (usableServer() != null) {
-open();
-}
+            pauseTicks = client.loop().random().nextInt(Math.min(Pull.SETTLED_TICKS, failures * failures));
+        } else if (usableServer() != null) {
+            open();
+        }
     }
 
     private void tick() {
         pullTicks++;
-calmTicks++;
-if (passedOverTicks > 0 && --passedOverTicks == 0) {
-passedOver = "";
-}
+        calmTicks++;
+        if (passedOverTicks > 0 && --passedOverTicks == 0) {
+            passedOver = "";
+        }
         boolean waiting = (pull == null || pullTicks < Pull.SETTLED_TICKS) && hasRoom.getAsBoolean();
         stalledTicks = waiting ? stalledTicks + 1 : 0;
         if (pauseTicks > 0) {
-pauseTicks--;
-} else if (pull == null) {
-open();
-} else if (pullTicks % RETURN_TICKS == 0 && calmTicks >= Math.min(pullTicks, Pull.SETTLED_TICKS)) {
+            pauseTicks--;
+        } else if (pull == null) {
+            open();
+        } else if (pullTicks % RETURN_TICKS == 0 && calmTicks >= Math.min(pullTicks, Pull.SETTLED_TICKS)) {
             tryBetterServer(pull);
         }
-        
     }
 
     private void tryBetterServer(Pull current) {
@@ -173,7 +171,9 @@ open();
                     open();
                 }
             };
-            client.linkTo(endpoint(better)).session.call(new Echo(), RETURN_TICKS * TICK_NS, done -> move.run(), silence -> {});
+            client.linkTo(endpoint(better))
+                    .session
+                    .call(new Echo(), RETURN_TICKS * TICK_NS, done -> move.run(), silence -> {});
         }
     }
 
@@ -183,20 +183,25 @@ open();
         if (chosen != null && hasRoom.getAsBoolean()) {
             server = chosen;
             pullTicks = 0;
-calmTicks = 0;
-            pull = new Pull(client, endpoint(chosen), nextPosition, to, filter, readScope, creditBytes, this).among(plan.ring());
+            calmTicks = 0;
+            pull = new Pull(client, endpoint(chosen), nextPosition, to, filter, readScope, creditBytes, this)
+                    .among(plan.ring());
         }
     }
 
     private @Nullable String usableServer() {
-        Stream<String> ring = Ranking.of(key, plan.ring()).stream().sorted(Comparator.comparing(passedOver::equals).thenComparing(each -> !advised.equals(each)));
-return Stream.concat(ring, Ranking.of(key, plan.spares()).stream()).filter(client::isUsable).findFirst().orElse(null);
-}
+        Stream<String> ring = Ranking.of(key, plan.ring()).stream()
+                .sorted(Comparator.comparing(passedOver::equals).thenComparing(each -> !advised.equals(each)));
+        return Stream.concat(ring, Ranking.of(key, plan.spares()).stream())
+                .filter(client::isUsable)
+                .findFirst()
+                .orElse(null);
+    }
 
-/** A relay's loops share the work. A broker serves all on one, so that it is sent one stream from each of the others. */
-private Endpoint endpoint(String address) {
-return new Endpoint(address, Service.FEED, plan.relayed() ? Math.floorMod(key, 1 << 20) : 0);
-}
+    /** A relay's loops share the work. A broker serves all on one, so that it is sent one stream from each of the others. */
+    private Endpoint endpoint(String address) {
+        return new Endpoint(address, Service.FEED, plan.relayed() ? Math.floorMod(key, 1 << 20) : 0);
+    }
 
     private void closePull() {
         if (pull != null) {

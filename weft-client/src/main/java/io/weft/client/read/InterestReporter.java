@@ -1,15 +1,14 @@
 package io.weft.client.read;
 
-import io.weft.protocol.feed.Ranking;
-import io.weft.protocol.net.Service;
-import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.feed.FeedMessages.Advice;
 import io.weft.protocol.feed.FeedMessages.DropInterest;
 import io.weft.protocol.feed.FeedMessages.Interest;
 import io.weft.protocol.feed.Filter;
+import io.weft.protocol.feed.Ranking;
+import io.weft.protocol.net.Endpoint;
+import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the last server of a reader's ring what the reader wants and how much it gets, and keeps that server's advice. */
@@ -45,11 +44,11 @@ final class InterestReporter {
     }
 
     /** Empty if there is none. */
-String advisedServer() {
-return advice == null ? "" : advice.server();
-}
+    String advisedServer() {
+        return advice == null ? "" : advice.server();
+    }
 
-void count(Chunk chunk) {
+    void count(Chunk chunk) {
         bytes += chunk.bytes();
         batches += chunk.batches();
     }
@@ -72,7 +71,9 @@ void count(Chunk chunk) {
         }
         long nowNs = client.loop().nowNs();
         double seconds = Math.max(1, nowNs - sinceNs) / 1e9;
-        String server = ring.contains(advisedServer()) ? advisedServer() : Ranking.of(key, ring).get(0);
+        String server = ring.contains(advisedServer())
+                ? advisedServer()
+                : Ranking.of(key, ring).get(0);
         Interest interest = new Interest(
                 number, filter, maySubscribe, server, (long) (bytes / seconds), (long) (batches / seconds), rack);
         reportedBytesPerS = interest.bytesPerS();
@@ -86,7 +87,7 @@ void count(Chunk chunk) {
                     advice = believed ? answer : advice;
                     onAdvice.run();
                 },
-                failure -> {});
+                failure -> onAdvice.run());
     }
 
     void close() {

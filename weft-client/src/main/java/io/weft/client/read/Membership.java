@@ -321,7 +321,7 @@ public final class Membership {
 
     private void beatLater() {
         if (!leaving) {
-            nextBeat = loop.schedule(Math.min(MAX_BEAT_NS, timeoutNs / 4), this::beat);
+            nextBeat = loop.schedule(home.untilBeatNs(Math.min(MAX_BEAT_NS, timeoutNs / 4)), this::beat);
         }
     }
 

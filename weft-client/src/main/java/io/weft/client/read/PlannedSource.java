@@ -1,16 +1,13 @@
 package io.weft.client.read;
 
 import io.weft.protocol.feed.FeedMessages.Advice;
-import io.weft.protocol.feed.FeedMessages.PlanSelectedRead;
 import io.weft.protocol.feed.FeedMessages.ReadPlan;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.index.IndexMessages.AskBounds;
-import io.weft.protocol.index.IndexMessages.Bounds;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.wire.Failure;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,9 +48,9 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
     private long tailPosition = NOWHERE;
 
     /** How many positions it was behind then. */
-private long lag;
+    private long lag;
 
-private boolean planning;
+    private boolean planning;
     private int watchesLeft = FIRST_REPLAN_WATCHES;
     private boolean closed;
 
@@ -67,7 +64,7 @@ private boolean planning;
     private enum Path {
         DIRECT,
         SUBSCRIBED
-}
+    }
 
     PlannedSource(ReadLoop home, Wish wish, long from, long to, BooleanSupplier followsTail, Listener listener) {
         this.home = home;
@@ -77,7 +74,7 @@ private boolean planning;
         this.followsTail = followsTail;
         this.listener = listener;
         // Every relay has the whole log from another, so its readers need not meet.
-this.key = wish.filter.isAll() ? home.loop().random().nextInt() : wish.filter.rankingKey();
+        this.key = wish.filter.isAll() ? home.loop().random().nextInt() : wish.filter.rankingKey();
         // What a pull brings is not counted in a node's memory.
         boolean maySubscribe = to == Long.MAX_VALUE && !home.isMetered();
         this.interest = new InterestReporter(home.feeds(), wish.filter, maySubscribe, this::onAdvice);
@@ -123,6 +120,7 @@ this.key = wish.filter.isAll() ? home.loop().random().nextInt() : wish.filter.ra
         nextPosition = chunk.endPosition();
         interest.count(chunk);
         int bytes = chunk.bytes();
+        home.onFetched(bytes);
         heldBytes.addAndGet(bytes);
         chunk.afterRelease(() -> heldBytes.addAndGet(-bytes));
         listener.onChunk(chunk);
@@ -161,38 +159,46 @@ this.key = wish.filter.isAll() ? home.loop().random().nextInt() : wish.filter.ra
         if (!closed && (counts || !latest.mayFetch())) {
             interest.report(latest.ring(), key, home.rack());
         }
-        choose();
+        if (path == null && bestPath(latest) == Path.SUBSCRIBED) {
+            // Advice is worth a short wait, since a move would waste the frames that are on their way.
+            home.loop().schedule(TICK_NS, this::choose);
+        } else {
+            choose();
+        }
     }
 
     private void onAdvice() {
-Advice advice = interest.advice();
-if (!closed && (path == Path.SUBSCRIBED || (advice != null && advice.subscribe()))) {
-long earlierEnd = tailPosition;
-home.askIndex(new AskBounds(), bounds -> onEnd(earlierEnd, bounds.end()), failure -> {});
-}
-tailPosition = NOWHERE;
-choose();
-}
+        Advice advice = interest.advice();
+        if (!closed && (path == Path.SUBSCRIBED || (advice != null && advice.subscribe()))) {
+            long earlierEnd = tailPosition;
+            home.askIndex(new AskBounds(), bounds -> onEnd(earlierEnd, bounds.end()), failure -> {});
+        }
+        tailPosition = NOWHERE;
+        choose();
+    }
 
-private void onEnd(long earlierEnd, long end) {
-long earlierLag = lag;
-tailPosition = end;
-lag = Math.min(end, to) - nextPosition;
-boolean losing = earlierEnd != NOWHERE && nextPosition < earlierEnd && lag > earlierLag;
-if (losing && !closed && heldBytes.get() < wish.bufferBytes / 8 && source instanceof FeedSubscriber subscriber) {
-subscriber.onLosingGround();
-}
-choose();
-}
+    private void onEnd(long earlierEnd, long end) {
+        long earlierLag = lag;
+        tailPosition = end;
+        lag = Math.min(end, to) - nextPosition;
+        boolean losing = earlierEnd != NOWHERE && nextPosition < earlierEnd && lag > earlierLag;
+        if (losing
+                && !closed
+                && heldBytes.get() < wish.bufferBytes / 8
+                && source instanceof FeedSubscriber subscriber) {
+            subscriber.onLosingGround();
+        }
+        choose();
+    }
 
-private Path bestPath(ReadPlan latest) {
+    private Path bestPath(ReadPlan latest) {
         Advice advice = interest.advice();
         boolean relayed = latest.relayed() && wish.relays != RelayUse.NEVER;
         if (!latest.mayFetch() || (relayed && (wish.filter.isAll() || wish.relays == RelayUse.ALWAYS))) {
-return Path.SUBSCRIBED;
-}
-boolean advised = advice != null && advice.subscribe() && !wish.filter.isAll();
-return advised && (path == Path.SUBSCRIBED || nextPosition >= tailPosition) ? Path.SUBSCRIBED : Path.DIRECT;
+            return Path.SUBSCRIBED;
+        }
+        boolean advised = advice != null && advice.subscribe() && !wish.filter.isAll();
+        return advised && (path == Path.SUBSCRIBED || nextPosition >= tailPosition) ? Path.SUBSCRIBED : Path.DIRECT;
     }
 
     /** A new source begins with an empty buffer, so it waits until the application has taken most of the old one's. */
@@ -201,9 +207,9 @@ return advised && (path == Path.SUBSCRIBED || nextPosition >= tailPosition) ? Pa
     }
 
     private void choose() {
-if (plan != null && source instanceof FeedSubscriber subscriber) {
-subscriber.replan(plan, interest.advisedServer());
-}
+        if (plan != null && source instanceof FeedSubscriber subscriber) {
+            subscriber.replan(plan, interest.advisedServer());
+        }
         if (closed || plan == null || nextPosition >= to || !hasRoom() || bestPath(plan) == path) {
             return;
         }
@@ -224,7 +230,11 @@ subscriber.replan(plan, interest.advisedServer());
                         () -> to == Long.MAX_VALUE && followsTail.getAsBoolean(),
                         this);
             case SUBSCRIBED ->
-                new FeedSubscriber(home.feeds(), plan, key, interest.advisedServer(),
+                new FeedSubscriber(
+                        home.feeds(),
+                        plan,
+                        key,
+                        interest.advisedServer(),
                         nextPosition,
                         to,
                         filter,
@@ -232,7 +242,6 @@ subscriber.replan(plan, interest.advisedServer());
                         wish.bufferBytes / 2,
                         this::hasRoom,
                         this);
-            
         };
     }
 }

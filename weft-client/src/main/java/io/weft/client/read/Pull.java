@@ -1,7 +1,5 @@
 package io.weft.client.read;
 
-import java.util.List;
-import io.weft.protocol.net.Endpoint;
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.feed.Chunks;
 import io.weft.protocol.feed.FeedMessages.CancelPull;
@@ -11,11 +9,13 @@ import io.weft.protocol.feed.FeedMessages.OpenScopedPull;
 import io.weft.protocol.feed.FeedMessages.Subscribe;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.net.Connection;
+import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.netty.Listener;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -55,38 +55,46 @@ public final class Pull implements ChunkSource {
 
     private int linkSilentTicks;
     private int silentTicks;
-private List<String> ring = List.of();
-private boolean hasDelivered;
+    private List<String> ring = List.of();
+    private boolean hasDelivered;
     private boolean closed;
 
-    public Pull(FeedClient client, Endpoint server, long from, long to, Filter filter, long readScope, int limitBytes, Listener listener) {
-this.client = client;
-this.server = server.address();
-this.link = client.linkTo(server);
-this.id = client.nextPull();
-this.to = to;
-this.limitBytes = limitBytes;
-this.listener = listener;
-this.nextPosition = from;
-this.creditBytes = limitBytes;
-this.linkFrames = link.frames;
-this.receivedBytes = link.session.connection().receivedBytes();
-this.ticker = client.loop().every(TICK_NS, this::tick);
-link.pulls.put(id, this);
-OpenPull open = new OpenPull(id, from, to, filter, limitBytes);
-// A server that lacks the right to a named topic denies the pull, but would silently leave out an unnamed one.
-boolean scoped = readScope != Principal.UNKNOWN_SCOPE && filter.topics().isEmpty();
-link.session.tell(scoped ? new OpenScopedPull(open, true, readScope) : new Subscribe(open));
-}
+    public Pull(
+            FeedClient client,
+            Endpoint server,
+            long from,
+            long to,
+            Filter filter,
+            long readScope,
+            int limitBytes,
+            Listener listener) {
+        this.client = client;
+        this.server = server.address();
+        this.link = client.linkTo(server);
+        this.id = client.nextPull();
+        this.to = to;
+        this.limitBytes = limitBytes;
+        this.listener = listener;
+        this.nextPosition = from;
+        this.creditBytes = limitBytes;
+        this.linkFrames = link.frames;
+        this.receivedBytes = link.session.connection().receivedBytes();
+        this.ticker = client.loop().every(TICK_NS, this::tick);
+        link.pulls.put(id, this);
+        OpenPull open = new OpenPull(id, from, to, filter, limitBytes);
+        // A server that lacks the right to a named topic denies the pull, but would silently leave out an unnamed one.
+        boolean scoped = readScope != Principal.UNKNOWN_SCOPE && filter.topics().isEmpty();
+        link.session.tell(scoped ? new OpenScopedPull(open, true, readScope) : new Subscribe(open));
+    }
 
-/** Has its server timed against some others while messages flow, and left if it alone is slow. */
-public Pull among(List<String> servers) {
-ring = servers;
-return this;
-}
+    /** Has its server timed against some others while messages flow, and left if it alone is slow. */
+    public Pull among(List<String> servers) {
+        ring = servers;
+        return this;
+    }
 
-@Override
-public int stalledTicks() {
+    @Override
+    public int stalledTicks() {
         return silentTicks;
     }
 
@@ -121,7 +129,7 @@ public int stalledTicks() {
         }
         Chunk chunk = decoder.decode(header, items);
         hasDelivered |= chunk.batches() > 0;
-creditBytes -= cost;
+        creditBytes -= cost;
         nextPosition = header.end();
         if (nextPosition == to) {
             close();
@@ -160,13 +168,13 @@ creditBytes -= cost;
         receivedBytes = connection.receivedBytes();
         boolean flows = link.frames == linkFrames && receivedBytes > receivedBefore;
         investedTicks = link.frames != linkFrames ? investedTicks / 2 : investedTicks + (flows ? 1 : 0);
-        if (hasDelivered || flows) {
-hasDelivered = false;
-client.watch(server, ring);
-}
-if (closed) {
-return;
-} else if (flows || connection.isKeptWaiting()) {
+        if (hasDelivered) {
+            hasDelivered = false;
+            client.watch(server, ring);
+        }
+        if (closed) {
+            return;
+        } else if (flows || connection.isKeptWaiting()) {
             // The next server would begin the same frame again.
             linkSilentTicks = 0;
             listener.onProgress();

@@ -1,12 +1,12 @@
 package io.weft.client.read;
 
-import java.util.Set;
 import io.weft.protocol.memory.MemoryBudget;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.segment.Fetcher;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntSupplier;
@@ -28,7 +28,7 @@ public final class ReadContext {
     private @Nullable FeedClient feeds;
     private volatile Set<String> zone = Set.of();
     private Supplier<List<String>> indexServers;
-private boolean ranked;
+    private boolean ranked;
 
     /**
      * @param indexServers gives the addresses of those that are up, or none while they are not known
@@ -36,16 +36,17 @@ private boolean ranked;
      */
     ReadContext(Loop loop, Supplier<List<String>> indexServers, IntSupplier lane) {
         this.loop = loop;
-this.allServers = indexServers;
-this.indexServers = indexServers;
-this.lane = lane;
+        this.allServers = indexServers;
+        this.indexServers = indexServers;
+        this.lane = lane;
     }
 
     /** A context that tries its index servers from the first on, where others begin at random. */
     public static ReadContext ranked(Loop loop, Supplier<List<String>> indexServers) {
-        ReadContext context = new ReadContext(loop, indexServers, () -> loop.random().nextInt(1 << 20));
-context.rank(indexServers);
-return context;
+        ReadContext context =
+                new ReadContext(loop, indexServers, () -> loop.random().nextInt(1 << 20));
+        context.rank(indexServers);
+        return context;
     }
 
     public Loop loop() {
@@ -78,24 +79,24 @@ return context;
     /** Where in that list to begin, modulo its size. */
     int firstIndexServer() {
         if (ranked) {
-return 0;
-}
-int any = loop.random().nextInt(1 << 20);
-List<String> servers = zone.isEmpty() ? List.of() : indexServers();
-List<String> near = servers.stream().filter(this::isNear).toList();
-return near.isEmpty() ? any : servers.indexOf(near.get(any % near.size()));
-}
+            return 0;
+        }
+        int any = loop.random().nextInt(1 << 20);
+        List<String> servers = zone.isEmpty() ? List.of() : indexServers();
+        List<String> near = servers.stream().filter(this::isNear).toList();
+        return near.isEmpty() ? any : servers.indexOf(near.get(any % near.size()));
+    }
 
-/** Names the servers of its readers' zone, or none. Any thread may call it. */
-public void setZone(List<String> servers) {
-zone = Set.copyOf(servers);
-}
+    /** Names the servers of its readers' zone, or none. Any thread may call it. */
+    public void setZone(List<String> servers) {
+        zone = Set.copyOf(servers);
+    }
 
-/** True of every server if there is no zone. */
-boolean isNear(String server) {
-Set<String> near = zone;
-return near.isEmpty() || near.contains(server);
-}
+    /** True of every server if there is no zone. */
+    boolean isNear(String server) {
+        Set<String> near = zone;
+        return near.isEmpty() || near.contains(server);
+    }
 
     /** The servers that read for subscribers are few. If they share a lane, a broker passes over its batches once for all. */
     int pushLane() {
@@ -103,15 +104,15 @@ return near.isEmpty() || near.contains(server);
     }
 
     /** Those of its zone. What other brokers take is fetched from its copy there. */
-List<String> pushServers() {
-return allServers.get().stream().filter(this::isNear).toList();
-}
+    List<String> pushServers() {
+        return allServers.get().stream().filter(this::isNear).toList();
+    }
 
-/** Has it use only these index servers, from the first on. Call it before any reader is opened. */
-void rank(Supplier<List<String>> servers) {
-indexServers = servers;
-ranked = true;
-}
+    /** Has it use only these index servers, from the first on. Call it before any reader is opened. */
+    void rank(Supplier<List<String>> servers) {
+        indexServers = servers;
+        ranked = true;
+    }
 
     public IndexClient index() {
         if (index == null) {
@@ -133,7 +134,7 @@ ranked = true;
                     loop,
                     lane.getAsInt(),
                     (locate, onReply, onFailure) -> index().ask(locate, LOCATE_TIMEOUT_NS, onReply, onFailure));
-fetcher.prefer(this::isNear);
+            fetcher.prefer(this::isNear);
         }
         return fetcher;
     }
@@ -145,7 +146,7 @@ fetcher.prefer(this::isNear);
         if (feeds != null) {
             feeds.close();
         }
-        
+
         index().close();
     }
 }

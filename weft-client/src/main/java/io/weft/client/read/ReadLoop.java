@@ -1,11 +1,10 @@
 package io.weft.client.read;
 
-import java.util.function.Supplier;
-import io.weft.protocol.feed.FeedMessages.PlanSelectedRead;
 import io.weft.client.context.Binding;
 import io.weft.client.context.Call;
 import io.weft.client.context.Change;
 import io.weft.client.context.ClientContext;
+import io.weft.protocol.feed.FeedMessages.PlanSelectedRead;
 import io.weft.protocol.front.Describe;
 import io.weft.protocol.front.Describe.Topology;
 import io.weft.protocol.memory.MemoryShare;
@@ -26,7 +25,9 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -58,8 +59,10 @@ public final class ReadLoop {
     private final ArchiveClient archive;
     private volatile boolean sharing = true;
     private volatile String rack = "";
-private volatile String node = "";
-private long refreshedNs;
+    private volatile String node = "";
+    private IntConsumer fetched = bytes -> {};
+    private long refreshedNs;
+    private long nextBeatNs;
 
     /** The loops take consecutive lanes from a random one. If each drew its own, some of a server's loops would get most. */
     private ReadLoop(
@@ -102,15 +105,22 @@ private long refreshedNs;
         return loops;
     }
 
-    /** A home for the readers that a node runs for its clients. They try the index servers in order, and draw on a share of its memory. */
-    public static ReadLoop inNode(Loop loop, String address, Supplier<List<String>> indexServers, MemoryShare share) {
+    /** A home for the readers that a node runs for its clients. They follow its own index, and draw on a share of its memory. */
+    public static ReadLoop inNode(Loop loop, String address, MemoryShare share) {
         ReadLoop home = of(List.of(new ClientContext(loop, List.of(address), new Binding(History.NONE))))
                 .get(0);
         home.context.drawOn(share);
-        home.context.rank(indexServers);
-home.locate("", address);
+        home.followIndexAt(() -> Stream.concat(Stream.of(address), home.indexServers().stream())
+                .distinct()
+                .toList());
+        home.locate("", address);
         home.refreshedNs -= REFRESH_NS;
         return home;
+    }
+
+    /** Has its readers use only these index servers, from the first on. Call it before any is opened. */
+    public void followIndexAt(Supplier<List<String>> ranked) {
+        context.rank(ranked);
     }
 
     public Loop loop() {
@@ -202,26 +212,45 @@ home.locate("", address);
     }
 
     FeedClient feeds() {
-return context.feeds();
-}
+        return context.feeds();
+    }
 
-/** Says where its readers run: in a rack, or in the node with an address. Either may be empty. Any thread may call it. */
-public void locate(String inRack, String inNode) {
-rack = inRack;
-node = inNode;
-}
+    /** Says where its readers run: in a rack, or in the node with an address. Either may be empty. Any thread may call it. */
+    public void locate(String inRack, String inNode) {
+        rack = inRack;
+        node = inNode;
+    }
 
-String rack() {
-return rack;
-}
+    /** Tells a counter, on the loop, of the bytes that its sources bring. */
+    public void countFetched(IntConsumer counter) {
+        fetched = counter;
+    }
 
-PlanSelectedRead planRequest(int reader) {
-// The brokers must be known by the time that it asks them to push.
-if (known().isEmpty()) {
-indexServers();
-}
-return new PlanSelectedRead(reader, rack, node);
-}
+    void onFetched(int bytes) {
+        fetched.accept(bytes);
+    }
+
+    /** How long a member should wait for its next heartbeat, at most a period. Those of one loop fall together, and so share packets. */
+    long untilBeatNs(long periodNs) {
+        long leftNs = nextBeatNs - loop().nowNs();
+        if (leftNs <= 0 || leftNs > periodNs) {
+            nextBeatNs = loop().nowNs() + periodNs;
+            return periodNs;
+        }
+        return leftNs;
+    }
+
+    String rack() {
+        return rack;
+    }
+
+    PlanSelectedRead planRequest(int reader) {
+        // The brokers must be known by the time that it asks them to push.
+        if (known().isEmpty()) {
+            indexServers();
+        }
+        return new PlanSelectedRead(reader, rack, node);
+    }
 
     ClientContext client() {
         return client;

@@ -1,7 +1,6 @@
 package io.weft.client.read;
 
 import io.weft.protocol.net.Backoff;
-import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Routes;
@@ -40,25 +39,24 @@ final class SlowRelays {
     private final Map<String, Backoff> rests = new LinkedHashMap<>();
     private final Consumer<String> onSlow;
     private final Set<String> awaited = new LinkedHashSet<>();
-    
+
     private List<String> ring = List.of();
     private long watchedNs;
-    
+
     private boolean probing;
     private int turn;
 
     /** {@code onSlow} hears of a slow server at each probe while that rests. */
-SlowRelays(Loop loop, Consumer<String> onSlow) {
-this.onSlow = onSlow;
+    SlowRelays(Loop loop, Consumer<String> onSlow) {
+        this.onSlow = onSlow;
         this.loop = loop;
         this.sessions = new Sessions(loop, new Routes());
         this.delays = new Delays(loop);
-        
     }
 
     /** Says that one of some servers is being pulled from. */
-void watch(String server, List<String> servers) {
-awaited.add(server);
+    void watch(String server, List<String> servers) {
+        awaited.add(server);
         ring = servers;
         watchedNs = loop.nowNs();
         if (!probing) {
@@ -102,7 +100,7 @@ awaited.add(server);
         Long untilNs = restingUntilNs.get(server);
         boolean mayLeave = restingUntilNs.size() < Math.max(1, ring.size() / 3) || !ring.contains(server);
         // A subscriber's move is much work for the next server, so in an overload each move would cause more.
-        
+
         if (untilNs == null && mayLeave && delays.isAloneSlow(server)) {
             Backoff rest = rests.computeIfAbsent(server, unused -> new Backoff(FIRST_REST_NS, LONGEST_REST_NS));
             restingUntilNs.put(server, loop.nowNs() + rest.nextNs());

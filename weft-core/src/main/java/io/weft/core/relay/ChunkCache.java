@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ChunkCache {
     private static final int MAX_FILLS = 64;
-    private static final int MAX_FILL_BYTES = 32 << 20;
+    private static final int MAX_FILL_BYTES = 16 << 20;
     private static final int ANSWER_BYTES = 1 << 20;
     private static final int IDLE_FILL_BEATS = 30;
     private static final int QUIET_FILL_BEATS = 5;
@@ -37,7 +37,7 @@ final class ChunkCache {
     private static final int STALLED_TICKS = 40;
 
     private final Loop loop;
-    
+
     private final long limitBytes;
     private final int fillBytes;
     private final MemoryShare reads;
@@ -62,9 +62,9 @@ final class ChunkCache {
     }
 
     /** The upstream's sources draw on {@code reads}. While any waits for it, fills that nobody is asking are closed. */
-    ChunkCache(Loop loop,  long limitBytes, MemoryShare reads, Upstream upstream, Counter pulledBytes) {
+    ChunkCache(Loop loop, long limitBytes, MemoryShare reads, Upstream upstream, Counter pulledBytes) {
         this.loop = loop;
-        
+
         this.limitBytes = limitBytes;
         this.fillBytes = (int) Math.min(MAX_FILL_BYTES, Math.min(limitBytes / 4, reads.limitBytes() / 16));
         this.reads = reads;
@@ -130,7 +130,8 @@ final class ChunkCache {
         }
         long nextPiece = Objects.requireNonNullElse(pieces.higherKey(position), Long.MAX_VALUE);
         long nextFill = Objects.requireNonNullElse(fills.higherKey(position), Long.MAX_VALUE);
-        long end = position + Math.min(to - position, FeedServers.BLOCK_POSITIONS - position % FeedServers.BLOCK_POSITIONS);
+        long end = position
+                + Math.min(to - position, FeedServers.BLOCK_POSITIONS - position % FeedServers.BLOCK_POSITIONS);
         Fill fill = new Fill(position, Math.min(end, Math.min(nextPiece, nextFill)));
         fills.put(position, fill);
         return fill;

@@ -1,6 +1,5 @@
 package io.weft.core.relay;
 
-import io.weft.protocol.net.Endpoint;
 import io.micrometer.core.instrument.Counter;
 import io.weft.client.read.Assembler;
 import io.weft.client.read.ChunkSource;
@@ -9,12 +8,10 @@ import io.weft.client.read.ReadContext;
 import io.weft.core.catalog.GivenUp;
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.SettingsInForce;
 import io.weft.core.front.FrontRoutes;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.NodeSettings.Role;
-import io.weft.core.host.Settings;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.Member;
 import io.weft.core.view.Tree;
@@ -24,6 +21,7 @@ import io.weft.protocol.feed.FeedMessages.ReadPlan;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
+import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Reply;
@@ -43,13 +41,11 @@ import java.util.stream.Stream;
  * readers. So the node pulls a block once, and all its threads can send it.
  */
 public final class Feed {
+    private static final String PULLED_BYTES = "weft.relay.pulled.bytes";
     private static final int BROKER_LOOPS = 4;
-
-    
 
     private static final int SPARE_INDEX_SERVERS = 2;
 
-    
     private final Cluster cluster;
     private final ReadContext context;
     private final ChunkCache cache;
@@ -58,7 +54,6 @@ public final class Feed {
     /** Those of all the node's loops.  */
     private final List<Feed> feeds;
 
-    
     private Object facts = List.of();
 
     private GivenUp givenUp = GivenUp.NOTHING;
@@ -66,10 +61,10 @@ public final class Feed {
     private Feed(Host host, Cluster cluster, int loops, List<Feed> feeds) {
         this.feeds = feeds;
         this.copies = copies(host);
-this.cluster = cluster;
+        this.cluster = cluster;
         this.context = ReadContext.ranked(cluster.loop(), this::indexServers);
         long cacheBytes = host.settings().get(RelaySettings.CACHE_BYTES) / loops;
-        Counter pulledBytes = host.metrics().counter("weft.relay.pulled.bytes");
+        Counter pulledBytes = host.metrics().counter(PULLED_BYTES);
         MemoryShare reads = host.memory().share(MemoryUse.FEED_READS);
         context.drawOn(reads);
         this.cache = new ChunkCache(cluster.loop(), cacheBytes, reads, this::openUpstream, pulledBytes);
@@ -109,8 +104,8 @@ this.cluster = cluster;
         Failure denial = Filter.ALL.denialFor(reader);
         if (denial == null) {
             FeedServers servers = new FeedServers(cluster.view(), copies(host));
-String rack = request.node().isEmpty() ? request.rack() : servers.rackOf(request.node());
-reply.send(servers.plan(rack, reader.mayAll(Principal.Right.READ)));
+            String rack = request.node().isEmpty() ? request.rack() : servers.rackOf(request.node());
+            reply.send(servers.plan(rack, reader.mayAll(Principal.Right.READ)));
         } else {
             reply.fail(denial);
         }
@@ -125,14 +120,19 @@ reply.send(servers.plan(rack, reader.mayAll(Principal.Right.READ)));
             Loop loop = host.newLoop("feed-" + i);
             Feed feed = new Feed(host, agent.cluster(loop), count, feeds);
             feeds.add(feed);
-            Subscriptions subscriptions =
-                    new Subscriptions(loop, feed.cluster.self().address(), feed::indexServers, host.memory());
-            FeedLane lane = new FeedLane(feed.cluster,  feed::route, subscriptions, filters, sentBytes);
+            Subscriptions subscriptions = new Subscriptions(
+                    loop,
+                    feed.cluster.self().address(),
+                    feed::indexServers,
+                    host.memory(),
+                    host.metrics().counter(PULLED_BYTES));
+            FeedLane lane = new FeedLane(feed.cluster, feed::route, subscriptions, filters, sentBytes);
             Consumer<Reply<Done>> answer = feed.cluster.self().has(Role.RELAY)
                     ? new LossProbe(feed.cluster)::answer
                     : reply -> reply.send(new Done());
             Routes routes = lane.routes().onRequest(Echo.class, (Echo echo, Reply<Done> reply) -> answer.accept(reply));
-            lanes.add(new Host.Lane(loop, new InterestTable(filters, rack -> feed.servers().plan(rack, true)).addTo(routes)));
+            lanes.add(new Host.Lane(
+                    loop, new InterestTable(filters, rack -> feed.servers().plan(rack, true)).addTo(routes)));
         }
         host.serve(Service.FEED, lanes);
     }
@@ -173,22 +173,24 @@ reply.send(servers.plan(rack, reader.mayAll(Principal.Right.READ)));
 
     /**
      * No relay is asked for what a recovery may have given up, since it may not have heard of that yet. */
-private ChunkSource openUpstream(long from, long to, int bufferBytes, ChunkSource.Listener listener) {
-FeedServers servers = servers();
-String relay = from < givenUp.endPosition() ? null : servers.upstream(cluster.self(), from, context.feeds()::isUsable);
-if (relay == null) {
-context.setZone(servers.zone(cluster.self().rack()));
-return new Assembler(context, from, to, bufferBytes, listener);
-}
-Endpoint endpoint = new Endpoint(relay, Service.FEED, cluster.self().id());
-return new Pull(context.feeds(), endpoint, from, to, Filter.ALL, Principal.UNKNOWN_SCOPE, bufferBytes, listener).among(servers.peers(cluster.self()));
-}
+    private ChunkSource openUpstream(long from, long to, int bufferBytes, ChunkSource.Listener listener) {
+        FeedServers servers = servers();
+        String relay =
+                from < givenUp.endPosition() ? null : servers.upstream(cluster.self(), from, context.feeds()::isUsable);
+        if (relay == null) {
+            context.setZone(servers.zone(cluster.self().rack()));
+            return new Assembler(context, from, to, bufferBytes, listener);
+        }
+        Endpoint endpoint = new Endpoint(relay, Service.FEED, cluster.self().id());
+        return new Pull(context.feeds(), endpoint, from, to, Filter.ALL, Principal.UNKNOWN_SCOPE, bufferBytes, listener)
+                .among(servers.peers(cluster.self()));
+    }
 
-private FeedServers servers() {
-return new FeedServers(cluster.view(), copies);
-}
+    private FeedServers servers() {
+        return new FeedServers(cluster.view(), copies);
+    }
 
-private static int copies(Host host) {
-return host.settings().get(NodeSettings.FAULTS) + 1;
+    private static int copies(Host host) {
+        return host.settings().get(NodeSettings.FAULTS) + 1;
     }
 }

@@ -42,7 +42,7 @@ import java.util.function.Consumer;
  */
 final class FeedLane {
     private final Loop loop;
-    
+
     private final Consumer<Demand> caches;
     private final Subscriptions subscriptions;
     private final MemoryShare filters;
@@ -53,14 +53,13 @@ final class FeedLane {
     /** {@code caches} passes a demand to the loop that caches its first position. */
     FeedLane(
             Cluster cluster,
-            
             Consumer<Demand> caches,
             Subscriptions subscriptions,
             MemoryShare filters,
             Counter sentBytes) {
         this.filters = filters;
         this.loop = cluster.loop();
-        
+
         this.caches = caches;
         this.subscriptions = subscriptions;
         this.sentBytes = sentBytes;
@@ -129,7 +128,7 @@ final class FeedLane {
     private void beat(Session session, Peer peer) {
         peer.beats++;
         for (Served pull : peer.pulls.values()) {
-            boolean hasNews = pull.sentPosition < pull.position ;
+            boolean hasNews = pull.sentPosition < pull.position;
             boolean isSilent = pull.creditBytes > 0 && peer.beats > peer.spokenBeat;
             if ((hasNews || isSilent) && session.connection().isWritable()) {
                 pull.sendRange();
@@ -169,13 +168,13 @@ final class FeedLane {
         private final PieceSource source;
         private final long memoryBytes;
         private final boolean whole;
-        
+
         private Reservation room = Reservation.NONE;
         private long position;
         private long sentPosition;
         private long creditBytes;
         private long lastTurn = ++turns;
-        
+
         private boolean demanding;
 
         Served(Session session, OpenPull open, boolean standing) {
@@ -184,9 +183,9 @@ final class FeedLane {
             this.whole =
                     open.filter().isAll() && session.connection().principal().mayAll(Principal.Right.READ);
             boolean gathered = standing && !open.filter().isAll();
-this.source = gathered ? subscriptions.open(open.filter()) : new CachedPieces(loop, caches);
+            this.source = gathered ? subscriptions.open(open.filter()) : new CachedPieces(loop, caches);
             this.memoryBytes = open.filter().memoryBytes() + (gathered ? Subscriptions.OVERHEAD_BYTES : 0);
-            
+
             this.position = open.from();
             this.sentPosition = open.from();
             this.creditBytes = open.creditBytes();
@@ -256,7 +255,7 @@ this.source = gathered ? subscriptions.open(open.filter()) : new CachedPieces(lo
 
         private void onPieces(List<Piece> pieces) {
             demanding = false;
-            if (pieces.isEmpty() && isOpen() ) {
+            if (pieces.isEmpty() && isOpen()) {
                 sendRange();
             }
             for (Piece piece : pieces) {

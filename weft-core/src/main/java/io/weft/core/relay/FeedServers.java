@@ -1,8 +1,8 @@
 package io.weft.core.relay;
 
+import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.Member;
-import io.weft.core.host.NodeSettings.Role;
 import io.weft.protocol.feed.FeedMessages.ReadPlan;
 import io.weft.protocol.feed.Ranking;
 import java.util.List;
@@ -74,7 +74,9 @@ record FeedServers(ClusterView view, int copies) {
 
     /** The relays that a node may pull from, itself included. */
     List<String> peers(Member self) {
-        return self.has(Role.RELAY) && addresses(Role.RELAY).contains(self.address()) ? plan(self.rack(), true).ring() : List.of();
+        return self.has(Role.RELAY) && addresses(Role.RELAY).contains(self.address())
+                ? plan(self.rack(), true).ring()
+                : List.of();
     }
 
     /** The relay from which a node should pull a position's block. With none, it reads from the brokers. */

@@ -1,13 +1,11 @@
 package io.weft.core.relay;
 
-import io.weft.protocol.feed.FeedMessages.ReadPlan;
-import io.weft.protocol.feed.Ranking;
-import java.util.function.Function;
-import java.util.Comparator;
 import io.weft.protocol.feed.FeedMessages.Advice;
 import io.weft.protocol.feed.FeedMessages.DropInterest;
 import io.weft.protocol.feed.FeedMessages.Interest;
+import io.weft.protocol.feed.FeedMessages.ReadPlan;
 import io.weft.protocol.feed.Filter;
+import io.weft.protocol.feed.Ranking;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.net.Principal;
@@ -16,9 +14,11 @@ import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Session;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /**
  * What the readers of a ring want, as they report it to one loop of one server. From that it advises each on its path. Wrong
@@ -44,7 +44,7 @@ final class InterestTable {
     private static final String ALL = Filter.ALL.firstTopic();
 
     private final MemoryShare memory;
-private final Function<String, ReadPlan> plans;
+    private final Function<String, ReadPlan> plans;
     private final Map<Session, Map<Integer, Entry>> readers = new HashMap<>();
     private final Map<String, Long> slotsByTopic = new HashMap<>();
     private final Map<String, Long> bytesByFirstTopic = new HashMap<>();
@@ -53,12 +53,12 @@ private final Function<String, ReadPlan> plans;
 
     private final Map<String, Long> wholeReadersByServer = new HashMap<>();
 
-/** {@code load} is the bytes a second that it counts for at its server. */
+    /** {@code load} is the bytes a second that it counts for at its server. */
     private record Entry(Interest interest, boolean subscribed, String server, long load) {}
 
     /** {@code plans} gives the plan for a rack. */
-InterestTable(MemoryShare memory, Function<String, ReadPlan> plans) {
-this.plans = plans;
+    InterestTable(MemoryShare memory, Function<String, ReadPlan> plans) {
+        this.plans = plans;
         this.memory = memory;
     }
 
@@ -87,36 +87,48 @@ this.plans = plans;
         } else {
             count(interest, 1);
             ReadPlan plan = plans.apply(interest.rack());
-Entry entry = interest.filter().isAll() ? spread(interest, plan) : gather(interest, plan, !reader.mayAll(Principal.Right.READ), wasSubscribed ? 1.5 : 1);
-countAtServer(entry, 1);
+            Entry entry = interest.filter().isAll()
+                    ? spread(interest, plan)
+                    : gather(interest, plan, !reader.mayAll(Principal.Right.READ), wasSubscribed ? 1.5 : 1);
+            countAtServer(entry, 1);
             entries(reply.session()).put(interest.reader(), entry);
             reply.send(new Advice(false, entry.subscribed, entry.server));
         }
     }
 
     private Entry spread(Interest interest, ReadPlan plan) {
-String server = plan.ring().stream().min(Comparator.comparingLong((String each) -> get(wholeReadersByServer, each)).thenComparing(each -> !each.equals(interest.server()))).orElse("");
-return new Entry(interest, false, server, 0);
-}
+        String server = plan.ring().stream()
+                .min(Comparator.comparingLong((String each) -> get(wholeReadersByServer, each))
+                        .thenComparing(each -> !each.equals(interest.server())))
+                .orElse("");
+        return new Entry(interest, false, server, 0);
+    }
 
-/** {@code leeway} widens the limits for a reader that has subscribed, so that it does not go back and forth. */
-private Entry gather(Interest interest, ReadPlan plan, boolean limited, double leeway) {
-// A limited reader's replay also goes through its server, and must not drive the topic's other readers away.
-long load = limited ? Math.min(interest.bytesPerS(), SERVER_BYTES_PER_S / 4) : interest.bytesPerS();
-double meanLoad = plan.ring().stream().mapToLong(each -> get(bytesByServer, each)).average().orElse(0);
-// Relays are there to spare the brokers, so one of them always has room.
-double limit = plan.relayed() ? Math.max(SERVER_BYTES_PER_S, meanLoad + load) : SERVER_BYTES_PER_S;
-boolean stays = leeway > 1 && plan.ring().contains(interest.server()) && get(bytesByServer, interest.server()) + load <= leeway * limit;
-String server = Ranking.of(interest.filter().rankingKey(), plan.ring()).stream()
-.filter(each -> (stays && each.equals(interest.server())) || get(bytesByServer, each) + load <= limit).findFirst().orElse("");
-String topic = interest.filter().firstTopic();
+    /** {@code leeway} widens the limits for a reader that has subscribed, so that it does not go back and forth. */
+    private Entry gather(Interest interest, ReadPlan plan, boolean limited, double leeway) {
+        // A limited reader's replay also goes through its server, and must not drive the topic's other readers away.
+        long load = limited ? Math.min(interest.bytesPerS(), SERVER_BYTES_PER_S / 4) : interest.bytesPerS();
+        double meanLoad = plan.ring().stream()
+                .mapToLong(each -> get(bytesByServer, each))
+                .average()
+                .orElse(0);
+        // Relays are there to spare the brokers, so one of them always has room.
+        double limit = plan.relayed() ? Math.max(SERVER_BYTES_PER_S, meanLoad + load) : SERVER_BYTES_PER_S;
+        boolean stays = leeway > 1
+                && plan.ring().contains(interest.server())
+                && get(bytesByServer, interest.server()) + load <= leeway * limit;
+        String server = Ranking.of(interest.filter().rankingKey(), plan.ring()).stream()
+                .filter(each -> (stays && each.equals(interest.server())) || get(bytesByServer, each) + load <= limit)
+                .findFirst()
+                .orElse("");
+        String topic = interest.filter().firstTopic();
         long batches = get(batchesByFirstTopic, topic);
         // An idle topic counts as small. If many small batches found its readers on their own, they might never catch
         // up.
         boolean small = batches == 0 || get(bytesByFirstTopic, topic) < leeway * SMALL_BATCH_BYTES * batches;
         boolean pays = wantedSlots(interest.filter()) >= SHARED_SLOTS && (small || plan.relayed());
-boolean subscribed = limited || (interest.maySubscribe() && pays && !server.isEmpty());
-return new Entry(interest, subscribed, server, subscribed ? load : 0);
+        boolean subscribed = limited || (interest.maySubscribe() && pays && !server.isEmpty());
+        return new Entry(interest, subscribed, server, subscribed ? load : 0);
     }
 
     /** For the most wanted of a filter's topics. A filter that names none is compared with others of its kind. */
@@ -141,11 +153,11 @@ return new Entry(interest, subscribed, server, subscribed ? load : 0);
     }
 
     private void countAtServer(Entry entry, int sign) {
-add(bytesByServer, entry.server, sign * entry.load);
-add(wholeReadersByServer, entry.server, entry.interest.filter().isAll() ? sign : 0);
-}
+        add(bytesByServer, entry.server, sign * entry.load);
+        add(wholeReadersByServer, entry.server, entry.interest.filter().isAll() ? sign : 0);
+    }
 
-private void count(Interest interest, int sign) {
+    private void count(Interest interest, int sign) {
         Filter filter = interest.filter();
         for (String topic : filter.topics().isEmpty() ? List.of(ALL) : filter.topics()) {
             add(slotsByTopic, topic, (long) sign * filter.slots().size());
@@ -159,7 +171,8 @@ private void count(Interest interest, int sign) {
     }
 
     private static long memoryBytes(Interest interest) {
-        return 2 * interest.filter().memoryBytes() + 2L * (interest.server().length() + interest.rack().length());
+        return 2 * interest.filter().memoryBytes()
+                + 2L * (interest.server().length() + interest.rack().length());
     }
 
     private static long get(Map<String, Long> sums, String key) {

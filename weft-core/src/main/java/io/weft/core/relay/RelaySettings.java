@@ -17,8 +17,8 @@ public final class RelaySettings {
             1,
             256,
             "Threads that serve readers on a relay. A broker that stands in for relays uses up to four");
-    
-public static final List<Setting<?>> ALL = List.of(CACHE_BYTES, THREADS);
+
+    public static final List<Setting<?>> ALL = List.of(CACHE_BYTES, THREADS);
 
     private RelaySettings() {}
 }

@@ -1,7 +1,6 @@
 package io.weft.core.relay;
 
-import io.weft.protocol.net.ThrottledTask;
-import java.util.function.Supplier;
+import io.micrometer.core.instrument.Counter;
 import io.weft.client.read.Chunk;
 import io.weft.client.read.Ending;
 import io.weft.client.read.Inbox;
@@ -17,11 +16,13 @@ import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
 import io.weft.protocol.net.Principal;
+import io.weft.protocol.net.ThrottledTask;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,10 +46,10 @@ final class Subscriptions {
     private static final int PIECE_BYTES = 512 << 10;
     private static final int IDLE_BEATS = 2;
 
-/** However many wait at the tail, all have had their turn after this long. */
-private static final long LONGEST_WAIT_NS = FeedMessages.HEARTBEAT_NS / Integer.getInteger("wait", 16);
+    /** However many wait at the tail, all have had their turn after this long. */
+    private static final long LONGEST_WAIT_NS = FeedMessages.HEARTBEAT_NS / 16;
 
-private static final int ROUNDS = 5;
+    private static final int ROUNDS = 5;
 
     /** With the half second before a source counts as stalled, a reader is sent to another server after one to two seconds. */
     private static final long STALL_NS = 400_000_000;
@@ -65,18 +66,25 @@ private static final int ROUNDS = 5;
     private final Set<Source> due = new LinkedHashSet<>();
 
     /** Those at the tail that have news, in the order of their turns. */
-private final Set<Source> inLine = new LinkedHashSet<>();
+    private final Set<Source> inLine = new LinkedHashSet<>();
 
-private final OncePerTurn answering;
-private final ThrottledTask takingTurns;
+    private final OncePerTurn answering;
+    private final ThrottledTask takingTurns;
     private boolean beating;
 
-    Subscriptions(Loop loop, String ownAddress, Supplier<List<String>> indexServers, MemoryBudget budget) {
+    Subscriptions(
+            Loop loop,
+            String ownAddress,
+            Supplier<List<String>> indexServers,
+            MemoryBudget budget,
+            Counter pulledBytes) {
         this.loop = loop;
         this.memory = budget.share(MemoryUse.FEED_READS);
-        this.home = ReadLoop.inNode(loop, ownAddress, indexServers, memory);
+        this.home = ReadLoop.inNode(loop, ownAddress, memory);
+        home.followIndexAt(indexServers);
+        home.countFetched(pulledBytes::increment);
         this.answering = new OncePerTurn(loop::execute, this::answerAll);
-this.takingTurns = new ThrottledTask(loop, LONGEST_WAIT_NS / ROUNDS, this::answerNext);
+        this.takingTurns = new ThrottledTask(loop, LONGEST_WAIT_NS / ROUNDS, this::answerNext);
     }
 
     PieceSource open(Filter filter) {
@@ -90,17 +98,17 @@ this.takingTurns = new ThrottledTask(loop, LONGEST_WAIT_NS / ROUNDS, this::answe
     }
 
     private int answerNext() {
-int count = Math.max(ThrottledTask.FEW + 1, (reading.size() + ROUNDS - 1) / ROUNDS);
-List<Source> next = inLine.stream().limit(count).toList();
-next.forEach(inLine::remove);
-next.forEach(Source::answer);
-if (!inLine.isEmpty()) {
-takingTurns.request();
-}
-return next.size();
-}
+        int count = Math.max(ThrottledTask.FEW + 1, (reading.size() + ROUNDS - 1) / ROUNDS);
+        List<Source> next = inLine.stream().limit(count).toList();
+        next.forEach(inLine::remove);
+        next.forEach(Source::answer);
+        if (!inLine.isEmpty()) {
+            takingTurns.request();
+        }
+        return next.size();
+    }
 
-private void keepBeating() {
+    private void keepBeating() {
         if (!beating && !reading.isEmpty()) {
             beating = true;
             loop.schedule(FeedMessages.HEARTBEAT_NS, () -> {
@@ -122,10 +130,10 @@ private void keepBeating() {
         private @Nullable Demand waiting;
 
         /** Whether the inbox may have something. */
-private boolean signalled;
+        private boolean signalled;
 
-/** Whether its last frame was full, so that waiting would save none. */
-private boolean backlogged;
+        /** Whether its last frame was full, so that waiting would save none. */
+        private boolean backlogged;
 
         /** Since the last demand. */
         private int beats;
@@ -146,10 +154,10 @@ private boolean backlogged;
                 taken.remove(0).release();
             }
             if (settled && (subscription == null || !taken.isEmpty())) {
-answerSoon();
-} else if (settled && signalled) {
-onSignal();
-}
+                answerSoon();
+            } else if (settled && signalled) {
+                onSignal();
+            }
         }
 
         private void onSettled() {
@@ -180,7 +188,7 @@ onSignal();
             taken.clear();
             reading.remove(this);
             due.remove(this);
-inLine.remove(this);
+            inLine.remove(this);
         }
 
         private void subscribe(long from, long to) {
@@ -226,10 +234,10 @@ inLine.remove(this);
         private void onSignal() {
             signalled = true;
             if (waiting != null && backlogged) {
-answerSoon();
-} else if (waiting != null && inLine.add(this)) {
-takingTurns.request();
-}
+                answerSoon();
+            } else if (waiting != null && inLine.add(this)) {
+                takingTurns.request();
+            }
         }
 
         private void answerSoon() {
@@ -269,7 +277,7 @@ takingTurns.request();
                 bytes += chunk.bytes();
             }
             backlogged = bytes >= PIECE_BYTES;
-signalled = backlogged;
+            signalled = backlogged;
         }
     }
 

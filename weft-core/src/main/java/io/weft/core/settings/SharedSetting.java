@@ -5,7 +5,6 @@ import io.weft.core.cluster.ClusterSettings;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.host.Setting;
 import io.weft.core.host.Settings;
-import io.weft.core.relay.RelaySettings;
 import io.weft.core.segment.StoreSettings;
 import io.weft.core.shard.ShardSettings;
 import io.weft.core.view.Member;
@@ -32,7 +31,6 @@ public record SharedSetting(Setting<? extends Number> setting, Predicate<Member>
             of(ShardSettings.NAME_EXPIRY, Role.SEQUENCER),
             of(ShardSettings.MAX_PUBLISHERS, Role.SEQUENCER),
             of(ShardSettings.MAX_NAMES, Role.SEQUENCER),
-            
             new SharedSetting(KafkaSettings.PARTITIONS, SharedSetting::servesKafka),
             new SharedSetting(KafkaSettings.GROUP_EXPIRY, SharedSetting::servesKafka),
             new SharedSetting(KafkaSettings.TIMESTAMP_LEAD, SharedSetting::servesKafka));

@@ -23,11 +23,12 @@ public final class FeedMessages {
      * Asks any node, through {@code FRONT}, where to read.
      *
      * @param reader of use only to nodes of release 0.3
- * @param rack the reader's, or empty
- * @param node the address of the node that the reader runs in, whose rack then counts, or empty
+     * @param rack the reader's, or empty
+     * @param node the address of the node that the reader runs in, whose rack then counts, or empty
      */
     @Tag(0x18B3A8BA)
-    public record PlanSelectedRead(int reader, @Added String rack, @Added String node) implements Request<ReadPlan> {}
+    public record PlanSelectedRead(
+            int reader, @Added String rack, @Added String node) implements Request<ReadPlan> {}
 
     /**
      * Where one reader should read. It is advice for the sake of caches: any feed server serves any range.
@@ -35,12 +36,17 @@ public final class FeedMessages {
      * @param mayFetch whether the reader has the right to fetch whole batches from the brokers itself
      * @param relayed whether the ring is made of relays, which even a reader with no filter should then use
      * @param stripePositions how many positions a client of release 0.3 pulls from one server
- * @param ring the servers at which to subscribe
+     * @param ring the servers at which to subscribe
      * @param spares the servers to turn to when none in the ring answers
- * @param zone the brokers and relays of the reader's zone, or none
+     * @param zone the brokers and relays of the reader's zone, or none
      */
     public record ReadPlan(
-            boolean mayFetch, boolean relayed, int stripePositions, List<String> ring, List<String> spares, @Added List<String> zone) {}
+            boolean mayFetch,
+            boolean relayed,
+            int stripePositions,
+            List<String> ring,
+            List<String> spares,
+            @Added List<String> zone) {}
 
     /**
      * Asks for the chunks that cover the positions from {@code from} up to {@code to}, which may lie in the future. The
@@ -53,7 +59,7 @@ public final class FeedMessages {
 
     /**
      * Opens a pull for which the server reads only what its filter passes. A bare {@link OpenPull} comes from release 0.3, and is
- * served from the cache of the whole log, as is one with no filter.
+     * served from the cache of the whole log, as is one with no filter.
      */
     @Tag(0x4C1B7E52)
     public record Subscribe(OpenPull pull) {}
@@ -74,18 +80,25 @@ public final class FeedMessages {
      * @param reader names the reader within its session
      * @param maySubscribe whether it would, if it has the choice
      * @param server where it would subscribe
- * @param rack as in {@link PlanSelectedRead}
+     * @param rack as in {@link PlanSelectedRead}
      */
     @Tag(0x91D0A6C3)
     public record Interest(
-            int reader, Filter filter, boolean maySubscribe, String server, long bytesPerS, long batchesPerS, @Added String rack)
+            int reader,
+            Filter filter,
+            boolean maySubscribe,
+            String server,
+            long bytesPerS,
+            long batchesPerS,
+            @Added String rack)
             implements Request<Advice> {}
 
     /**
- * @param shared always false, since it would send a filtered reader of release 0.3 to the cache of the whole log
- * @param server where to subscribe, or empty for the first in rank
- */
-public record Advice(boolean shared, boolean subscribe, @Added String server) {}
+     * @param shared always false, since it would send a filtered reader of release 0.3 to the cache of the whole log
+     * @param server where to subscribe, or empty for the first in rank
+     */
+    public record Advice(
+            boolean shared, boolean subscribe, @Added String server) {}
 
     @Tag(0x2E87F4B9)
     public record DropInterest(int reader) {}

@@ -54,11 +54,13 @@ public record Filter(
     }
 
     /** Readers with the same one meet at the same feed server: those of a topic, or else those of the same slots. */
-public int rankingKey() {
-return topics.isEmpty() ? slots.stream().findFirst().orElse(0) : firstTopic().hashCode();
-}
+    public int rankingKey() {
+        return topics.isEmpty()
+                ? slots.stream().findFirst().orElse(0)
+                : firstTopic().hashCode();
+    }
 
-/** It is empty if no topic is named. */
+    /** It is empty if no topic is named. */
     public String firstTopic() {
         return topics.isEmpty() ? "" : topics.get(0);
     }

@@ -10,7 +10,8 @@ public final class Ranking {
     /** The best comes first. */
     public static List<String> of(long key, List<String> servers) {
         return servers.stream()
-                .sorted(Comparator.comparingLong((String server) -> mix(mix(key) + server.hashCode())).reversed())
+                .sorted(Comparator.comparingLong((String server) -> mix(mix(key) + server.hashCode()))
+                        .reversed())
                 .toList();
     }
 

@@ -1,6 +1,5 @@
 package io.weft.protocol.segment;
 
-import java.util.function.Predicate;
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.net.Endpoint;
@@ -15,10 +14,13 @@ import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +61,7 @@ public final class Fetcher {
     private final Map<Endpoint, Source> sources = new LinkedHashMap<>();
     private final HedgeBudget hedges;
     private Predicate<String> isNear = address -> true;
-private int nextId;
+    private int nextId;
     private long allOutstandingBytes;
     private long usualWaitNs;
     private long nextSweepNs;
@@ -124,11 +126,11 @@ private int nextId;
     }
 
     /** Takes other replicas only while the near ones are far slower. */
-public void prefer(Predicate<String> near) {
-isNear = near;
-}
+    public void prefer(Predicate<String> near) {
+        isNear = near;
+    }
 
-/** Passes over a node for a while, where there is a choice, because the caller has found it silent. */
+    /** Passes over a node for a while, where there is a choice, because the caller has found it silent. */
     public void shun(String address) {
         source(address).health.shun(loop.nowNs());
     }
@@ -289,15 +291,10 @@ isNear = near;
                 return;
             }
             long nowNs = loop.nowNs();
-            Source best = source(untried.get(0));
-            long bestCost = best.cost(nowNs) - UNCACHED_NS;
-            for (int i = 1; i < untried.size(); i++) {
-                Source other = source(untried.get(i));
-                if (other.cost(nowNs) < bestCost) {
-                    best = other;
-                    bestCost = other.cost(nowNs);
-                }
-            }
+            Source first = source(untried.get(0));
+            Source best = Collections.min(
+                    untried.stream().map(Fetcher.this::source).toList(),
+                    Comparator.comparingLong(each -> each.cost(nowNs) - (each == first ? UNCACHED_NS : 0)));
             untried.remove(best.endpoint.address());
             if (rounds > 0 && best.isAsked(this)) {
                 tryNext();
@@ -324,7 +321,8 @@ isNear = near;
 
         /** Bytes outstanding only break ties. */
         long cost(long nowNs) {
-            return outstandingBytes / 64 + (isNear.test(endpoint.address()) ? 0 : LEAST_PATIENCE_NS / 2)
+            return outstandingBytes / 64
+                    + (isNear.test(endpoint.address()) ? 0 : LEAST_PATIENCE_NS / 2)
                     + health.slownessNs(nowNs)
                     + (wasLate || probing || health.isShunned(nowNs) ? SHUNNED_COST : 0);
         }

@@ -98,7 +98,6 @@ public final class Simulation {
                 .set("voter.replace.after", oneOf(random, "2s", "60s"))
                 .set("index.cache.bytes", oneOf(random, "2KiB", "1MiB"))
                 .set("index.sample.messages", List.of("1", "200", "16384").get(Math.floorMod(seed, 3)))
-                
                 .set("relay.cache.bytes", oneOf(random, "64KiB", "4MiB"));
     }
 

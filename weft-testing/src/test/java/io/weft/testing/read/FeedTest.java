@@ -1,7 +1,5 @@
 package io.weft.testing.read;
 
-import io.weft.testing.sim.SimNetwork.Verdict;
-import io.weft.protocol.net.FrameType;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,14 +10,15 @@ import io.weft.protocol.batch.Routing;
 import io.weft.protocol.feed.Chunks;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.net.Connection;
+import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.wire.Failure;
 import io.weft.testing.sim.SimMachine;
+import io.weft.testing.sim.SimNetwork.Verdict;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,9 +53,9 @@ class FeedTest {
     }
 
     @Test
-    void aFilteredReplayPassesTheLogFaster() {
+    void aFilteredReplayTakesRoundTripsOnlyForWhatItWants() {
         assertThat(replayNs(reader -> reader.keyShare(0, 8).useRelays(true)))
-                .isLessThan(replayNs(reader -> reader) / 2);
+                .isLessThan(Duration.ofMillis(12 * 40).toNanos());
     }
 
     @Test
@@ -66,7 +65,6 @@ class FeedTest {
         scene.cluster.world().network().slow(scene.cluster.clientMachine("app"), Duration.ofMillis(60));
         App app = scene.app("app", reader -> reader.topics("topic-7").useRelays(true));
 
-        
         scene.publish(40_000);
         long behind = scene.end() - app.reader.position();
 
@@ -93,23 +91,17 @@ class FeedTest {
                         .isBetween(3 * logBytes, 25 * logBytes));
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void relaysDoNotCopyStripesThatPassQuicklyOrAreMostlyUnwanted(boolean filtered) {
+    @Test
+    void relaysTakeInOnlyWhatTheirReadersWant() {
         Scene scene = new Scene(4, 6).start();
-        UnaryOperator<ReaderBuilder> settings =
-                reader -> filtered ? reader.topics("topic-7").useRelays(true) : reader;
-        List<App> apps = IntStream.range(0, filtered ? 6 : 0)
-                .mapToObj(i -> scene.app("tail-" + i, settings))
-                .collect(Collectors.toList());
+        List<App> apps = IntStream.range(0, 6)
+                .mapToObj(i -> scene.app(
+                        "tail-" + i, reader -> reader.topics("topic-7").useRelays(true)))
+                .toList();
         scene.publish(40_000);
-        if (!filtered) {
-            apps.add(scene.app("replay", settings));
-        }
-
         apps.forEach(scene::awaitEnd);
 
-        assertThat(scene.cluster.metric("weft.relay.pulled.bytes")).isLessThan(scene.bytesFromBrokers() * 1.2);
+        assertThat(scene.cluster.metric("weft.relay.pulled.bytes")).isPositive().isLessThan(scene.end() * 140 * 0.03);
     }
 
     @ParameterizedTest
@@ -158,14 +150,12 @@ class FeedTest {
 
     @Test
     void bytesThatLeaveBrokersStayLevelFromFiveGroupsToThreeHundred() {
-        assertThat((double) bytesFromBrokers(300, 3) / bytesFromBrokers(5, 3))
-                .isBetween(0.95, 1.05);
+        assertThat((double) bytesFromBrokers(300, 3) / bytesFromBrokers(5, 3)).isBetween(0.95, 1.05);
     }
 
     @Test
     void relaysPullFromEachOther() {
-        assertThat((double) bytesFromBrokers(40, 12) / bytesFromBrokers(5, 2))
-                .isBetween(0.95, 1.05);
+        assertThat((double) bytesFromBrokers(40, 12) / bytesFromBrokers(5, 2)).isBetween(0.95, 1.05);
     }
 
     @ParameterizedTest
@@ -176,7 +166,7 @@ class FeedTest {
         App some = scene.app("some", reader -> reader.keyShare(0, 2).useRelays(true));
         scene.startLoad(Duration.ofMillis(5));
         scene.run(1_000);
-        SimMachine relay = serverOf(scene, all);
+        SimMachine relay = senderOf(scene, FrameType.CHUNK, all.machine);
         assertThat(relay.traffic().bytesSent(Service.FEED)).isGreaterThan(10_000);
         switch (fault) {
             case "kill" -> relay.kill();
@@ -205,11 +195,10 @@ class FeedTest {
         App early = scene.app("early", reader -> reader.keyShare(0, 2).useRelays(true));
         scene.startLoad(Duration.ofMillis(2));
         scene.run(1_000);
-        List<SimMachine> nodes = scene.cluster.machines();
-int above = nodes.indexOf(serverOf(scene, early)) / Tree.FANOUT;
-SimMachine parent = scene.cluster.machine(above);
-List<SimMachine> children = nodes.subList(above * Tree.FANOUT, (above + 1) * Tree.FANOUT);
-assertThat(parent.traffic().bytesSent(Service.INDEX)).isPositive();
+        List<SimMachine> children = List.of(senderOf(scene, FrameType.CHUNK, early.machine));
+        SimMachine parent = senderOf(scene, FrameType.EPOCHS, children.get(0));
+        assertThat(parent).isNotIn(children);
+        assertThat(parent.traffic().bytesSent(Service.INDEX)).isPositive();
         switch (fault) {
             case "kill" -> parent.kill();
             case "pause" -> parent.pause();
@@ -325,17 +314,17 @@ assertThat(parent.traffic().bytesSent(Service.INDEX)).isPositive();
         scene.assertRead(limited, 0, sent -> sent.topic().equals("topic-7"));
     }
 
-    private static SimMachine serverOf(Scene scene, App app) {
-SimMachine[] server = {null};
-scene.cluster.world().network().intercept(frame -> {
-server[0] = frame.type() == FrameType.CHUNK && frame.to() == app.machine ? frame.from() : server[0];
-return Verdict.DELIVER;
-});
-scene.run(100);
-return server[0];
-}
+    private static SimMachine senderOf(Scene scene, FrameType type, SimMachine to) {
+        SimMachine[] server = {null};
+        scene.cluster.world().network().intercept(frame -> {
+            server[0] = frame.type() == type && frame.to() == to ? frame.from() : server[0];
+            return Verdict.DELIVER;
+        });
+        scene.run(100);
+        return server[0];
+    }
 
-/** Simulated time for 40,000 messages over a slow link, with a buffer that holds about a thousand. */
+    /** Simulated time for 40,000 messages over a slow link, with a buffer that holds about a thousand. */
     private static long replayNs(UnaryOperator<ReaderBuilder> filter) {
         Scene scene = new Scene(9, 2).start();
         scene.publish(40_000);

@@ -32,10 +32,7 @@ class ManyRelaysTest {
 
     @Test
     void filteredReadersThatStartBehindCatchUpAtLittleCostToThemselvesTheTreeAndTheRoot() {
-        scene.cluster
-                
-                .set("segment.bytes", "1MiB")
-                .set("relay.threads", "1");
+        scene.cluster.set("segment.bytes", "1MiB").set("relay.threads", "1");
         scene.cluster.set("index.cache.bytes", "256KiB");
         scene.start();
         scene.cluster.world().network().setDelay(Duration.ofMillis(1));

@@ -43,7 +43,7 @@ final class Scene {
     private final SplittableRandom random;
     private final List<Publisher> publishers = new ArrayList<>();
     private final Map<String, Weft> clients = new HashMap<>();
-private String rack = "";
+    private String rack = "";
     private IntFunction<String> topics;
     private int batches;
     private int valueBytes = 100;
@@ -76,12 +76,12 @@ private String rack = "";
     }
 
     /** That of the clients which are opened from now on. */
-Scene rack(String name) {
-rack = name;
-return this;
-}
+    Scene rack(String name) {
+        rack = name;
+        return this;
+    }
 
-Scene valueBytes(int bytes) {
+    Scene valueBytes(int bytes) {
         valueBytes = bytes;
         return this;
     }
@@ -141,7 +141,8 @@ Scene valueBytes(int bytes) {
                 name,
                 unused -> Weft.on(
                         List.<Loop>of(machine.newLoop(), machine.newLoop(), machine.newLoop()),
-                        cluster.machines().stream().map(SimMachine::address).toList(), rack));
+                        cluster.machines().stream().map(SimMachine::address).toList(),
+                        rack));
         return new App(
                 cluster.world(),
                 machine,
