@@ -32,7 +32,7 @@ import java.util.function.Function;
 public final class Log {
 
     private final Weft weft;
-    private final ReadLoop home;
+    final ReadLoop home;
 
     Log(Weft weft, ReadLoop home) {
         this.weft = weft;

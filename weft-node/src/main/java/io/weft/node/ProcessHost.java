@@ -1,5 +1,7 @@
 package io.weft.node;
 
+import io.weft.core.host.FileStore;
+import io.weft.core.segment.StoreSettings;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
@@ -40,6 +42,7 @@ public final class ProcessHost implements Host, AutoCloseable {
     private final MemoryBudget memory;
     private final ConnectionLimit clients;
     private final Transport transport;
+    private final @Nullable S3Bucket bucket;
     private volatile @Nullable Listener listener;
 
     /** Takes the folders. Nothing can be served before {@link #listen}. */
@@ -50,6 +53,8 @@ public final class ProcessHost implements Host, AutoCloseable {
         Settings settings = sizes.fittedSettings();
         configuration = new Configuration(settings, given.folder());
         memory = sizes.budget();
+        String url = settings.get(StoreSettings.ARCHIVE_URL);
+        bucket = url.isEmpty() ? null : new S3Bucket(url, settings.get(StoreSettings.ARCHIVE_ENDPOINT));
         clients = new ConnectionLimit(
                 settings.get(ProcessSettings.MAX_CONNECTIONS), memory.share(MemoryUse.CONNECTIONS), given.isSecure());
         transport = new Transport(configuration.credentials(), this::onEscape);
@@ -119,6 +124,11 @@ public final class ProcessHost implements Host, AutoCloseable {
     }
 
     @Override
+    public @Nullable FileStore objectStore(Loop loop) {
+        return bucket == null ? null : bucket.on(loop);
+    }
+
+    @Override
     public Disk rootDisk() {
         return folders.root();
     }
@@ -163,6 +173,9 @@ public final class ProcessHost implements Host, AutoCloseable {
     @Override
     public void close() throws IOException {
         transport.close();
+        if (bucket != null) {
+            bucket.close();
+        }
         folders.close();
     }
 

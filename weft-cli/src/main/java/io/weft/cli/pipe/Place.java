@@ -1,5 +1,7 @@
 package io.weft.cli.pipe;
 
+import io.weft.client.GroupInfo;
+import java.util.List;
 import io.weft.cli.common.UsageException;
 import io.weft.client.Log;
 import io.weft.client.ReaderBuilder;
@@ -58,10 +60,11 @@ public final class Place {
 
     /** Makes a group resume here, and returns the position. */
     public long reset(Weft weft, String group) {
-        long found = find(weft.log());
         if (isForKept) {
-            return weft.groups().resetToKept(group, found);
+            List<String> topics = weft.groups().describeAsync(group).thenApply(GroupInfo::topics).exceptionally(isNew -> List.of()).join();
+            return weft.groups().resetToKept(group, time.equals(Instant.MIN) ? 0 : weft.log().positionAt(time, topics));
         }
+        long found = find(weft.log());
         weft.groups().reset(group, found);
         return found;
     }

@@ -29,7 +29,7 @@ public final class ArchiveSource implements ChunkSource {
     private final int affinity;
     private final Listener listener;
     private final Runnable onEnd;
-    private final ChunkDecoder decoder = new ChunkDecoder();
+    
     private Consumer<List<Offset>> onPassed = marks -> {};
     private Wanted wanted;
     private long position;
@@ -52,6 +52,11 @@ public final class ArchiveSource implements ChunkSource {
         this.listener = listener;
         this.onEnd = onEnd;
         readOn();
+    }
+
+    /** Checks the answer to a read from a position, or throws {@link MalformedException}. */
+    public static Chunk decode(long from, Archived answer) {
+        return new ChunkDecoder().decode(new Chunks.Header(0, from, answer.end(), answer.items()), answer.bytes());
     }
 
     /** Hears when the server has added to the reader's marks. */
@@ -109,7 +114,7 @@ public final class ArchiveSource implements ChunkSource {
         }
         Chunk chunk;
         try {
-            chunk = decoder.decode(new Chunks.Header(0, position, answer.end(), answer.items()), answer.bytes());
+            chunk = decode(position, answer);
         } catch (MalformedException e) {
             fail(new Failure(
                     Failure.Code.UNAVAILABLE, "the archive's answer was damaged on its way: " + e.getMessage()));

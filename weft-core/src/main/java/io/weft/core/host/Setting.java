@@ -15,6 +15,7 @@ public record Setting<T>(String key, String defaultText, String description, Fun
     /** What the word {@code unlimited} stands for in a size or a duration. */
     public static final long UNLIMITED = Long.MAX_VALUE;
 
+    private static final int LONGEST_URL = 512;
     private static final Pattern AMOUNT = Pattern.compile("(\\d+(?:\\.\\d+)?)\\s*([a-z]*)");
     private static final Map<String, Long> BYTES = Map.ofEntries(
             Map.entry("", 1L),
@@ -37,6 +38,14 @@ public record Setting<T>(String key, String defaultText, String description, Fun
 
     public static Setting<String> text(String key, String defaultText, String description) {
         return new Setting<>(key, defaultText, description, text -> text);
+    }
+
+    /** An address of some pattern, or empty. It is read without a last slash. */
+    public static Setting<String> url(String key, String pattern, String expected, String description) {
+        return new Setting<>(key, "", description, text -> {
+            expect(text.isEmpty() || (text.length() <= LONGEST_URL && text.matches(pattern + "/?")), expected);
+            return text.replaceFirst("/$", "");
+        });
     }
 
     public static Setting<Boolean> flag(String key, boolean defaultValue, String description) {

@@ -1,5 +1,6 @@
 package io.weft.kafka.fetch;
 
+import io.weft.protocol.topic.Topic;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -36,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * One fetch. It asks the index what its partitions hold, and reads those records, counting their offsets. If they are too few it
  * waits for more. Those lie beyond what the index has said, and the topic may have changed in between, so it asks again before it answers.
  */
-final class Fetch {
+final class Fetch implements ArchiveWalk.Owner<Gathering> {
     static final int MAX_FETCH_BYTES = 16 << 20;
     private static final int MAX_WAIT_MS = 30_000;
 
@@ -50,6 +51,8 @@ final class Fetch {
 
     /** After so many positions without a record, asking the index for the next one is quicker than reading on. */
     private static final int LONG_GAP = 1 << 14;
+
+    
 
     private final Fetcher.Context context;
     private final Principal principal;
@@ -65,6 +68,7 @@ final class Fetch {
     private final Map<Gathering, Extent> later = new HashMap<>();
 
     private @Nullable Walk walk;
+    private Set<Gathering> inFiles = Set.of();
     private boolean hasErrors;
     private boolean isCutShort;
 
@@ -106,7 +110,7 @@ final class Fetch {
     }
 
     CompletableFuture<Void> run() {
-        return locate().thenCompose(located -> readKnown())
+        return locate(false).thenCompose(located -> readArchived()).thenCompose(read -> readKnown())
                 .thenCompose(read -> awaitNew())
                 .thenCompose(waited -> awaitRoom())
                 .thenRun(this::finish)
@@ -132,22 +136,40 @@ final class Fetch {
         context.unsent().giveBack(room.takenBytes);
     }
 
-    private CompletableFuture<Void> locate() {
+    @Override
+    public int roomBytes(Gathering partition) {
+        return isCutShort || room.starved || (hasSome() && room.isFull(0)) ? 0 : Math.max(1, Math.min(partition.maxBytes, room.maxBytes));
+    }
+
+    @Override
+    public boolean hasSome() {
+        return room.takenBytes > 0;
+    }
+
+    @Override
+    public void onFailed(Gathering partition, Errors error) {
+        refuse(partition.response, error);
+    }
+
+    /** At first it does not wait for starts that only the archive knows, so that the tail is served without that. */
+    private CompletableFuture<Void> locate(boolean needsStarts) {
         List<Query> queries = admitted.stream()
                 .map(wanted -> bookmark(wanted) != null
-                        ? Query.of(wanted.name())
+                        ? new Query(wanted.name(), null, needsStarts)
                         : new Query(
                                 wanted.name(),
                                 Lookup.atOffset(
                                         wanted.name().partition(),
-                                        wanted.request().fetchOffset())))
+                                        wanted.request().fetchOffset()), needsStarts))
                 .toList();
         return context.extents().find(principal, queries).thenCompose(extents -> {
             for (int i = 0; i < extents.size(); i++) {
                 Bookmark mark = bookmark(admitted.get(i));
                 if (mark != null && !mark.scheme().equals(extents.get(i).scheme())) {
                     bookmarks.replace(Map.of());
-                    return locate();
+                    return locate(needsStarts);
+                } else if (!needsStarts && needsStart(admitted.get(i), extents.get(i))) {
+                    return locate(true);
                 }
             }
             for (int i = 0; i < extents.size() && !isCutShort; i++) {
@@ -155,6 +177,18 @@ final class Fetch {
             }
             return completedFuture(null);
         });
+    }
+
+    /** Whether its offset may have been trimmed, for all that the extent says. */
+    private boolean needsStart(Wanted wanted, Extent extent) {
+        Topic topic = extent.topic();
+        if (topic == null || extent.earliest() != Extent.UNKNOWN) {
+            return false;
+        }
+        Bookmark mark = bookmark(wanted);
+        return mark == null
+                ? wanted.request().fetchOffset() < extent.found().offsetAfterLast()
+                : mark.position() < Math.max(extent.logStart(), topic.floor(wanted.name().partition()));
     }
 
     private @Nullable Bookmark bookmark(Wanted wanted) {
@@ -175,6 +209,27 @@ final class Fetch {
             Place from = extent.from(offset);
             partitions.add(new Gathering(principal, wanted, extent, from.position(), from.offset(), room));
         }
+    }
+
+    private CompletableFuture<Void> readArchived() {
+        List<Gathering> archived = partitions.stream().filter(this::mayBeInFiles).toList();
+        return new ArchiveWalk<>(context, principal, this).start(archived).thenAccept(left -> {
+            inFiles = left;
+            for (Gathering partition : archived) {
+                if (inFiles.contains(partition) && (hasSome() || hasErrors || partition.isBelowLog())) {
+                    partition.stop();
+                } else if (isCaughtUp(partition) && partition.nextOffset() < partition.extent.latest()) {
+                    partition.passGap(partition.extent.latest());
+                }
+            }
+        });
+    }
+
+    /** A consumer that has left a compacted topic's files stays in the log for as long as that has its records. */
+    private boolean mayBeInFiles(Gathering partition) {
+        Bookmark mark = bookmarks.at(partition.name, partition.nextOffset(), room.leaderEpoch);
+        Topic topic = partition.extent.topic();
+        return partition.isBelowLog() || (topic != null && topic.settings().compact() && !partition.isDone() && (mark == null || mark.isInFiles()));
     }
 
     private CompletableFuture<Void> readKnown() {
@@ -219,7 +274,7 @@ final class Fetch {
                         principal,
                         end,
                         beyond.stream()
-                                .map(partition -> Query.of(partition.name))
+                                .map(partition -> Query.ofEnd(partition.name))
                                 .toList())
                 .thenAccept(extents ->
                         IntStream.range(0, beyond.size()).forEach(i -> later.put(beyond.get(i), extents.get(i))));
@@ -265,7 +320,7 @@ final class Fetch {
                                 position,
                                 partition.counted(),
                                 room.leaderEpoch,
-                                extent.scheme()));
+                                extent.scheme(), inFiles.contains(partition)));
             }
         }
         bookmarks.replace(isCutShort ? Map.of() : marks);

@@ -43,7 +43,7 @@ final class Gathering extends Partition {
 
     final PartitionData response;
 
-    private final int maxBytes;
+    final int maxBytes;
     private final Room room;
     private ByteBuf out = Unpooled.EMPTY_BUFFER;
     /** The open batch, if it has been written whole and its rows are being counted. */
@@ -173,6 +173,16 @@ final class Gathering extends Partition {
         return goesWhole && (batch.codec() != CompressionType.ZSTD || room.takesZstd) ? batch : null;
     }
 
+    /** Compaction has dropped the last records. As in Kafka, a batch with none takes the consumer past their offsets. */
+    void passGap(long endOffset) {
+        int before = out.writerIndex();
+        beginBatch(endOffset - 1, RecordBatch.NO_TIMESTAMP);
+        nextOffset = endOffset;
+        writeBatchHeader();
+        room.takenBytes += out.writerIndex() - before;
+        room.budget.take(out.writerIndex() - before);
+    }
+
     /** One past the last record taken, or the offset that was asked for. */
     long nextOffset() {
         return nextOffset;
@@ -239,9 +249,12 @@ final class Gathering extends Partition {
     }
 
     private void endBatch() {
-        if (batchRecords == 0) {
-            return;
+        if (batchRecords > 0) {
+            writeBatchHeader();
         }
+    }
+
+    private void writeBatchHeader() {
         int bytes = out.writerIndex() - batchIndex;
         DefaultRecordBatch.writeHeader(
                 out.nioBuffer(batchIndex, bytes).slice(),

@@ -44,7 +44,7 @@ abstract class Partition {
         return extent.topic() == null;
     }
 
-    /** Whether it has refused the record at its cursor. */
+    /** Whether it takes no more, as after it has refused the record at its cursor. */
     final boolean isStopped() {
         return stopped;
     }
@@ -67,6 +67,30 @@ abstract class Partition {
         }
         stopped = row < end;
         cursor = stopped ? block.position(row) : Math.min(until, block.to());
+    }
+
+    /** Takes what it can of a block that has only its own records, at these offsets. */
+    final void pass(Block block, long[] offsets) {
+        int row = 0;
+        for (; row < block.count() && take(block, row, offsets[row]); row++) {
+            moveTo(block.position(row) + 1, offsets[row] + 1);
+        }
+        stopped = row < block.count();
+    }
+
+    /** Whether only its topic's own files can have its next record. */
+    final boolean isBelowLog() {
+        return !isWholeLog() && !isDone() && cursor < extent.logStart();
+    }
+
+    /** Goes on from a position where the count is known. */
+    final void moveTo(long position, long count) {
+        cursor = position;
+        counted = count;
+    }
+
+    final void stop() {
+        stopped = true;
     }
 
     private boolean count(Block block, int row) {

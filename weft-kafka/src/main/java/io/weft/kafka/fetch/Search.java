@@ -1,5 +1,6 @@
 package io.weft.kafka.fetch;
 
+import io.weft.protocol.topic.Topic;
 import io.weft.kafka.offset.Extent;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.topicindex.Lookup;
@@ -63,6 +64,7 @@ abstract class Search {
     /** Finds the first record whose own timestamp has reached a time. */
     static final class ByTime extends Search {
         final long timeMs;
+        final boolean outlivesLog;
 
         /** Every record below this position is earlier. */
         long position;
@@ -78,6 +80,8 @@ abstract class Search {
                 long timeMs) {
             super(principal, name, extent, answer, searched);
             this.timeMs = timeMs;
+            Topic topic = extent.topic();
+            this.outlivesLog = topic != null && topic.settings().outlivesLog();
             this.position = searched.from(key, timeMs);
         }
 
@@ -110,7 +114,7 @@ abstract class Search {
         }
     }
 
-    /** Finds the first record with the highest timestamp. The index knows that time, unless a trimmed record was as late. */
+    /** Finds the first record with the highest timestamp. The index knows that time, unless a trimmed or compacted record was as late. */
     static final class LatestTime extends Search {
         private final long highestMs;
         private final boolean isKept;
@@ -125,7 +129,8 @@ abstract class Search {
                 Searched searched) {
             super(principal, name, extent, answer, searched);
             this.highestMs = extent.end().latestMs();
-            this.isKept = highestMs > extent.start().latestMs();
+            Topic topic = extent.topic();
+            this.isKept = highestMs > extent.start().latestMs() && (topic == null || !topic.settings().compact());
             this.end = extent.end().lastEnd();
         }
 

@@ -1,5 +1,6 @@
 package io.weft.kafka.fetch;
 
+import org.apache.kafka.common.protocol.Errors;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -18,7 +19,7 @@ import java.util.stream.IntStream;
  * <p>The request waits for them. One that takes too long gets no answer, since clients misread or give up on every error that
  * it could have. Its connection is closed, and it goes on from where it was when it is sent again.
  */
-final class Searches {
+final class Searches implements ArchiveWalk.Owner<Partition> {
     /** Below the 30 s that most clients wait for an answer. */
     private static final long PATIENCE_NS = 25_000_000_000L;
 
@@ -28,7 +29,7 @@ final class Searches {
     private final Fetcher.Context context;
     private final Principal principal;
     private final List<Search> searches;
-    private final long deadlineNs;
+    private long deadlineNs;
 
     Searches(Fetcher.Context context, Principal principal, List<Search> searches) {
         this.context = context;
@@ -41,7 +42,7 @@ final class Searches {
     CompletableFuture<Void> run() {
         List<ByTime> byTime = searches.stream()
                 .filter(ByTime.class::isInstance)
-                .map(ByTime.class::cast)
+                .map(ByTime.class::cast).filter(search -> !search.outlivesLog)
                 .toList();
         long leadNs = context.shared().get().timestampLeadNs();
         if (byTime.isEmpty() || leadNs == Long.MAX_VALUE) {
@@ -54,6 +55,16 @@ final class Searches {
                     byTime.forEach(search -> search.position = Math.max(search.position, position));
                     return round();
                 });
+    }
+
+    @Override
+    public int roomBytes(Partition round) {
+        return Integer.MAX_VALUE;
+    }
+
+    @Override
+    public void onFailed(Partition round, Errors error) {
+        deadlineNs = context.loop().nowNs();
     }
 
     private CompletableFuture<Void> round() {
@@ -71,7 +82,9 @@ final class Searches {
             List<Partition> rounds = IntStream.range(0, open.size())
                     .mapToObj(i -> open.get(i).beginRound(extents.get(i)))
                     .toList();
-            return new Walk(context, rounds, () -> false).start(ROUND_MS).thenCompose(walked -> {
+            return new ArchiveWalk<>(context, principal, this)
+                    .start(rounds.stream().filter(Partition::isBelowLog).toList())
+                    .thenCompose(inFiles -> new Walk(context, rounds.stream().filter(each -> !inFiles.contains(each)).toList(), () -> false).start(ROUND_MS)).thenCompose(walked -> {
                 IntStream.range(0, open.size()).forEach(i -> open.get(i).onRoundEnded(rounds.get(i)));
                 return round();
             });

@@ -171,7 +171,7 @@ public final class Offsets {
                         && topic.base() > 0
                         && commit.committedOffset() > 0
                         && topics.check(caller.principal(), Right.READ, topic.name(), index) == Errors.NONE) {
-                    queries.add(Query.of(new TopicPartition(topic.name(), index)));
+                    queries.add(Query.ofEnd(new TopicPartition(topic.name(), index)));
                     commits.add(commit);
                 }
             }

@@ -41,9 +41,9 @@ public record Extent(@Nullable Topic topic, Numbering numbering, long logStart, 
         return new Place(position, position, 0, 0, afterLast == UNKNOWN ? position : afterLast, afterLast, latestMs);
     }
 
-    /** One past the last record that it has lost. */
+    /** One past the last record that it has lost, or {@link #UNKNOWN} if the query did not need that. */
     public long earliest() {
-        return start.offsetAfterLast();
+        return start.position() == Place.BOUND ? UNKNOWN : start.offsetAfterLast();
     }
 
     /** One past its last record, or {@link #UNKNOWN}. */

@@ -47,10 +47,18 @@ public final class Extents {
     /** Whether the index has ever answered. From then on it always does. */
     private boolean isCounted;
 
-    /** Asks for a partition's extent, and for one more place in it. Of the whole log, only a time is looked up. */
-    public record Query(TopicPartition partition, @Nullable Lookup lookup) {
-        public static Query of(TopicPartition partition) {
-            return new Query(partition, null);
+    /**
+     * Asks for a partition's extent, and for one more place in it. Of the whole log, only a time is looked up.
+     *
+     * @param needsStart otherwise it does not wait for a start that only the archive knows
+     */
+    public record Query(TopicPartition partition, @Nullable Lookup lookup, boolean needsStart) {
+        public Query(TopicPartition partition, @Nullable Lookup lookup) {
+            this(partition, lookup, true);
+        }
+
+        public static Query ofEnd(TopicPartition partition) {
+            return new Query(partition, null, false);
         }
 
         private boolean isOfWholeLog() {
@@ -58,7 +66,7 @@ public final class Extents {
         }
 
         private Stream<Lookup> lookups() {
-            Lookup start = Lookup.start(partition.partition());
+            Lookup start = needsStart ? Lookup.start(partition.partition()) : Lookup.startIfKnown(partition.partition());
             Lookup end = Lookup.end(partition.partition());
             return lookup == null ? Stream.of(start, end) : Stream.of(start, end, lookup);
         }

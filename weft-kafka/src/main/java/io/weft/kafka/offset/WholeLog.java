@@ -51,7 +51,7 @@ final class WholeLog {
                 List<Topic> seen = topics.all().stream()
                         .filter(topic -> principal.may(Right.READ, topic.name()))
                         .toList();
-                return log.placesAsync(bounds.end(), questions(seen, timeMs))
+                return log.placesAsync(bounds.end(), questions(seen, timeMs, bounds.start()))
                         .thenApply(answers -> answers.isPresent()
                                 ? joined(seen, answers.get(), bounds, seesAll)
                                 : uncounted(seen, bounds, seesAll));
@@ -59,9 +59,9 @@ final class WholeLog {
         });
     }
 
-    private static List<Question> questions(List<Topic> seen, OptionalLong timeMs) {
-        Lookup start = Lookup.atPosition(Lookup.WHOLE_TOPIC, 0);
-        Lookup found = timeMs.isEmpty() ? start : Lookup.atTime(Lookup.WHOLE_TOPIC, timeMs.getAsLong(), 0);
+    private static List<Question> questions(List<Topic> seen, OptionalLong timeMs, long logStart) {
+        Lookup start = Lookup.atPosition(Lookup.WHOLE_TOPIC, logStart);
+        Lookup found = timeMs.isEmpty() ? start : Lookup.atTime(Lookup.WHOLE_TOPIC, timeMs.getAsLong(), logStart);
         List<Lookup> lookups = List.of(start, Lookup.end(Lookup.WHOLE_TOPIC), found);
         return seen.stream().map(topic -> new Question(topic.name(), lookups)).toList();
     }

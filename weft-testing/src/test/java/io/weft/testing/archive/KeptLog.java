@@ -67,7 +67,7 @@ public final class KeptLog {
     }
 
     /** Sends a message with a random value of about this size, or with 0 a tombstone. */
-    void send(String topic, String key, int bytes) {
+    public void send(String topic, String key, int bytes) {
         byte[] noise = new byte[bytes * 3 / 4];
         world.random().nextBytes(noise);
         String value = Base64.getEncoder().encodeToString(noise);
@@ -143,7 +143,7 @@ public final class KeptLog {
                 .toList();
     }
 
-    static List<Sent> live(List<Sent> messages) {
+    public static List<Sent> live(List<Sent> messages) {
         return compacted(messages).stream()
                 .filter(message -> !message.value.isEmpty())
                 .toList();
@@ -153,7 +153,7 @@ public final class KeptLog {
         return requireNonNull(cluster.status().archive());
     }
 
-    Status.Archive awaitArchive(String what, Predicate<Status.Archive> condition) {
+    public Status.Archive awaitArchive(String what, Predicate<Status.Archive> condition) {
         return requireNonNull(
                 cluster.awaitStatus(what, report -> report.archive() != null && condition.test(report.archive()))
                         .archive());

@@ -1,5 +1,6 @@
 package io.weft.testing.kafka;
 
+import org.apache.kafka.common.record.internal.RecordBatch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -71,11 +72,7 @@ final class SimFetching {
 
     /** One partition's part of a fetch's response. */
     record Fetched(
-            TopicPartition partition, long from, Errors error, long earliest, long watermark, List<Seen> records) {
-        long next() {
-            return records.isEmpty() ? from : records.get(records.size() - 1).offset + 1;
-        }
-    }
+            TopicPartition partition, long from, Errors error, long earliest, long watermark, List<Seen> records, long next) {}
 
     SimFetching(SimCluster cluster, int id) {
         host = Objects.requireNonNull(cluster.machine(id).host());
@@ -229,11 +226,13 @@ final class SimFetching {
         }
     }
 
-    private static Fetched decode(TopicPartition partition, long from, PartitionData answer) {
+    private Fetched decode(TopicPartition partition, long from, PartitionData answer) {
         List<Seen> records = new ArrayList<>();
-        FetchResponse.recordsOrFail(answer)
-                .batches()
-                .forEach(batch -> assertThat(batch.countOrNull()).isPositive());
+        long next = from;
+        for (RecordBatch batch : FetchResponse.recordsOrFail(answer).batches()) {
+            assertThat(batch.countOrNull() > 0 || context.topics().topic(partition.topic()).settings().compact()).as("only compaction leaves empty batches").isTrue();
+            next = batch.nextOffset();
+        }
         FetchResponse.recordsOrFail(answer).records().forEach(record -> {
             long position = Stream.of(record.headers())
                     .filter(header -> header.key().equals("weft.position"))
@@ -248,6 +247,6 @@ final class SimFetching {
                 Errors.forCode(answer.errorCode()),
                 answer.logStartOffset(),
                 answer.highWatermark(),
-                records);
+                records, next);
     }
 }

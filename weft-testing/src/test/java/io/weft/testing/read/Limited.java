@@ -3,7 +3,7 @@ package io.weft.testing.read;
 import io.weft.protocol.net.Principal;
 
 /** A user who may read one topic, and use one group. */
-record Limited(String topic, String group) implements Principal {
+public record Limited(String topic, String group) implements Principal {
     @Override
     public long id() {
         return 1;

@@ -1,0 +1,155 @@
+package io.weft.kafka.fetch;
+
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.protocol.Errors;
+import io.weft.protocol.wire.Failure;
+import io.weft.client.KafkaArchive;
+import java.util.LinkedHashSet;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.stream.LongStream;
+import io.weft.protocol.net.Loop;
+import java.util.Map;
+import io.weft.protocol.topicindex.Place;
+import io.weft.protocol.net.Principal;
+import java.util.Set;
+import io.weft.client.WeftException;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import io.weft.kafka.offset.Extents.Query;
+import io.weft.kafka.offset.Extent;
+import io.weft.kafka.common.Futures;
+import io.weft.protocol.topicindex.Lookup;
+/**
+ * Moves partitions through their topics' own files, which have the records below the log's start, and the compacted ones. Compaction
+ * leaves gaps, so these records bring their offsets, where the log's are counted.
+ *
+ * <p>A partition gets one answer's records. If the files have none left for it, it gets its count from the index, and may {@link Walk} on.
+ *
+ * @param <P> the kind of partition
+ */
+final class ArchiveWalk<P extends Partition> {
+    private static final Logger LOG = LoggerFactory.getLogger(ArchiveWalk.class);
+    private static final Interests.Selection EVERYTHING = new Interests.Selection(0, 0, true, Map.of());
+    private static final int READS_AT_ONCE = 4;
+    private static final int LEAST_BYTES = 16 << 10;
+    private static final int MOST_BYTES = 1 << 20;
+
+    /** It ends at the first tick at which its owner has something. */
+    private static final long TICK_NS = 250_000_000;
+
+    private static final int MOST_TICKS = 20;
+
+    private final Fetcher.Context context;
+    private final Principal principal;
+    private final Owner<P> owner;
+    private final Set<P> inFiles = new LinkedHashSet<>();
+    private final ArrayDeque<P> waiting = new ArrayDeque<>();
+    private final CompletableFuture<Set<P>> ended = new CompletableFuture<>();
+    private int reads;
+
+    /** The request for which it reads. */
+    interface Owner<P> {
+        /** How much more the partition could take. */
+        int roomBytes(P partition);
+
+        default boolean hasSome() {
+            return false;
+        }
+
+        void onFailed(P partition, Errors error);
+    }
+
+    ArchiveWalk(Fetcher.Context context, Principal principal, Owner<P> owner) {
+        this.context = context;
+        this.principal = principal;
+        this.owner = owner;
+    }
+
+    /** Gives the partitions that have not left the files. */
+    CompletableFuture<Set<P>> start(List<P> partitions) {
+        if (partitions.isEmpty()) {
+            return completedFuture(inFiles);
+        }
+        inFiles.addAll(partitions);
+        waiting.addAll(partitions);
+        long endNs = context.loop().nowNs() + MOST_TICKS * TICK_NS;
+        Loop.Timer ticks = context.loop().every(TICK_NS, () -> {
+            if (owner.hasSome() || context.loop().nowNs() - endNs >= 0) {
+                ended.complete(inFiles);
+            }
+        });
+        readMore();
+        return ended.whenComplete((done, thrown) -> ticks.cancel());
+    }
+
+    private void readMore() {
+        while (!ended.isDone() && reads < READS_AT_ONCE && !waiting.isEmpty() && owner.roomBytes(waiting.element()) > 0) {
+            P partition = waiting.remove();
+            reads++;
+            read(partition, partition.cursor).whenComplete((done, thrown) -> {
+                if (thrown != null && !ended.isDone()) {
+                    fail(partition, Futures.cause(thrown));
+                }
+                reads--;
+                readMore();
+            });
+        }
+        if (reads == 0) {
+            ended.complete(inFiles);
+        }
+    }
+
+    /** The partition has no record from its cursor up to {@code from}. */
+    private CompletableFuture<Void> read(P partition, long from) {
+        int bytes = context.unsent().isHalfSpent() ? LEAST_BYTES : Math.max(LEAST_BYTES, Math.min(MOST_BYTES, owner.roomBytes(partition)));
+        Block block = new Block(from, EVERYTHING, context.loop().allocator().directBuffer(bytes), 1);
+        LongStream.Builder offsets = LongStream.builder();
+        boolean[] isFull = {false};
+        context.unsent().take(bytes);
+        // A block's positions are numbered from its first.
+        long to = Math.min(partition.until, from + Integer.MAX_VALUE / 2);
+        return new KafkaArchive(context.log(), partition.topic, partition.name.partition())
+                .read(from, to, bytes, (message, offset) -> {
+                    isFull[0] = isFull[0] || !block.add(message);
+                    offsets.add(offset);
+                })
+                .thenApply(end -> {
+                    if (!ended.isDone()) {
+                        partition.pass(block, offsets.build().toArray());
+                    }
+                    return end;
+                })
+                .whenComplete((end, thrown) -> {
+                    block.bytes.release();
+                    context.unsent().giveBack(bytes);
+                })
+                .thenCompose(end -> {
+                    if (ended.isDone() || block.count() > 0) {
+                        return completedFuture(null);
+                    }
+                    return end > from && end < partition.until ? read(partition, end) : leaveAt(partition, end);
+                });
+    }
+
+    private CompletableFuture<Void> leaveAt(P partition, long position) {
+        Query query = new Query(partition.name, Lookup.atPosition(partition.name.partition(), position), false);
+        return context.extents().find(principal, position, List.of(query)).thenAccept(extents -> {
+            Place place = extents.get(0).found();
+            if (!ended.isDone() && place.position() == position) {
+                partition.moveTo(position, place.offsetAfterLast());
+                inFiles.remove(partition);
+            }
+        });
+    }
+
+    private void fail(P partition, Throwable cause) {
+        boolean passes = cause instanceof WeftException failure
+                && (failure.code() == Failure.Code.TRIMMED || new Failure(failure.code(), "").isPassing());
+        if (!passes) {
+            LOG.warn("Cannot read {} for Kafka's consumers: {}", partition.name, cause.getMessage());
+        }
+        owner.onFailed(partition, passes ? Errors.NOT_LEADER_OR_FOLLOWER : Errors.CORRUPT_MESSAGE);
+    }
+}

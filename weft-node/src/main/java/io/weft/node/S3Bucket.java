@@ -1,0 +1,177 @@
+package io.weft.node;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufInputStream;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.weft.core.host.FileStore;
+import io.weft.core.host.Steps;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Failure;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.ResponseInputStream;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/**
+ * The files under a prefix of an S3 bucket. Its threads and its client are made when first needed. Requests wait for a thread, and
+ * are bounded by the memory that their senders have taken for them.
+ *
+ * <p>Every failure but a missing file counts as passing, since an operator can mend wrong keys or a full bucket.
+ */
+final class S3Bucket implements AutoCloseable {
+    private static final int THREADS = 64;
+    private static final int BEYOND_THE_END = 416;
+    private static final Duration SILENCE = Duration.ofSeconds(10);
+
+    private final String url;
+    private final String endpoint;
+    private final String bucket;
+    private final String keyPrefix;
+    private final ThreadPoolExecutor threads = new ThreadPoolExecutor(
+            THREADS, THREADS, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), new DefaultThreadFactory("s3", true));
+    private @Nullable S3Client client;
+
+    private interface Call<T> {
+        T make(S3Client s3) throws IOException;
+    }
+
+    S3Bucket(String url, String endpoint) {
+        String[] parts = (url + "/").split("/", 4);
+        this.url = url;
+        this.endpoint = endpoint;
+        this.bucket = parts[2];
+        this.keyPrefix = parts[3];
+        threads.allowCoreThreadTimeOut(true);
+    }
+
+    FileStore on(Loop loop) {
+        return new OnLoop(loop);
+    }
+
+    @Override
+    public synchronized void close() {
+        threads.shutdownNow();
+        if (client != null) {
+            client.close();
+        }
+    }
+
+    /** Files have checksums of their own, and many stores do not know those that the library would add. */
+    private synchronized S3Client client() {
+        if (client == null) {
+            S3ClientBuilder builder = S3Client.builder()
+                    .httpClientBuilder(
+                            Apache5HttpClient.builder().maxConnections(THREADS).socketTimeout(SILENCE))
+                    .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+                    .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED);
+            if (!endpoint.isEmpty()) {
+                builder.endpointOverride(URI.create(endpoint))
+                        .forcePathStyle(true)
+                        .region(Region.of(System.getenv().getOrDefault("AWS_REGION", "us-east-1")));
+            }
+            client = builder.build();
+        }
+        return client;
+    }
+
+    private final class OnLoop implements FileStore {
+        private final Loop loop;
+
+        OnLoop(Loop loop) {
+            this.loop = loop;
+        }
+
+        @Override
+        public CompletableFuture<Done> put(String name, ByteBuf bytes) {
+            RequestBody body = RequestBody.fromContentProvider(
+                    () -> new ByteBufInputStream(bytes.duplicate()), bytes.readableBytes(), "application/octet-stream");
+            return run(s3 -> s3.putObject(put -> put.bucket(bucket).key(keyPrefix + name), body))
+                    .whenComplete((stored, thrown) -> bytes.release())
+                    .thenApply(stored -> new Done());
+        }
+
+        @Override
+        public CompletableFuture<ByteBuf> get(String name, long offset, int length) {
+            ByteBuf bytes = loop.allocator().directBuffer(length, length);
+            String range = "bytes=" + offset + "-" + (offset + length - 1);
+            return run(s3 -> fill(bytes, s3, name, range)).whenComplete((filled, thrown) -> {
+                if (thrown != null) {
+                    bytes.release();
+                }
+            });
+        }
+
+        private ByteBuf fill(ByteBuf bytes, S3Client s3, String name, String range) throws IOException {
+            try (ResponseInputStream<GetObjectResponse> in =
+                    s3.getObject(get -> get.bucket(bucket).key(keyPrefix + name).range(range))) {
+                byte[] step = new byte[Math.min(bytes.capacity(), 128 << 10)];
+                for (int read = in.read(step); read > 0; read = in.read(step)) {
+                    bytes.writeBytes(step, 0, read);
+                }
+            } catch (S3Exception e) {
+                if (e.statusCode() != BEYOND_THE_END) {
+                    throw e;
+                }
+            }
+            return bytes;
+        }
+
+        @Override
+        public CompletableFuture<Done> delete(String name) {
+            return run(s3 -> s3.deleteObject(delete -> delete.bucket(bucket).key(keyPrefix + name)))
+                    .thenApply(deleted -> new Done())
+                    .exceptionallyCompose(thrown ->
+                            Steps.cause(thrown).isPassing() ? failedFuture(thrown) : completedFuture(new Done()));
+        }
+
+        /** A store may give empty pages before the end. */
+        @Override
+        public CompletableFuture<List<String>> list(String prefix, String after) {
+            return run(s3 -> s3
+                    .listObjectsV2Paginator(list -> list.bucket(bucket)
+                            .prefix(keyPrefix + prefix)
+                            .startAfter(after.isEmpty() ? null : keyPrefix + after))
+                    .stream()
+                    .filter(page -> !page.contents().isEmpty())
+                    .limit(1)
+                    .flatMap(page -> page.contents().stream())
+                    .map(file -> file.key().substring(keyPrefix.length()))
+                    .toList());
+        }
+
+        private <T> CompletableFuture<T> run(Call<T> call) {
+            CompletableFuture<T> result = new CompletableFuture<>();
+            threads.execute(() -> {
+                try {
+                    T value = call.make(client());
+                    loop.execute(() -> result.complete(value));
+                } catch (IOException | RuntimeException | Error e) {
+                    Failure.Code code =
+                            e instanceof NoSuchKeyException ? Failure.Code.NOT_FOUND : Failure.Code.UNAVAILABLE;
+                    loop.execute(() -> Steps.failing(result).accept(new Failure(code, url + ": " + e.getMessage())));
+                }
+            });
+            return result;
+        }
+    }
+}

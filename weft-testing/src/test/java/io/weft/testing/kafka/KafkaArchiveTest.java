@@ -1,0 +1,129 @@
+package io.weft.testing.kafka;
+
+import java.util.ArrayList;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.time.Duration;
+import org.apache.kafka.common.protocol.Errors;
+import io.weft.protocol.wire.Failure;
+import java.util.stream.IntStream;
+import io.weft.testing.archive.KeptLog;
+import java.util.List;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.weft.protocol.batch.Routing;
+import org.junit.jupiter.api.Test;
+import io.weft.protocol.topic.TopicChange;
+import org.apache.kafka.common.TopicPartition;
+import static org.assertj.core.api.Assertions.assertThat;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import io.weft.testing.archive.KeptLog.Sent;
+import io.weft.testing.kafka.SimFetching.Fetched;
+import io.weft.testing.kafka.SimFetching.Seen;
+/** Kafka's consumers get the same offsets from the archive as from the log. */
+class KafkaArchiveTest {
+    private static final TopicPartition PARTITION = new TopicPartition("t", 1);
+
+    private KeptLog log;
+    private SimFetching.Connection consumer;
+
+    @ParameterizedTest
+    @CsvSource({"false, true", "true, true", "true, false"})
+    void fetchesAndSearchesCrossTheBorder(boolean hasObjectStore, boolean isKept) {
+        start(hasObjectStore, isKept ? KeptLog.FOR_EVER : Map.of());
+        for (int round = 0; round < 12; round++) {
+            log.publish("t", round % 4 == 3 ? 1 : 400);
+            log.publish("other", 800);
+            if (isKept && round < 6) {
+                log.trimAll();
+            }
+        }
+        log.awaitArchive("the disks are trimmed", archive -> archive.localStart() > 8000);
+
+        List<Seen> all = consume(0);
+        assertThat(all).extracting(Seen::position).isEqualTo(positions());
+        assertThat(offsetAt(ListOffsetsRequest.EARLIEST_TIMESTAMP)).isZero();
+        for (int offset = 0; offset < all.size(); offset += 37) {
+            long timeMs = all.get(offset).timestampMs();
+            assertThat(consume(offset)).isEqualTo(all.subList(offset, all.size()));
+            assertThat(offsetAt(timeMs)).isEqualTo(all.stream().filter(seen -> seen.timestampMs() < timeMs).count());
+        }
+    }
+
+    @Test
+    void aCompactedTopicHasGapsAndAConsumerGetsToItsEnd() {
+        start(false, Map.of("compact", "true", "delete.retention.ms", "1000"));
+        IntStream.range(0, 4).forEach(round -> log.publish("t", 300 - 50 * round));
+        IntStream.range(0, 30).forEach(key -> log.send("t", "key-" + key, 0));
+        log.world.run(Duration.ofSeconds(60));
+        List<Long> live = KeptLog.live(log.sent("t")).stream().map(Sent::position).filter(positions()::contains).toList();
+
+        assertThat(consume(0)).extracting(Seen::position).isEqualTo(live);
+        log.trimAll();
+        assertThat(consume(0)).extracting(Seen::position).isEqualTo(live);
+        assertThat(offsetAt(ListOffsetsRequest.EARLIEST_TIMESTAMP)).isZero();
+        assertThat(offsetAt(0)).isEqualTo(positions().indexOf(live.get(0)));
+        assertThat(offsetAt(ListOffsetsRequest.MAX_TIMESTAMP)).isIn(consume(0).stream().map(Seen::offset).toList());
+
+        int before = positions().size();
+        log.publish("t", 30);
+        assertThat(consume(before - 2)).extracting(Seen::position).isEqualTo(positions().subList(before, positions().size()));
+    }
+
+    @Test
+    void aFloorInTheArchiveIsTheEarliestOffset() {
+        start(false, KeptLog.FOR_EVER);
+        log.publish("t", 600);
+        log.trimAll();
+        log.cluster.await(log.weft.admin().topics().change(List.of(new TopicChange.RaiseFloors("t", 0, 0, new long[] {0, positions().get(50), 0})), false));
+
+        assertThat(fetch(49).error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+        assertThat(offsetAt(ListOffsetsRequest.EARLIEST_TIMESTAMP)).isEqualTo(50);
+        assertThat(consume(50)).hasSize(positions().size() - 50);
+    }
+
+    @Test
+    void theTailDoesNotNeedTheStore() {
+        start(true, Map.of());
+        log.publish("t", 8000);
+        log.awaitArchive("the disks are trimmed", archive -> archive.localStart() > 0);
+        log.world.objectStore().refuse(new Failure(Failure.Code.UNAVAILABLE, "away"));
+
+        assertThat(consume(offsetAt(ListOffsetsRequest.LATEST_TIMESTAMP) - 10)).hasSize(10);
+        assertThat(fetch(0).error()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    }
+
+    private void start(boolean hasObjectStore, Map<String, String> settings) {
+        log = new KeptLog(KeptLog.clusterOf(1, hasObjectStore).set("retention.bytes", "1MiB"));
+        log.create("t", settings);
+        consumer = new SimFetching(log.cluster, 1).connect();
+    }
+
+    /** By offset. */
+    private List<Long> positions() {
+        return log.sent("t").stream().filter(sent -> Routing.ofKey(sent.key().getBytes(UTF_8)) % 3 == PARTITION.partition()).map(Sent::position).toList();
+    }
+
+    private List<Seen> consume(long from) {
+        List<Long> positions = positions();
+        List<Seen> all = new ArrayList<>();
+        long next = from;
+        for (int fetches = 0; next < positions.size(); fetches++) {
+            Fetched fetched = fetch(next);
+            assertThat(fetches).as("stuck at " + fetched).isLessThan(100);
+            assertThat(fetched.error()).isEqualTo(Errors.NONE);
+            all.addAll(fetched.records());
+            next = fetched.next();
+        }
+        assertThat(all).allMatch(seen -> positions.get((int) seen.offset()) == seen.position());
+        return all;
+    }
+
+    private Fetched fetch(long offset) {
+        return log.cluster.await(consumer.fetch(Map.of(PARTITION, offset), 30_000, 100)).get(0);
+    }
+
+    private long offsetAt(long timeMs) {
+        return log.cluster.await(consumer.list(PARTITION, timeMs)).offset();
+    }
+}
