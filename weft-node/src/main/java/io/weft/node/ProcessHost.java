@@ -1,7 +1,5 @@
 package io.weft.node;
 
-import io.weft.core.host.FileStore;
-import io.weft.core.segment.StoreSettings;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
@@ -9,9 +7,12 @@ import io.netty.util.internal.PlatformDependent;
 import io.weft.core.host.BackgroundBudget;
 import io.weft.core.host.DataDisk;
 import io.weft.core.host.Disk;
+import io.weft.core.host.FileStore;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
+import io.weft.core.host.RetryingStore;
 import io.weft.core.host.Settings;
+import io.weft.core.segment.StoreSettings;
 import io.weft.node.watch.Metrics;
 import io.weft.protocol.memory.MemoryBudget;
 import io.weft.protocol.memory.MemoryUse;
@@ -125,7 +126,7 @@ public final class ProcessHost implements Host, AutoCloseable {
 
     @Override
     public @Nullable FileStore objectStore(Loop loop) {
-        return bucket == null ? null : bucket.on(loop);
+        return bucket == null ? null : new RetryingStore(loop, bucket.on(loop));
     }
 
     @Override

@@ -36,7 +36,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
  * The files under a prefix of an S3 bucket. Its threads and its client are made when first needed. Requests wait for a thread, and
  * are bounded by the memory that their senders have taken for them.
  *
- * <p>Every failure but a missing file counts as passing, since an operator can mend wrong keys or a full bucket.
+ * <p>Every failure but a missing file counts as passing, since an operator can mend wrong keys or a full bucket. It repeats no request.
  */
 final class S3Bucket implements AutoCloseable {
     private static final int THREADS = 64;
@@ -82,6 +82,7 @@ final class S3Bucket implements AutoCloseable {
             S3ClientBuilder builder = S3Client.builder()
                     .httpClientBuilder(
                             Apache5HttpClient.builder().maxConnections(THREADS).socketTimeout(SILENCE))
+                    .overrideConfiguration(calls -> calls.retryStrategy(retries -> retries.maxAttempts(1)))
                     .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                     .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED);
             if (!endpoint.isEmpty()) {

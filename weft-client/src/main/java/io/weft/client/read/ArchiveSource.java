@@ -29,7 +29,7 @@ public final class ArchiveSource implements ChunkSource {
     private final int affinity;
     private final Listener listener;
     private final Runnable onEnd;
-    
+
     private Consumer<List<Offset>> onPassed = marks -> {};
     private Wanted wanted;
     private long position;

@@ -46,9 +46,15 @@ public final class StoreSettings {
             false,
             "Start although the root has forgotten segments that this broker has, and delete them");
 
-    public static final Setting<String> ARCHIVE_URL = Setting.url("archive.url", "s3://[a-z0-9][a-z0-9.-]{1,61}[a-z0-9](/[\\w=-][\\w.=-]*)*", "s3://BUCKET/PREFIX",
+    public static final Setting<String> ARCHIVE_URL = Setting.url(
+            "archive.url",
+            "s3://[a-z0-9][a-z0-9.-]{1,61}[a-z0-9](/[\\w=-][\\w.=-]*)*",
+            "s3://BUCKET/PREFIX",
             "`s3://BUCKET/PREFIX`, where the whole log is archived. The same on every node");
-    public static final Setting<String> ARCHIVE_ENDPOINT = Setting.url("archive.endpoint", "https?://([a-zA-Z0-9.-]+|\\[[0-9a-fA-F:]+])(:\\d{1,5})?", "http://HOST:PORT or https://HOST:PORT",
+    public static final Setting<String> ARCHIVE_ENDPOINT = Setting.url(
+            "archive.endpoint",
+            "https?://([a-zA-Z0-9.-]+|\\[[0-9a-fA-F:]+])(:\\d{1,5})?",
+            "http://HOST:PORT or https://HOST:PORT",
             "The address of an object store that is not Amazon's");
 
     public static final List<Setting<?>> ALL = List.of(

@@ -1,26 +1,28 @@
 package io.weft.kafka.fetch;
 
-import java.util.ArrayDeque;
-import java.util.concurrent.CompletableFuture;
-import org.apache.kafka.common.protocol.Errors;
-import io.weft.protocol.wire.Failure;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.weft.client.KafkaArchive;
+import io.weft.client.WeftException;
+import io.weft.kafka.common.Futures;
+import io.weft.kafka.offset.Extents.Query;
+import io.weft.protocol.feed.Filter;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Principal;
+import io.weft.protocol.topicindex.Lookup;
+import io.weft.protocol.topicindex.Place;
+import io.weft.protocol.wire.Failure;
+import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.apache.kafka.common.protocol.Errors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.stream.LongStream;
-import io.weft.protocol.net.Loop;
-import java.util.Map;
-import io.weft.protocol.topicindex.Place;
-import io.weft.protocol.net.Principal;
-import java.util.Set;
-import io.weft.client.WeftException;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import io.weft.kafka.offset.Extents.Query;
-import io.weft.kafka.offset.Extent;
-import io.weft.kafka.common.Futures;
-import io.weft.protocol.topicindex.Lookup;
+
 /**
  * Moves partitions through their topics' own files, which have the records below the log's start, and the compacted ones. Compaction
  * leaves gaps, so these records bring their offsets, where the log's are counted.
@@ -31,7 +33,7 @@ import io.weft.protocol.topicindex.Lookup;
  */
 final class ArchiveWalk<P extends Partition> {
     private static final Logger LOG = LoggerFactory.getLogger(ArchiveWalk.class);
-    private static final Interests.Selection EVERYTHING = new Interests.Selection(0, 0, true, Map.of());
+    private static final Interests.Selection EVERYTHING = new Interests.Selection(0, 0, true, Map.of(), Filter.ALL);
     private static final int READS_AT_ONCE = 4;
     private static final int LEAST_BYTES = 16 << 10;
     private static final int MOST_BYTES = 1 << 20;
@@ -85,7 +87,10 @@ final class ArchiveWalk<P extends Partition> {
     }
 
     private void readMore() {
-        while (!ended.isDone() && reads < READS_AT_ONCE && !waiting.isEmpty() && owner.roomBytes(waiting.element()) > 0) {
+        while (!ended.isDone()
+                && reads < READS_AT_ONCE
+                && !waiting.isEmpty()
+                && owner.roomBytes(waiting.element()) > 0) {
             P partition = waiting.remove();
             reads++;
             read(partition, partition.cursor).whenComplete((done, thrown) -> {
@@ -103,7 +108,9 @@ final class ArchiveWalk<P extends Partition> {
 
     /** The partition has no record from its cursor up to {@code from}. */
     private CompletableFuture<Void> read(P partition, long from) {
-        int bytes = context.unsent().isHalfSpent() ? LEAST_BYTES : Math.max(LEAST_BYTES, Math.min(MOST_BYTES, owner.roomBytes(partition)));
+        int bytes = context.unsent().isHalfSpent()
+                ? LEAST_BYTES
+                : Math.max(LEAST_BYTES, Math.min(MOST_BYTES, owner.roomBytes(partition)));
         Block block = new Block(from, EVERYTHING, context.loop().allocator().directBuffer(bytes), 1);
         LongStream.Builder offsets = LongStream.builder();
         boolean[] isFull = {false};

@@ -20,7 +20,8 @@ final class Bookmarks {
     private Map<TopicPartition, Bookmark> marks = Map.of();
 
     /** The first record at or above {@code offset} lies at or after {@code position}, where {@code counted} is the count. */
-    record Bookmark(long offset, long position, long counted, int leaderEpoch, Extent.Scheme scheme, boolean isInFiles) {}
+    record Bookmark(
+            long offset, long position, long counted, int leaderEpoch, Extent.Scheme scheme, boolean isInFiles) {}
 
     Bookmarks(Budget memory) {
         this.memory = memory;

@@ -1,6 +1,5 @@
 package io.weft.kafka.fetch;
 
-import io.weft.protocol.topic.Topic;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -12,6 +11,7 @@ import io.weft.kafka.fetch.Gathering.Wanted;
 import io.weft.kafka.offset.Extent;
 import io.weft.kafka.offset.Extents.Query;
 import io.weft.protocol.net.Principal;
+import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topicindex.Lookup;
 import io.weft.protocol.topicindex.Place;
 import java.util.ArrayList;
@@ -51,8 +51,6 @@ final class Fetch implements ArchiveWalk.Owner<Gathering> {
 
     /** After so many positions without a record, asking the index for the next one is quicker than reading on. */
     private static final int LONG_GAP = 1 << 14;
-
-    
 
     private final Fetcher.Context context;
     private final Principal principal;
@@ -110,7 +108,9 @@ final class Fetch implements ArchiveWalk.Owner<Gathering> {
     }
 
     CompletableFuture<Void> run() {
-        return locate(false).thenCompose(located -> readArchived()).thenCompose(read -> readKnown())
+        return locate(false)
+                .thenCompose(located -> readArchived())
+                .thenCompose(read -> readKnown())
                 .thenCompose(read -> awaitNew())
                 .thenCompose(waited -> awaitRoom())
                 .thenRun(this::finish)
@@ -138,7 +138,9 @@ final class Fetch implements ArchiveWalk.Owner<Gathering> {
 
     @Override
     public int roomBytes(Gathering partition) {
-        return isCutShort || room.starved || (hasSome() && room.isFull(0)) ? 0 : Math.max(1, Math.min(partition.maxBytes, room.maxBytes));
+        return isCutShort || room.starved || (hasSome() && room.isFull(0))
+                ? 0
+                : Math.max(1, Math.min(partition.maxBytes, room.maxBytes));
     }
 
     @Override
@@ -160,7 +162,8 @@ final class Fetch implements ArchiveWalk.Owner<Gathering> {
                                 wanted.name(),
                                 Lookup.atOffset(
                                         wanted.name().partition(),
-                                        wanted.request().fetchOffset()), needsStarts))
+                                        wanted.request().fetchOffset()),
+                                needsStarts))
                 .toList();
         return context.extents().find(principal, queries).thenCompose(extents -> {
             for (int i = 0; i < extents.size(); i++) {
@@ -188,7 +191,8 @@ final class Fetch implements ArchiveWalk.Owner<Gathering> {
         Bookmark mark = bookmark(wanted);
         return mark == null
                 ? wanted.request().fetchOffset() < extent.found().offsetAfterLast()
-                : mark.position() < Math.max(extent.logStart(), topic.floor(wanted.name().partition()));
+                : mark.position()
+                        < Math.max(extent.logStart(), topic.floor(wanted.name().partition()));
     }
 
     private @Nullable Bookmark bookmark(Wanted wanted) {
@@ -212,7 +216,8 @@ final class Fetch implements ArchiveWalk.Owner<Gathering> {
     }
 
     private CompletableFuture<Void> readArchived() {
-        List<Gathering> archived = partitions.stream().filter(this::mayBeInFiles).toList();
+        List<Gathering> archived =
+                partitions.stream().filter(this::mayBeInFiles).toList();
         return new ArchiveWalk<>(context, principal, this).start(archived).thenAccept(left -> {
             inFiles = left;
             for (Gathering partition : archived) {
@@ -229,7 +234,11 @@ final class Fetch implements ArchiveWalk.Owner<Gathering> {
     private boolean mayBeInFiles(Gathering partition) {
         Bookmark mark = bookmarks.at(partition.name, partition.nextOffset(), room.leaderEpoch);
         Topic topic = partition.extent.topic();
-        return partition.isBelowLog() || (topic != null && topic.settings().compact() && !partition.isDone() && (mark == null || mark.isInFiles()));
+        return partition.isBelowLog()
+                || (topic != null
+                        && topic.settings().compact()
+                        && !partition.isDone()
+                        && (mark == null || mark.isInFiles()));
     }
 
     private CompletableFuture<Void> readKnown() {
@@ -320,7 +329,8 @@ final class Fetch implements ArchiveWalk.Owner<Gathering> {
                                 position,
                                 partition.counted(),
                                 room.leaderEpoch,
-                                extent.scheme(), inFiles.contains(partition)));
+                                extent.scheme(),
+                                inFiles.contains(partition)));
             }
         }
         bookmarks.replace(isCutShort ? Map.of() : marks);

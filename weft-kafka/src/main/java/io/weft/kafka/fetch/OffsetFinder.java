@@ -53,7 +53,10 @@ public final class OffsetFinder {
             return context.extents()
                     .find(
                             principal,
-                            rows.stream().map(row -> new Query(row.name, null, row.timestamp != ListOffsetsRequest.LATEST_TIMESTAMP)).toList())
+                            rows.stream()
+                                    .map(row -> new Query(
+                                            row.name, null, row.timestamp != ListOffsetsRequest.LATEST_TIMESTAMP))
+                                    .toList())
                     .thenCompose(extents -> answer(rows, extents))
                     .thenApply(done -> withEpochs(response, epochs));
         });

@@ -1,8 +1,8 @@
 package io.weft.kafka.fetch;
 
-import io.weft.protocol.topic.Topic;
 import io.weft.kafka.offset.Extent;
 import io.weft.protocol.net.Principal;
+import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topicindex.Lookup;
 import io.weft.protocol.topicindex.Place;
 import org.apache.kafka.common.TopicPartition;
@@ -130,7 +130,8 @@ abstract class Search {
             super(principal, name, extent, answer, searched);
             this.highestMs = extent.end().latestMs();
             Topic topic = extent.topic();
-            this.isKept = highestMs > extent.start().latestMs() && (topic == null || !topic.settings().compact());
+            this.isKept = highestMs > extent.start().latestMs()
+                    && (topic == null || !topic.settings().compact());
             this.end = extent.end().lastEnd();
         }
 

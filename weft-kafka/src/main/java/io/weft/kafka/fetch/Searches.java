@@ -1,6 +1,5 @@
 package io.weft.kafka.fetch;
 
-import org.apache.kafka.common.protocol.Errors;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.protocol.Errors;
 
 /**
  * The searches of one request, which share their walks.
@@ -42,7 +42,8 @@ final class Searches implements ArchiveWalk.Owner<Partition> {
     CompletableFuture<Void> run() {
         List<ByTime> byTime = searches.stream()
                 .filter(ByTime.class::isInstance)
-                .map(ByTime.class::cast).filter(search -> !search.outlivesLog)
+                .map(ByTime.class::cast)
+                .filter(search -> !search.outlivesLog)
                 .toList();
         long leadNs = context.shared().get().timestampLeadNs();
         if (byTime.isEmpty() || leadNs == Long.MAX_VALUE) {
@@ -84,10 +85,17 @@ final class Searches implements ArchiveWalk.Owner<Partition> {
                     .toList();
             return new ArchiveWalk<>(context, principal, this)
                     .start(rounds.stream().filter(Partition::isBelowLog).toList())
-                    .thenCompose(inFiles -> new Walk(context, rounds.stream().filter(each -> !inFiles.contains(each)).toList(), () -> false).start(ROUND_MS)).thenCompose(walked -> {
-                IntStream.range(0, open.size()).forEach(i -> open.get(i).onRoundEnded(rounds.get(i)));
-                return round();
-            });
+                    .thenCompose(inFiles -> new Walk(
+                                    context,
+                                    rounds.stream()
+                                            .filter(each -> !inFiles.contains(each))
+                                            .toList(),
+                                    () -> false)
+                            .start(ROUND_MS))
+                    .thenCompose(walked -> {
+                        IntStream.range(0, open.size()).forEach(i -> open.get(i).onRoundEnded(rounds.get(i)));
+                        return round();
+                    });
         });
     }
 }

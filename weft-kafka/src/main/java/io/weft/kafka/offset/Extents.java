@@ -66,7 +66,8 @@ public final class Extents {
         }
 
         private Stream<Lookup> lookups() {
-            Lookup start = needsStart ? Lookup.start(partition.partition()) : Lookup.startIfKnown(partition.partition());
+            Lookup start =
+                    needsStart ? Lookup.start(partition.partition()) : Lookup.startIfKnown(partition.partition());
             Lookup end = Lookup.end(partition.partition());
             return lookup == null ? Stream.of(start, end) : Stream.of(start, end, lookup);
         }

@@ -7,6 +7,7 @@ import io.weft.core.host.DataDisk;
 import io.weft.core.host.Disk;
 import io.weft.core.host.FileStore;
 import io.weft.core.host.Host;
+import io.weft.core.host.RetryingStore;
 import io.weft.core.host.Settings;
 import io.weft.core.segment.StoreSettings;
 import io.weft.protocol.memory.MemoryBudget;
@@ -97,7 +98,7 @@ public final class SimHost implements Host {
     public @Nullable FileStore objectStore(Loop loop) {
         return settings().get(StoreSettings.ARCHIVE_URL).isEmpty()
                 ? null
-                : world.objectStore().on(loop);
+                : new RetryingStore(loop, world.objectStore().on(loop));
     }
 
     @Override

@@ -1,29 +1,30 @@
 package io.weft.testing.archive;
 
-import java.util.ArrayList;
-import java.util.function.Consumer;
-import java.time.Duration;
-import io.weft.protocol.wire.Failure;
-import io.weft.client.GroupInfo;
-import java.time.Instant;
-import io.weft.testing.read.Limited;
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.weft.testing.sim.SimMachine;
-import java.util.SortedMap;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import java.util.TreeMap;
-import io.weft.client.TrimmedException;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.weft.client.Weft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.weft.client.Reader;
+
+import io.weft.client.GroupInfo;
 import io.weft.client.Lag;
-import io.weft.client.Message;
+import io.weft.client.Reader;
+import io.weft.client.TrimmedException;
+import io.weft.client.Weft;
+import io.weft.protocol.wire.Failure;
 import io.weft.testing.archive.KeptLog.Sent;
+import io.weft.testing.read.Limited;
+import io.weft.testing.sim.SimMachine;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** What readers get of the archive, and at its border with the brokers' disks. */
 class ArchiveReadTest {
     private static final Duration MOMENT = Duration.ofMillis(20);
@@ -34,13 +35,15 @@ class ArchiveReadTest {
         KeptLog log = start(seed, seed % 2 == 0);
         log.world.objectStore().setFaultShare(0.1);
         String[] topics = seed % 2 == 0 ? new String[0] : new String[] {"audit"};
-        Reader reader = log.cluster.await(log.weft.reader().topics(topics).bufferBytes(32 << 10).openAsync());
+        Reader reader = log.cluster.await(
+                log.weft.reader().topics(topics).bufferBytes(32 << 10).openAsync());
         List<Long> got = new ArrayList<>();
         double fetchedBytes = 0; // A restart sets the metric back.
         for (int round = 0; round < 9; round++) {
             fill(log, 20);
             if (round % 3 > 0) {
-                log.awaitArchive("the border has passed the reader", archive -> archive.localStart() > reader.position() + 500);
+                log.awaitArchive(
+                        "the border has passed the reader", archive -> archive.localStart() > reader.position() + 500);
             }
             int victim = log.cluster.ids().get(round % log.cluster.ids().size());
             log.cluster.machine(victim).kill();
@@ -62,7 +65,8 @@ class ArchiveReadTest {
         fillAndAwaitTrim(log);
 
         Lag lag = lag(log);
-        assertThat(List.of(lag.messages(), lag.exact(), lag.lost())).containsExactly((long) log.sent("audit").size() - got.size(), true, 0L);
+        assertThat(List.of(lag.messages(), lag.exact(), lag.lost()))
+                .containsExactly((long) log.sent("audit").size() - got.size(), true, 0L);
         got.addAll(readShared(log, 500));
         assertThat(lag(log).messages()).isGreaterThanOrEqualTo(log.sent("audit").size() - got.size());
         assertThat(lag(log).lost()).isZero();
@@ -70,8 +74,10 @@ class ArchiveReadTest {
         assertThat(got.stream().sorted()).isEqualTo(positions(log.sent("audit")));
         assertThat(lag(log).messages()).isZero();
 
-        log.cluster.await(log.weft.groups().resetAsync("g", log.sent("audit").get(777).position()));
-        assertThat(List.of(lag(log).messages(), lag(log).exact())).containsExactly(log.sent("audit").size() - 777L, true);
+        log.cluster.await(
+                log.weft.groups().resetAsync("g", log.sent("audit").get(777).position()));
+        assertThat(List.of(lag(log).messages(), lag(log).exact()))
+                .containsExactly(log.sent("audit").size() - 777L, true);
     }
 
     @ParameterizedTest
@@ -81,11 +87,14 @@ class ArchiveReadTest {
         Map<Instant, Integer> sentBefore = new TreeMap<>();
         for (int round = 0; round < 8; round++) {
             log.world.run(Duration.ofSeconds(3));
-            sentBefore.put(Instant.ofEpochMilli(SimMachine.FIRST_WALL_MS).plusNanos(log.world.nowNs()), log.sent("audit").size());
+            sentBefore.put(
+                    Instant.ofEpochMilli(SimMachine.FIRST_WALL_MS).plusNanos(log.world.nowNs()),
+                    log.sent("audit").size());
             log.world.run(Duration.ofSeconds(3));
             fill(log, 7);
         }
-        sentBefore.forEach((time, count) -> assertThat(log.read(log.weft.reader().topics("audit").from(time)))
+        sentBefore.forEach((time, count) -> assertThat(
+                        log.read(log.weft.reader().topics("audit").from(time)))
                 .isEqualTo(log.sent("audit").stream().skip(count).toList()));
     }
 
@@ -98,12 +107,18 @@ class ArchiveReadTest {
 
         assertThat(log.read(log.weft.reader().topics("audit", "idle").from(0))).isEqualTo(log.sent("audit"));
         assertThat(log.read("audit", "plain")).isEqualTo(log.sent("audit"));
-        assertThat(log.read(log.weft.reader().topics("audit", "plain").group("g"))).isEqualTo(log.sent("audit"));
-        assertThatThrownBy(() -> log.read(log.weft.reader().from(0))).hasStackTraceContaining("the first position kept is " + start);
+        assertThat(log.read(log.weft.reader().topics("audit", "plain").group("g")))
+                .isEqualTo(log.sent("audit"));
+        assertThatThrownBy(() -> log.read(log.weft.reader().from(0)))
+                .hasStackTraceContaining("the first position kept is " + start);
 
-        Reader reader = log.cluster.await(log.weft.reader().topics("audit", "plain").from(5).openAsync());
-        assertThatThrownBy(() -> take(log, reader, 1)).hasMessageContaining("plain").isInstanceOfSatisfying(TrimmedException.class, trimmed -> reader.seek(trimmed.start()));
-        assertThat(take(log, reader, 295)).isEqualTo(positions(log.sent("audit")).subList(5, 300));
+        Reader reader = log.cluster.await(
+                log.weft.reader().topics("audit", "plain").from(5).openAsync());
+        assertThatThrownBy(() -> take(log, reader, 1))
+                .hasMessageContaining("plain")
+                .isInstanceOfSatisfying(TrimmedException.class, trimmed -> reader.seek(trimmed.start()));
+        assertThat(take(log, reader, 295))
+                .isEqualTo(positions(log.sent("audit")).subList(5, 300));
     }
 
     @Test
@@ -111,7 +126,8 @@ class ArchiveReadTest {
         KeptLog log = start(1, false);
         fill(log, 10);
         log.trimAll();
-        Reader reader = log.cluster.await(log.weft.reader().topics("audit").bufferBytes(4096).openAsync());
+        Reader reader = log.cluster.await(
+                log.weft.reader().topics("audit").bufferBytes(4096).openAsync());
         take(log, reader, 10);
         log.set("audit", Map.of("retention.time", "1s"));
         log.awaitArchive("it has expired", archive -> archive.bytes() == 0);
@@ -124,7 +140,11 @@ class ArchiveReadTest {
         KeptLog log = start(1, true);
         fillAndAwaitTrim(log);
         SortedMap<String, byte[]> files = log.world.objectStore().files();
-        String name = files.keySet().stream().filter(each -> files.get(each).length > 20_000).skip(1).findFirst().orElseThrow();
+        String name = files.keySet().stream()
+                .filter(each -> files.get(each).length > 20_000)
+                .skip(1)
+                .findFirst()
+                .orElseThrow();
         byte[] intact = files.remove(name);
         if (state.equals("damaged")) {
             files.put(name, intact.clone());
@@ -132,7 +152,8 @@ class ArchiveReadTest {
         }
         Reader reader = log.cluster.await(log.weft.reader().openAsync());
         List<Long> got = new ArrayList<>();
-        assertThatThrownBy(() -> log.sent().forEach(sent -> got.addAll(take(log, reader, 1)))).hasMessageContaining(name + " is " + state);
+        assertThatThrownBy(() -> log.sent().forEach(sent -> got.addAll(take(log, reader, 1))))
+                .hasMessageContaining(name + " is " + state);
         assertThat(got).isNotEmpty();
 
         files.put(name, intact);
@@ -146,8 +167,10 @@ class ArchiveReadTest {
         KeptLog log = start(1, true);
         fillAndAwaitTrim(log);
         log.world.objectStore().refuse(new Failure(Failure.Code.UNAVAILABLE, "the store is away"));
-        assertThat(log.read(log.weft.reader().topics("audit").from(log.sent().size() - 200))).hasSize(100);
-        assertThatThrownBy(() -> log.read(log.weft.reader().stallTimeout(Duration.ofSeconds(30)))).hasMessageContaining("the store is away");
+        assertThat(log.read(log.weft.reader().topics("audit").from(log.sent().size() - 200)))
+                .hasSize(100);
+        assertThatThrownBy(() -> log.read(log.weft.reader().stallTimeout(Duration.ofSeconds(30))))
+                .hasMessageContaining("the store is away");
     }
 
     @Test
@@ -163,7 +186,8 @@ class ArchiveReadTest {
         long before = log.world.objectStore().bytesRead();
 
         assertThat(log.read(limited.reader())).isEqualTo(log.sent("rare"));
-        assertThat(log.world.objectStore().bytesRead() - before).isBetween(1L, log.world.objectStore().storedBytes() * 3 / 100);
+        assertThat(log.world.objectStore().bytesRead() - before)
+                .isBetween(1L, log.world.objectStore().storedBytes() * 3 / 100);
         assertThatThrownBy(() -> log.read(limited.reader().topics("audit"))).hasStackTraceContaining("audit");
     }
 
@@ -182,7 +206,9 @@ class ArchiveReadTest {
 
     private static void fillAndAwaitTrim(KeptLog log) {
         fill(log, 40);
-        log.awaitArchive("the disks are trimmed", archive -> archive.localStart() > log.sent().size() - 5000);
+        log.awaitArchive(
+                "the disks are trimmed",
+                archive -> archive.localStart() > log.sent().size() - 5000);
         log.world.run(Duration.ofSeconds(15));
     }
 
@@ -195,7 +221,8 @@ class ArchiveReadTest {
         for (int polls = 0; got.size() < count; polls++) {
             assertThat(polls).as("stuck after " + got.size()).isLessThan(10_000);
             Reader reader = readers.get(polls % readers.size());
-            if (reader.poll(Duration.ZERO, Math.min(13, count - got.size()), message -> got.add(message.position())) > 0) {
+            if (reader.poll(Duration.ZERO, Math.min(13, count - got.size()), message -> got.add(message.position()))
+                    > 0) {
                 afterPoll.accept(reader);
             } else {
                 log.world.run(MOMENT);
@@ -205,7 +232,14 @@ class ArchiveReadTest {
     }
 
     private static List<Long> readShared(KeptLog log, int count) {
-        List<Reader> members = Stream.generate(() -> log.cluster.await(log.weft.reader().topics("audit").group("g").sharedByKey().openAsync())).limit(2).toList();
+        List<Reader> members = Stream.generate(() -> log.cluster.await(log.weft
+                        .reader()
+                        .topics("audit")
+                        .group("g")
+                        .sharedByKey()
+                        .openAsync()))
+                .limit(2)
+                .toList();
         log.world.run(Duration.ofSeconds(1));
         List<Long> got = take(log, members, count, member -> log.cluster.await(member.commitAsync()));
         members.forEach(member -> log.cluster.await(member.closeAsync()));
@@ -214,7 +248,9 @@ class ArchiveReadTest {
 
     private static Lag lag(KeptLog log) {
         GroupInfo group = log.cluster.await(log.weft.groups().describeAsync("g"));
-        return log.cluster.await(log.weft.groups().lagsAsync(List.of(group), false)).get("g");
+        return log.cluster
+                .await(log.weft.groups().lagsAsync(List.of(group), false))
+                .get("g");
     }
 
     private static List<Long> positions(List<Sent> messages) {

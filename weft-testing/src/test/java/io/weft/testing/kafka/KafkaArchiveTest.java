@@ -1,25 +1,27 @@
 package io.weft.testing.kafka;
 
-import java.util.ArrayList;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.time.Duration;
-import org.apache.kafka.common.protocol.Errors;
-import io.weft.protocol.wire.Failure;
-import java.util.stream.IntStream;
-import io.weft.testing.archive.KeptLog;
-import java.util.List;
-import org.apache.kafka.common.requests.ListOffsetsRequest;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.weft.protocol.batch.Routing;
-import org.junit.jupiter.api.Test;
-import io.weft.protocol.topic.TopicChange;
-import org.apache.kafka.common.TopicPartition;
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.protocol.batch.Routing;
+import io.weft.protocol.topic.TopicChange;
+import io.weft.protocol.wire.Failure;
+import io.weft.testing.archive.KeptLog;
 import io.weft.testing.archive.KeptLog.Sent;
 import io.weft.testing.kafka.SimFetching.Fetched;
 import io.weft.testing.kafka.SimFetching.Seen;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 /** Kafka's consumers get the same offsets from the archive as from the log. */
 class KafkaArchiveTest {
     private static final TopicPartition PARTITION = new TopicPartition("t", 1);
@@ -46,7 +48,10 @@ class KafkaArchiveTest {
         for (int offset = 0; offset < all.size(); offset += 37) {
             long timeMs = all.get(offset).timestampMs();
             assertThat(consume(offset)).isEqualTo(all.subList(offset, all.size()));
-            assertThat(offsetAt(timeMs)).isEqualTo(all.stream().filter(seen -> seen.timestampMs() < timeMs).count());
+            assertThat(offsetAt(timeMs))
+                    .isEqualTo(all.stream()
+                            .filter(seen -> seen.timestampMs() < timeMs)
+                            .count());
         }
     }
 
@@ -56,18 +61,24 @@ class KafkaArchiveTest {
         IntStream.range(0, 4).forEach(round -> log.publish("t", 300 - 50 * round));
         IntStream.range(0, 30).forEach(key -> log.send("t", "key-" + key, 0));
         log.world.run(Duration.ofSeconds(60));
-        List<Long> live = KeptLog.live(log.sent("t")).stream().map(Sent::position).filter(positions()::contains).toList();
+        List<Long> live = KeptLog.live(log.sent("t")).stream()
+                .map(Sent::position)
+                .filter(positions()::contains)
+                .toList();
 
         assertThat(consume(0)).extracting(Seen::position).isEqualTo(live);
         log.trimAll();
         assertThat(consume(0)).extracting(Seen::position).isEqualTo(live);
         assertThat(offsetAt(ListOffsetsRequest.EARLIEST_TIMESTAMP)).isZero();
         assertThat(offsetAt(0)).isEqualTo(positions().indexOf(live.get(0)));
-        assertThat(offsetAt(ListOffsetsRequest.MAX_TIMESTAMP)).isIn(consume(0).stream().map(Seen::offset).toList());
+        assertThat(offsetAt(ListOffsetsRequest.MAX_TIMESTAMP))
+                .isIn(consume(0).stream().map(Seen::offset).toList());
 
         int before = positions().size();
         log.publish("t", 30);
-        assertThat(consume(before - 2)).extracting(Seen::position).isEqualTo(positions().subList(before, positions().size()));
+        assertThat(consume(before - 2))
+                .extracting(Seen::position)
+                .isEqualTo(positions().subList(before, positions().size()));
     }
 
     @Test
@@ -75,7 +86,13 @@ class KafkaArchiveTest {
         start(false, KeptLog.FOR_EVER);
         log.publish("t", 600);
         log.trimAll();
-        log.cluster.await(log.weft.admin().topics().change(List.of(new TopicChange.RaiseFloors("t", 0, 0, new long[] {0, positions().get(50), 0})), false));
+        log.cluster.await(log.weft
+                .admin()
+                .topics()
+                .change(
+                        List.of(new TopicChange.RaiseFloors(
+                                "t", 0, 0, new long[] {0, positions().get(50), 0})),
+                        false));
 
         assertThat(fetch(49).error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
         assertThat(offsetAt(ListOffsetsRequest.EARLIEST_TIMESTAMP)).isEqualTo(50);
@@ -101,7 +118,10 @@ class KafkaArchiveTest {
 
     /** By offset. */
     private List<Long> positions() {
-        return log.sent("t").stream().filter(sent -> Routing.ofKey(sent.key().getBytes(UTF_8)) % 3 == PARTITION.partition()).map(Sent::position).toList();
+        return log.sent("t").stream()
+                .filter(sent -> Routing.ofKey(sent.key().getBytes(UTF_8)) % 3 == PARTITION.partition())
+                .map(Sent::position)
+                .toList();
     }
 
     private List<Seen> consume(long from) {
@@ -120,7 +140,9 @@ class KafkaArchiveTest {
     }
 
     private Fetched fetch(long offset) {
-        return log.cluster.await(consumer.fetch(Map.of(PARTITION, offset), 30_000, 100)).get(0);
+        return log.cluster
+                .await(consumer.fetch(Map.of(PARTITION, offset), 30_000, 100))
+                .get(0);
     }
 
     private long offsetAt(long timeMs) {

@@ -1,6 +1,5 @@
 package io.weft.testing.kafka;
 
-import org.apache.kafka.common.record.internal.RecordBatch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -56,6 +55,7 @@ import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchResponse;
 
 /** A listener's side for consumers, without sockets, on a node of the simulator. It ends with that node's process. */
@@ -72,7 +72,13 @@ final class SimFetching {
 
     /** One partition's part of a fetch's response. */
     record Fetched(
-            TopicPartition partition, long from, Errors error, long earliest, long watermark, List<Seen> records, long next) {}
+            TopicPartition partition,
+            long from,
+            Errors error,
+            long earliest,
+            long watermark,
+            List<Seen> records,
+            long next) {}
 
     SimFetching(SimCluster cluster, int id) {
         host = Objects.requireNonNull(cluster.machine(id).host());
@@ -230,7 +236,13 @@ final class SimFetching {
         List<Seen> records = new ArrayList<>();
         long next = from;
         for (RecordBatch batch : FetchResponse.recordsOrFail(answer).batches()) {
-            assertThat(batch.countOrNull() > 0 || context.topics().topic(partition.topic()).settings().compact()).as("only compaction leaves empty batches").isTrue();
+            assertThat(batch.countOrNull() > 0
+                            || context.topics()
+                                    .topic(partition.topic())
+                                    .settings()
+                                    .compact())
+                    .as("only compaction leaves empty batches")
+                    .isTrue();
             next = batch.nextOffset();
         }
         FetchResponse.recordsOrFail(answer).records().forEach(record -> {
@@ -247,6 +259,7 @@ final class SimFetching {
                 Errors.forCode(answer.errorCode()),
                 answer.logStartOffset(),
                 answer.highWatermark(),
-                records, next);
+                records,
+                next);
     }
 }
