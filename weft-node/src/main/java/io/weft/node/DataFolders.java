@@ -39,7 +39,8 @@ final class DataFolders implements AutoCloseable {
         for (Path path : paths) {
             Metrics.watchDisk(metrics, disks.isEmpty() ? "data" : "data" + (disks.size() + 1), path);
             try {
-                disks.add(new DataDisk(path.toString(), take(path)));
+                Disk disk = paths.size() == 1 ? take(path) : TimedDisk.of(take(path), DataDisk.CALL_LIMIT);
+                disks.add(new DataDisk(path.toString(), disk));
                 usable.add(path);
             } catch (IOException e) {
                 disks.add(new DataDisk(path.toString(), null));

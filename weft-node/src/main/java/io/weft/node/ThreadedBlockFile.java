@@ -1,5 +1,6 @@
 package io.weft.node;
 
+import java.util.concurrent.ExecutorService;
 import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -17,7 +18,7 @@ import java.util.concurrent.Executors;
 
 /** A block file for where there is no io_uring or no direct I/O. Each request in flight has a thread. */
 final class ThreadedBlockFile extends AbstractBlockFile {
-    private static final Executor THREADS = Executors.newCachedThreadPool(new DefaultThreadFactory("block-io", true));
+    static final ExecutorService THREADS = Executors.newCachedThreadPool(new DefaultThreadFactory("block-io", true));
 
     /** Copying this much takes about as long as waking a thread. */
     private static final int MOST_INLINE_BYTES = 128 << 10;

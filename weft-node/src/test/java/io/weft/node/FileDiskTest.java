@@ -1,5 +1,9 @@
 package io.weft.node;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
+import java.nio.file.StandardOpenOption;
+import java.nio.channels.FileChannel;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -106,6 +110,30 @@ class FileDiskTest {
             reader.read(0, Unpooled.buffer(1 << 20), 1 << 20);
         }
         assertThat(deviceReadBytes(counters) - before).isGreaterThanOrEqualTo(1 << 20);
+    }
+
+    /** Opening a pipe blocks until it has a writer. */
+    @Test
+    void aTimedDiskFailsEveryCallWhileOneHangs() throws Exception {
+        Path pipe = folder.resolve("pipe");
+        assumeTrue(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor() == 0);
+        Disk disk = TimedDisk.of(new FileDisk(folder), Duration.ofSeconds(2));
+        try (Disk.File file = disk.open("file")) {
+            file.write(0, Unpooled.copyLong(7));
+            assertThatThrownBy(() -> disk.openUncached("missing")).isInstanceOf(FileNotFoundException.class);
+
+            assertThatThrownBy(() -> disk.openUncached("pipe")).hasMessageContaining("has not answered");
+            assertThatThrownBy(() -> file.truncate(0)).hasMessageContaining("has not answered");
+
+            FileChannel writer = FileChannel.open(pipe, StandardOpenOption.READ, StandardOpenOption.WRITE);
+            for (int tries = 0; tries < 6000 && catchThrowable(file::size) != null; tries++) {
+                Thread.sleep(10);
+            }
+            writer.close();
+            ByteBuf read = Unpooled.buffer(16);
+            assertThat(file.read(0, read, 16)).isEqualTo(Long.BYTES);
+            assertThat(read).isEqualTo(Unpooled.copyLong(7));
+        }
     }
 
     private static long deviceReadBytes(Path counters) throws IOException {

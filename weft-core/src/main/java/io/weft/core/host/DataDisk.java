@@ -1,5 +1,6 @@
 package io.weft.core.host;
 
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,4 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param folder null if it could not be opened at the start
  */
-public record DataDisk(String name, @Nullable Disk folder) {}
+public record DataDisk(String name, @Nullable Disk folder) {
+    /** On a node with several disks, a call fails after this long, and so do all later ones until it has ended. */
+    public static final Duration CALL_LIMIT = Duration.ofSeconds(20);
+}

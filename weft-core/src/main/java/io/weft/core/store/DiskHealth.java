@@ -29,8 +29,7 @@ final class DiskHealth {
     enum State {
         UNTESTED,
         WORKING,
-        FAILED,
-        HUNG
+        FAILED
     }
 
     private final String name;
@@ -65,7 +64,7 @@ final class DiskHealth {
         return state;
     }
 
-    /** Why nothing can be stored just now, or null. Writes that wait while none ends show here long before the disk counts as hung. */
+    /** Why nothing can be stored just now, or null. Writes that wait while none ends show here long before the disk counts as failed. */
     @Nullable
     String obstacle() {
         String cause = fault;
@@ -137,7 +136,7 @@ final class DiskHealth {
             lookForStall();
             ticksSinceTestBegan++;
             if (testing && ticksSinceTestBegan >= TICKS_FOR_A_HANG) {
-                become(State.HUNG, "a write has not ended for " + TICKS_FOR_A_HANG * TICK_NS / 1_000_000_000 + " s");
+                become(State.FAILED, "a write has not ended for " + TICKS_FOR_A_HANG * TICK_NS / 1_000_000_000 + " s");
             } else if (!testing && (failures > 0 || doubted || ticksSinceTestBegan >= TICKS_BETWEEN_TESTS)) {
                 startTest();
             }

@@ -71,11 +71,10 @@ public final class DiskSet implements SegmentStore {
         }
     }
 
-    /** Whether copies can count. One disk that hangs is enough to deny it, since the loops that seal and repair are shared. */
+    /** Whether every disk has been judged, and one works. */
     public boolean works() {
         return !in(State.WORKING).isEmpty()
-                && in(State.UNTESTED).isEmpty()
-                && in(State.HUNG).isEmpty();
+                && in(State.UNTESTED).isEmpty();
     }
 
     public List<String> failedDisks() {

@@ -1,5 +1,6 @@
 package io.weft.testing.sim;
 
+import io.weft.core.host.DataDisk;
 import io.weft.core.host.BlockFile;
 import io.weft.core.host.Disk;
 import java.io.IOException;
@@ -27,6 +28,8 @@ public final class SimDisk {
     private long changesUntilPowerCut = -1;
     private long syncs;
     private long stalledUntilNs;
+    private long callLimitNs = Long.MAX_VALUE;
+    private long givenUpNs = Long.MAX_VALUE;
     private int syncsToFail;
     private boolean failed;
     private boolean cutsAppend;
@@ -67,6 +70,7 @@ public final class SimDisk {
 
     /** No sync ends within this time from now. */
     public void stall(Duration time) {
+        givenUpNs = Long.MAX_VALUE;
         stalledUntilNs = world.nowNs() + time.toNanos();
     }
 
@@ -208,6 +212,15 @@ public final class SimDisk {
         return writesInFlight;
     }
 
+    /** See {@link DataDisk#CALL_LIMIT}. */
+    void limitCalls(boolean limits) {
+        callLimitNs = limits ? DataDisk.CALL_LIMIT.toNanos() : Long.MAX_VALUE;
+    }
+
+    private boolean hangs() {
+        return world.localNs() >= givenUpNs && world.localNs() < stalledUntilNs;
+    }
+
     boolean hasFailed() {
         return failed;
     }
@@ -230,7 +243,7 @@ public final class SimDisk {
     }
 
     void before(Operation operation, String path) throws IOException {
-        if (fails.test(operation, path)) {
+        if (hangs() || fails.test(operation, path)) {
             failed = true;
             throw new IOException(path + ": Input/output error");
         }
@@ -273,7 +286,12 @@ public final class SimDisk {
 
     void beforeSync() throws IOException {
         beforeChange();
-        world.block(nextSyncNs());
+        long waitNs = nextSyncNs();
+        world.block(hangs() ? 0 : Math.min(waitNs, callLimitNs));
+        givenUpNs = waitNs > callLimitNs ? Math.min(givenUpNs, world.localNs()) : givenUpNs;
+        if (hangs()) {
+            throw new IOException("the disk has not answered");
+        }
         requireSync();
     }
 

@@ -89,6 +89,7 @@ public final class SimHost implements Host {
 
     @Override
     public List<DataDisk> disks() {
+        machine.disks().values().forEach(disk -> disk.limitCalls(machine.disks().size() > 1));
         return machine.disks().entrySet().stream()
                 .map(disk -> new DataDisk(disk.getKey(), disk.getValue().folder("data")))
                 .toList();

@@ -119,12 +119,13 @@ class SeveralDisksTest {
     }
 
     @Test
-    void aDiskThatHangsLeavesTheOtherToPublishersAtFirst() {
-        second.stall(ofSeconds(25));
+    void aDiskThatHangsLeavesTheOtherToPublishersAndThenCountsAsFailed() {
+        second.stall(ofSeconds(3600));
         filled.run(9);
 
         assertThat(filled.takesAPublish()).isTrue();
-        filled.settle().settle();
+        filled.run(30);
+        assertThat(filled.settle().unfitBrokers().failedDisks()).containsExactly(new FailedDisk(4, "second"));
         assertTheBrokerHasEverything();
     }
 
