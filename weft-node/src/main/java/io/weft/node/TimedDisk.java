@@ -1,8 +1,8 @@
 package io.weft.node;
 
-import io.weft.protocol.net.netty.Transport;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.host.Disk;
+import io.weft.protocol.net.netty.Transport;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -75,7 +75,9 @@ final class TimedDisk {
         try {
             if (!hangs) {
                 Object result = call.get(limit.toNanos(), TimeUnit.NANOSECONDS);
-                return result instanceof Disk || result instanceof Disk.Reader ? wrap(method.getReturnType(), result) : result;
+                return result instanceof Disk || result instanceof Disk.Reader
+                        ? wrap(method.getReturnType(), result)
+                        : result;
             }
         } catch (ExecutionException e) {
             throw e.getCause() instanceof InvocationTargetException thrown ? thrown.getTargetException() : e;

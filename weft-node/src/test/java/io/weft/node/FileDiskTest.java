@@ -1,11 +1,8 @@
 package io.weft.node;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
-import java.nio.file.StandardOpenOption;
-import java.nio.channels.FileChannel;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.netty.buffer.ByteBuf;
@@ -13,8 +10,11 @@ import io.netty.buffer.Unpooled;
 import io.weft.core.host.Disk;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.FutureTask;

@@ -73,8 +73,7 @@ public final class DiskSet implements SegmentStore {
 
     /** Whether every disk has been judged, and one works. */
     public boolean works() {
-        return !in(State.WORKING).isEmpty()
-                && in(State.UNTESTED).isEmpty();
+        return !in(State.WORKING).isEmpty() && in(State.UNTESTED).isEmpty();
     }
 
     public List<String> failedDisks() {

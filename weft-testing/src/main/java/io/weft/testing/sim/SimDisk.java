@@ -1,7 +1,7 @@
 package io.weft.testing.sim;
 
-import io.weft.core.host.DataDisk;
 import io.weft.core.host.BlockFile;
+import io.weft.core.host.DataDisk;
 import io.weft.core.host.Disk;
 import java.io.IOException;
 import java.time.Duration;

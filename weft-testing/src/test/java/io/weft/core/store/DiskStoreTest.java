@@ -73,6 +73,24 @@ class DiskStoreTest {
         }
     }
 
+    /** The commit carries the confirmed bytes to a new extent, so the start frees the old one. */
+    @Test
+    void aCommitThatAKillLeftUnsyncedTakesNothingAlongAtALaterCut() {
+        lone.disk.garbleTornBlocks();
+        lone.start();
+        lone.append(1, 100, 1);
+        lone.idle(2000);
+        lone.disk.stall(Duration.ofMillis(100));
+        lone.send(100, 1);
+        lone.idle(90);
+        lone.machine.kill();
+        lone.start();
+        lone.idle(1000);
+
+        lone.restart();
+        lone.assertConfirmedBytesAreThere();
+    }
+
     @Test
     void aHeavyLoadIsWrittenOnceAndIsNotReadThroughAtAStart() {
         fillHeavily();
