@@ -187,8 +187,8 @@ final class StatusCommand implements Callable<Integer> {
 
     private static void print(Status.Archive archive) {
         System.out.printf(
-                "Archived up to %d, in %,d bytes. The brokers' log begins at %d%n",
-                archive.end(), archive.bytes(), archive.localStart());
+                "Archived up to %d, in %,d bytes, by nodes %s. The brokers' log begins at %d%n",
+                archive.end(), archive.bytes(), archive.archivers(), archive.localStart());
         if (!archive.problem().isEmpty()) {
             System.out.println("THE ARCHIVE IS STUCK, so trims may wait: "
                     + archive.problem().replaceAll("\\p{Cc}", "?"));

@@ -227,7 +227,7 @@ public final class Node {
         ArchiveRegistry archive = root.add(new ArchiveRegistry(root.state(), catalog, topics));
         root.add(new Trims(root.state(), catalog, index, lags, archive, table::trimCommand));
         root.add(new Recovery(host, agent, root, catalog, checkpoints, log, index, archive, groups()));
-        BackupSource.addTo(root, catalog);
+        BackupSource.addTo(root, catalog, archive);
     }
 
     private Coordinator groups() {

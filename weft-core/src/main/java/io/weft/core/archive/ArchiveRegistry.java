@@ -1,5 +1,6 @@
 package io.weft.core.archive;
 
+import io.weft.core.archive.JobMessages.AnnounceBackup;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -95,6 +96,15 @@ public final class ArchiveRegistry implements RootPart {
         return hasWholeLog() ? logEnd : kept.end();
     }
 
+    /** On the leader: whether the object store will keep what a backup lists now. If not, it soon will. */
+    public boolean prepareBackup() {
+        if (!hasWholeLog() || manifest.isBackupAnnounced()) {
+            return true;
+        }
+        tellPlanner(JobPlanner::announceBackup);
+        return false;
+    }
+
     /** From a recovery's command, before it cuts the segments. */
     public void onRecovery(List<GivenUp.Cut> cuts) {
         leases.fence(lease -> true);
@@ -113,7 +123,8 @@ public final class ArchiveRegistry implements RootPart {
     public void register(Requests requests) {
         requests.command(Enlist.class, this::enlist);
         requests.command(GrantLease.class, leases::grant);
-        requests.command(KeepRecords.class, leases::keep);
+        requests.command(AnnounceBackup.class, command -> { manifest.onBackup(leases.nextGeneration() - 1); return new Done(); });
+requests.command(KeepRecords.class, leases::keep);
         requests.command(CommitJob.class, this::commit);
         requests.command(RevokeLease.class, this::revoke);
         requests.command(MoveLogStart.class, command -> {
@@ -137,12 +148,14 @@ public final class ArchiveRegistry implements RootPart {
     /** Only a forced trim passes the limit. */
     @Override
     public void onTrimmed(long from, long to) {
-        if (to > trimLimit()) {
-            leases.fence(lease -> lease.task().kind().copies());
+        if (to > trimLimit()) { onForcedTrim(to); } }
+
+    /** From a command: the log begins at a position, or as near as the brokers have trimmed, whatever has not been copied. */
+    public void onForcedTrim(long position) {
+        long to = Math.min(position, root.view().start());
+        if (to > Math.min(trimLimit(), kept.end())) { leases.fence(lease -> lease.task().kind().copies());
             kept.update(topic -> topic.end() < to ? topic.reaching(to).withLoss(to) : topic);
-            logEnd = to;
-            moveLogStart(to);
-        }
+            logEnd = Math.max(logEnd, to); } moveLogStart(to);
     }
 
     @Override
@@ -151,7 +164,7 @@ public final class ArchiveRegistry implements RootPart {
             return null;
         }
         long bytes = logBytes + kept.all().stream().mapToLong(KeptTopic::bytes).sum();
-        return new Status.Archive(root.view().start(), Math.min(root.end(), trimLimit()), bytes, planner.problem());
+        return new Status.Archive(root.view().start(), Math.min(root.end(), trimLimit()), bytes, planner.archivers(), planner.problem());
     }
 
     @Override
@@ -184,12 +197,11 @@ public final class ArchiveRegistry implements RootPart {
         return ArchiveBounds.in(root.view()).hasWholeLog();
     }
 
-    /** Up to where a kind of copy is complete, or the largest long if it has nothing to copy. */
-    long copiedEnd(Task.Kind kind) {
-        if (kind == Task.Kind.COPY_LOG) {
+    /** Up to where a track of copies is complete, or the largest long if it has nothing to copy. */
+    long copiedEnd(Task.Track track) { if (track.kind() == Task.Kind.COPY_LOG) {
             return hasWholeLog() ? logEnd : Long.MAX_VALUE;
         }
-        return kept.copiedBy(kind).mapToLong(KeptTopic::end).min().orElse(Long.MAX_VALUE);
+        return kept.copiedBy(track).mapToLong(KeptTopic::end).min().orElse(Long.MAX_VALUE);
     }
 
     /** With an object store: where the log may begin now. */
@@ -210,7 +222,7 @@ public final class ArchiveRegistry implements RootPart {
         KeptTopic old = kept.find(topic.name());
         boolean isKept = !topic.isDeleted() && topic.settings().outlivesLog();
         if (old != null && (!isKept || before == null || !before.settings().equals(topic.settings()))) {
-            leases.fence(lease -> lease.task().series() == old.series());
+            leases.fence(lease -> lease.task().track().equals(new Task.Track(Task.Kind.TIDY, old.series())));
         }
         if (!isKept) {
             Optional.ofNullable(old).ifPresent(kept::drop);
@@ -220,9 +232,9 @@ public final class ArchiveRegistry implements RootPart {
                 .withCompact(topic.settings().compact())
                 .reaching(topic.lowestFloor());
         kept.put(next);
-        if (old == null || old.copiedBy() != next.copiedBy()) {
+        if (old == null || old.compact() != next.compact()) {
             leases.fence(lease ->
-                    lease.task().kind() == next.copiedBy() && lease.task().to() > next.end());
+                    lease.task().track().equals(next.copiedBy()) && lease.task().to() > next.end());
             if (!ArchiveBounds.in(root.view()).inUse()) {
                 root.change(ViewChange.FactSet.of(new ArchiveBounds(true, "", 0)));
             }
@@ -256,10 +268,10 @@ public final class ArchiveRegistry implements RootPart {
         tellPlanner(told -> told.onDone(lease.task(), result));
         if (result instanceof Copied copied) {
             leases.park(lease, copied);
-            takeCopies(lease.task().kind());
+            takeCopies(lease.task().track());
         } else if (result instanceof Replaced replaced) {
             end(lease, replaced.added().stream().map(FileEntry::stored).toList());
-            remove(replaced.removed());
+            remove(replaced.removed(), manifest::freeReplaced);
             replaced.added().forEach(manifest::add);
             kept.put(requireNonNull(kept.find(lease.task().series())).with(replaced.tidied()));
         } else if (result instanceof Expired expired) {
@@ -281,24 +293,22 @@ public final class ArchiveRegistry implements RootPart {
         leases.commit(lease, stored.stream());
     }
 
-    private void takeCopies(Task.Kind kind) {
-        for (Leases.Lease lease : leases.of(kind)) {
+    private void takeCopies(Task.Track track) {
+        for (Leases.Lease lease : leases.of(track)) {
             Copied copied = lease.copied();
-            if (copied == null || lease.task().from() > copiedEnd(kind)) {
+            if (copied == null || lease.task().from() > copiedEnd(track)) {
                 return;
             }
             end(lease, copied.files().stream().map(FileEntry::stored).toList());
-            copied.files().forEach(file -> take(file, kind));
-            kept.update(topic -> topic.copiedBy() == kind ? topic.reaching(copied.to()) : topic);
-            logEnd = kind == Task.Kind.COPY_LOG ? copied.to() : logEnd;
+            copied.files().forEach(file -> take(file, track));
+            kept.copiedBy(track).toList().forEach(topic -> kept.put(topic.reaching(copied.to()))); logEnd = track.kind() == Task.Kind.COPY_LOG ? copied.to() : logEnd;
         }
     }
 
-    private void take(FileEntry file, Task.Kind kind) {
+    private void take(FileEntry file, Task.Track track) {
         KeptTopic topic = kept.find(file.series());
-        if (kind == Task.Kind.COPY_LOG) {
-            logBytes += file.info().bytes();
-        } else if (topic != null && topic.copiedBy() == kind) {
+        if (track.kind() == Task.Kind.COPY_LOG) { logBytes += file.info().bytes();
+        } else if (topic != null && topic.copiedBy().equals(track)) {
             kept.put(topic.withFile(file.info().bytes()));
         } else {
             manifest.free(file.stored());
@@ -307,16 +317,18 @@ public final class ArchiveRegistry implements RootPart {
         manifest.add(file);
     }
 
-    private void remove(List<FileEntry> files) {
-        boolean isFolding = !leases.of(Task.Kind.FOLD).isEmpty();
+    private void remove(List<FileEntry> files, Consumer<StoredFile> free) {
+        boolean isFolding = !leases.of(Task.of(Task.Kind.FOLD).track()).isEmpty();
         files.forEach(file -> manifest.remove(file, isFolding));
+files.forEach(file -> free.accept(file.stored()));
     }
 
     private void onExpired(Task task, Expired expired) {
-        remove(expired.removed());
+        remove(expired.removed(), manifest::free);
+long firstEnd = expired.firstEnd() == 0 ? task.to() + 1 : expired.firstEnd();
         if (task.series() == FileEntry.WHOLE_LOG) {
             logBytes -= FileEntry.bytesOf(expired.removed());
-            logFirstEnd = expired.firstEnd() == 0 ? task.to() + 1 : expired.firstEnd();
+            logFirstEnd = firstEnd; } else if (task.series() == FileEntry.HELD) { manifest.onHeldExpired(firstEnd);
         } else if (expired.firstEnd() == 0) {
             kept.dropped().remove(task.series());
         }
@@ -349,8 +361,8 @@ public final class ArchiveRegistry implements RootPart {
     private JobInput inputOf(Leases.Lease lease) {
         Task task = lease.task();
         Task.Kind kind = task.kind();
-        KeptTopic own = kept.find(task.series());
-        if ((kind == Task.Kind.TIDY && own == null) || (kind == Task.Kind.COPY_LOG && task.from() < copiedEnd(kind))) {
+        KeptTopic own = kind == Task.Kind.TIDY ? kept.find(task.series()) : null;
+        if ((kind == Task.Kind.TIDY && own == null) || (kind == Task.Kind.COPY_LOG && task.from() < copiedEnd(task.track()))) {
             throw new Refusal(Failure.Code.FENCED, "the archiver's task is out of date");
         }
         return new JobInput(
@@ -360,7 +372,7 @@ public final class ArchiveRegistry implements RootPart {
                 lease.usesObjectStore(),
                 own != null
                         ? List.of(own)
-                        : kept.copiedBy(kind)
+                        : kept.copiedBy(task.track())
                                 .filter(topic -> topic.end() < task.to())
                                 .toList(),
                 manifest.version(series -> kind == Task.Kind.FOLD || (!kind.copies() && series == task.series())),

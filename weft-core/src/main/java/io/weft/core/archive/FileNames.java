@@ -13,6 +13,10 @@ final class FileNames {
                 + HexFormat.of().toHexDigits(generation, 12) + "-";
     }
 
+    static long generationOf(String name) {
+        return HexFormat.fromHexDigitsToLong(name, name.indexOf('/') + 1, name.indexOf('-'));
+    }
+
     static boolean haveSameHistory(String name, String other) {
         return other.startsWith(name.substring(0, name.indexOf('/') + 1));
     }

@@ -78,6 +78,10 @@ final class JobMessages {
     @Tag(0x41C4B018)
     record MoveLogStart(long position) implements Request<Done>, Upgrade.Format4 {}
 
+    /** Comes before a backup takes the root's state. */
+    @Tag(0x41C4B019)
+    record AnnounceBackup() implements Request<Done>, Upgrade.Format4 {}
+
     sealed interface JobResult {}
 
     /** The job may have stopped short of its task's end, at {@code to}. */

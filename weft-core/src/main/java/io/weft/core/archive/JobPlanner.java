@@ -1,5 +1,7 @@
 package io.weft.core.archive;
 
+import io.weft.core.archive.JobMessages.AnnounceBackup;
+import java.util.Comparator;
 import static java.util.Objects.requireNonNull;
 
 import io.weft.core.archive.JobMessages.Assignment;
@@ -52,37 +54,31 @@ final class JobPlanner {
     /** Trouble shows in the status once it has lasted this long. */
     private static final long PATIENCE_NS = 5 * Archiver.TICK_NS;
 
-    private static final Failure SILENT = new Failure(Failure.Code.UNREACHABLE, "it has stopped answering");
+    private static final long SLOW_NS = 60 * Archiver.TICK_NS;
+private static final Failure SILENT = new Failure(Failure.Code.UNREACHABLE, "it has stopped answering");
     private static final Failure OUTDATED = new Failure(Failure.Code.FENCED, "its range must be copied again");
 
     private final Leadership leadership;
     private final Loop loop;
     private final ArchiveRegistry archive;
-    private final Map<Task.Kind, RangeCutter> cutters = new EnumMap<>(Task.Kind.class);
+    private final Map<Task.Track, RangeCutter> cutters = new HashMap<>();
     private final Map<Long, Long> heardNs = new HashMap<>();
-    private final Map<Subject, Trouble> troubles = new LinkedHashMap<>();
+    private final Map<Task.Track, Trouble> troubles = new LinkedHashMap<>();
     private long tidiedSeries;
     private long staffedNs;
+private long dueTrim;
+private long dueTrimNs;
     private boolean waiting;
 
-    /** One topic's trouble holds up no other. */
-    private record Subject(Task.Kind kind, long series) {
-        static Subject of(Task task) {
-            return new Subject(task.kind(), task.series());
-        }
-    }
-
-    /** The failures since a subject's last success. */
+    /** The failures since a track's last success. */
     private record Trouble(long sinceNs, long retryNs, Backoff backoff, Failure cause) {}
 
     JobPlanner(Leadership leadership, ArchiveRegistry archive) {
         this.leadership = leadership;
         this.loop = leadership.loop();
         this.archive = archive;
-        this.staffedNs = loop.nowNs();
-        Arrays.stream(Task.Kind.values())
-                .filter(Task.Kind::copies)
-                .forEach(kind -> cutters.put(kind, new RangeCutter(loop, archive, kind)));
+        this.staffedNs = loop.nowNs(); this.dueTrimNs = staffedNs;
+        leadership.every(Archiver.TICK_NS, this::review);
         leadership.every(TICK_NS, this::plan);
     }
 
@@ -95,21 +91,22 @@ final class JobPlanner {
         return troubles.values().stream()
                 .filter(trouble -> loop.nowNs() - trouble.sinceNs > PATIENCE_NS)
                 .map(trouble -> trouble.cause.message())
-                .findFirst()
-                .orElse("");
+                .findFirst().orElse(loop.nowNs() - dueTrimNs > SLOW_NS ? "it has held up a trim for over a minute. Add archivers, or check its store" : "");
     }
 
-    void onRenewed(Leases.Lease lease) {
+    void announceBackup() { leadership.submit(new AnnounceBackup()); }
+
+void onRenewed(Leases.Lease lease) {
         heardNs.put(lease.generation(), loop.nowNs());
     }
 
     void onDone(Task task, JobResult result) {
         // A later range's success says nothing about the one that holds it up.
-        if (!task.kind().copies() || task.from() <= archive.copiedEnd(task.kind())) {
-            troubles.remove(Subject.of(task));
+        if (!task.kind().copies() || task.from() <= archive.copiedEnd(task.track())) {
+            troubles.remove(task.track());
         }
         if (result instanceof Copied copied) {
-            requireNonNull(cutters.get(task.kind()))
+            cutter(task.track())
                     .onCopied(copied.to() - task.from(), FileEntry.bytesOf(copied.files()));
         }
         loop.execute(this::plan);
@@ -120,12 +117,12 @@ final class JobPlanner {
             return;
         }
         Task task = lease.task();
-        Trouble last = troubles.get(Subject.of(task));
+        Trouble last = troubles.get(task.track());
         Backoff backoff = last == null ? new Backoff(TICK_NS, PATIENCE_NS) : last.backoff;
         Failure named = new Failure(
                 cause.code(), "the archiver on node " + lease.assignment().node() + " has failed: " + cause.message());
         troubles.put(
-                Subject.of(task),
+                task.track(),
                 new Trouble(
                         last == null ? loop.nowNs() : last.sinceNs,
                         loop.nowNs() + backoff.nextNs(loop.random()),
@@ -135,7 +132,19 @@ final class JobPlanner {
             LOG.warn("A job of the archive will be tried again, since {}", named.message());
         }
         if (cause.code() == Failure.Code.FULL && task.kind().copies()) {
-            requireNonNull(cutters.get(task.kind())).onFull(task);
+            cutter(task.track()).onFull(task);
+        }
+    }
+
+    private RangeCutter cutter(Task.Track track) {
+        return cutters.computeIfAbsent(track, key -> new RangeCutter(loop, archive, track));
+    }
+
+    private void review() {
+        cutters.keySet().removeIf(track -> archive.copiedEnd(track) == Long.MAX_VALUE);
+        if (archive.trimLimit() >= dueTrim) {
+            dueTrim = archive.trimLimit() == Long.MAX_VALUE ? 0 : archive.catalog.retention().due();
+            dueTrimNs = loop.nowNs();
         }
     }
 
@@ -172,7 +181,7 @@ final class JobPlanner {
         troubles.entrySet()
                 .removeIf(entry -> loop.nowNs() - entry.getValue().retryNs > PATIENCE_NS / 2
                         && leases.stream()
-                                .noneMatch(lease -> Subject.of(lease.task()).equals(entry.getKey())));
+                                .noneMatch(lease -> lease.task().track().equals(entry.getKey())));
         for (Leases.Lease lease : leases) {
             if (lease.isRunning()
                     ? loop.nowNs() - heardNs.computeIfAbsent(lease.generation(), key -> loop.nowNs()) > SILENCE_NS
@@ -186,10 +195,10 @@ final class JobPlanner {
     /** A finished copy may take the room that the one before it needs, or wait for one that rising floors have made needless. */
     private boolean isInTheWay(Leases.Lease parked) {
         Task task = parked.task();
-        Trouble trouble = troubles.get(Subject.of(task));
+        Trouble trouble = troubles.get(task.track());
         return (trouble != null && trouble.cause.code() == Failure.Code.FULL)
-                || (archive.leases.of(task.kind()).get(0).generation() == parked.generation()
-                        && task.from() <= archive.copiedEnd(task.kind()));
+                || (archive.leases.of(task.track()).get(0).generation() == parked.generation()
+                        && task.from() <= archive.copiedEnd(task.track()));
     }
 
     private Optional<Request<Done>> logStart() {
@@ -222,14 +231,15 @@ final class JobPlanner {
             return Stream.empty();
         }
         return switch (kind) {
-            case COPY_LOG, COPY_RETAINED, COPY_COMPACTED -> requireNonNull(cutters.get(kind)).next().stream();
+            case COPY_LOG -> cutter(Task.Track.WHOLE_LOG).next().stream();
+case COPY_RETAINED, COPY_COMPACTED -> archive.kept.all().stream().map(KeptTopic::copiedBy).filter(track -> track.kind() == kind).distinct().flatMap(track -> cutter(track).next().stream()).sorted(Comparator.comparingLong(Task::from));
             case TIDY -> untidy().stream();
             case EXPIRE ->
                 Stream.concat(
                         when(
                                 archive.hasExpiredLogFiles(),
                                 new Task(kind, FileEntry.WHOLE_LOG, 0, ArchiveBounds.logStart(archive.root.view()))),
-                        archive.kept.dropped().stream().map(series -> new Task(kind, series, 0, Long.MAX_VALUE)));
+                        Stream.concat(when(manifest.hasHeldDue(wallMs()), new Task(kind, FileEntry.HELD, 0, wallMs())), archive.kept.dropped().stream().map(series -> new Task(kind, series, 0, Long.MAX_VALUE))));
             case FOLD ->
                 when(
                         manifest.edits() >= FOLDED_EDITS
@@ -265,18 +275,18 @@ final class JobPlanner {
         return Optional.empty();
     }
 
-    /** A subject in trouble has one job at a time. */
+    /** A track in trouble has one job at a time. */
     private boolean mayBegin(Task task) {
-        Trouble trouble = troubles.get(Subject.of(task));
+        Trouble trouble = troubles.get(task.track());
         return (trouble == null || loop.nowNs() - trouble.retryNs >= 0)
-                && archive.leases.of(task.kind()).stream()
+                && archive.leases.of(task.track()).stream()
                         .noneMatch(lease -> lease.task().overlaps(task)
                                 || (trouble != null
                                         && lease.isRunning()
-                                        && lease.task().series() == task.series()));
+                                        ));
     }
 
-    private List<Integer> archivers() {
+    List<Integer> archivers() {
         ClusterView view = archive.root.view();
         String url = ArchiveBounds.in(view).url();
         List<Enlist> fit = archive.leases.archivers().stream()

@@ -23,6 +23,9 @@ public record KeptTopic(
         long copiedFiles,
         long copiedBytes,
         Tidied tidied) {
+/** So many topics are copied in one pass over the log. More would make small files, since they share a job's memory. */
+static final int IN_A_TRACK = 128;
+
     /**
      * How the last {@link TidyJob} left the files.
      *
@@ -65,8 +68,7 @@ public record KeptTopic(
         return tidied.cleaned.tombstonesFrom;
     }
 
-    Task.Kind copiedBy() {
-        return compact ? Task.Kind.COPY_COMPACTED : Task.Kind.COPY_RETAINED;
+    Task.Track copiedBy() { return new Task.Track(compact ? Task.Kind.COPY_COMPACTED : Task.Kind.COPY_RETAINED, series - series % IN_A_TRACK);
     }
 
     KeptTopic reaching(long position) {

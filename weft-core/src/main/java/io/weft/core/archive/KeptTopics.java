@@ -45,8 +45,7 @@ final class KeptTopics {
         return bySeries.tailMap(series, false).values().stream();
     }
 
-    Stream<KeptTopic> copiedBy(Task.Kind kind) {
-        return all().stream().filter(topic -> topic.copiedBy() == kind);
+    Stream<KeptTopic> copiedBy(Task.Track track) { return bySeries.subMap(track.series(), track.series() + KeptTopic.IN_A_TRACK).values().stream().filter(topic -> topic.copiedBy().equals(track));
     }
 
     /** All have been copied up to here. */

@@ -99,9 +99,9 @@ final class Leases {
     }
 
     /** By their first positions. */
-    List<Lease> of(Task.Kind kind) {
+    List<Lease> of(Task.Track track) {
         return leases.values().stream()
-                .filter(lease -> lease.task.kind() == kind)
+                .filter(lease -> lease.task.track().equals(track))
                 .sorted(Comparator.comparingLong(lease -> lease.task.from()))
                 .toList();
     }
@@ -129,7 +129,8 @@ final class Leases {
         if (assignment.generation() == nextGeneration
                 && archivers.containsKey(assignment.node())
                 && leases.values().stream().noneMatch(lease -> lease.task.overlaps(command.task()))) {
-            String prefix = FileNames.prefix(
+            manifest.onLeased(nextGeneration);
+String prefix = FileNames.prefix(
                     requireNonNull(root.view().fact(Lineage.class)).history(), nextGeneration++);
             put(new Lease(
                     assignment,
@@ -159,7 +160,7 @@ final class Leases {
 
     /** Frees the archiver's slot, and what the copy did not reach of its range. */
     void park(Lease lease, Copied copied) {
-        Task done = new Task(lease.task.kind(), 0, lease.task.from(), copied.to());
+        Task done = new Task(lease.task.kind(), lease.task.series(), lease.task.from(), copied.to());
         put(new Lease(lease.assignment, done, lease.prefix, lease.usesObjectStore, lease.segments, copied));
         announce();
     }

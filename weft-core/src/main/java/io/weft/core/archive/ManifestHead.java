@@ -1,5 +1,7 @@
 package io.weft.core.archive;
 
+import io.weft.core.archive.file.FileInfo;
+import java.util.concurrent.TimeUnit;
 import io.weft.core.archive.JobMessages.Folded;
 import io.weft.core.archive.JobMessages.Unlisted;
 import io.weft.core.catalog.Catalog;
@@ -18,10 +20,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the root holds of the manifest: the head of its tree, the edits that are not in the tree yet, and the files of the object
  * store that are to be deleted. The {@link JobPlanner} bounds both lists, so none of this grows with the archive.
+ *
+ * <p>A backup refers to the object store, and copies nothing from it. So what it lists is held for a week, even if it is replaced.
  */
 final class ManifestHead {
     /** A fenced job's last upload may still be on its way for this long. */
     private static final long LATE_UPLOAD_MS = 120_000;
+
+    private static final long HELD_MS = TimeUnit.DAYS.toMillis(7);
+
+    /** A backup takes the root's state within this long of announcing itself. */
+    private static final long BACKUP_MS = 60_000;
 
     private final RootState root;
     private final Catalog catalog;
@@ -30,9 +39,19 @@ final class ManifestHead {
     private ManifestTree.@Nullable Link head;
     private long lastEdit;
     private long[] lostSegments = {};
+private Hold hold = new Hold(0, 0);
+
+/** The series of held objects has keys from the first of these to the second, or none if that is lower. */
+private long firstHeld = 1;
+
+private long lastHeld;
+
+/** The last backup was announced at this time of day, and lists nothing of a later generation. */
+@Sized
+record Hold(long wallMs, long generation) {}
 
     @Sized
-    record SavedHead(ManifestTree.Version version, long lastEdit, List<Unlisted> garbage, long[] lostSegments) {}
+    record SavedHead(ManifestTree.Version version, long lastEdit, List<Unlisted> garbage, long[] lostSegments, Hold hold, long firstHeld, long lastHeld) {}
 
     ManifestHead(RootState root, Catalog catalog) {
         this.root = root;
@@ -40,12 +59,12 @@ final class ManifestHead {
     }
 
     SavedHead save() {
-        return new SavedHead(version(series -> true), lastEdit, List.copyOf(garbage), lostSegments);
+        return new SavedHead(version(series -> true), lastEdit, List.copyOf(garbage), lostSegments, hold, firstHeld, lastHeld);
     }
 
     void load(SavedHead saved) {
         head = saved.version.head();
-        lastEdit = saved.lastEdit;
+        lastEdit = saved.lastEdit; hold = saved.hold; firstHeld = saved.firstHeld; lastHeld = saved.lastHeld;
         lostSegments = saved.lostSegments;
         edits.clear();
         saved.version.edits().forEach(edit -> edits.put(edit.key(), edit));
@@ -85,7 +104,37 @@ final class ManifestHead {
         } else {
             edits.remove(file.key());
         }
-        free(file.stored());
+        }
+
+    void onBackup(long lastGeneration) {
+        hold = new Hold(root.wallMs(), lastGeneration);
+    }
+
+    boolean isBackupAnnounced() {
+        return root.wallMs() - hold.wallMs < BACKUP_MS;
+    }
+
+    void onLeased(long generation) {
+        hold = isBackupAnnounced() ? new Hold(hold.wallMs, generation) : hold;
+    }
+
+    /** For a file or a page whose contents live on in others. */
+    void freeReplaced(StoredFile file) {
+        long dueMs = hold.wallMs + HELD_MS;
+        if (file.runs().isEmpty() && root.wallMs() < dueMs && FileNames.generationOf(file.name()) <= hold.generation) {
+            lastHeld = Math.max(lastHeld + 1, dueMs);
+            add(new FileEntry(FileEntry.HELD, new FileInfo(0, lastHeld, 0, 0, 0), file, new long[0]));
+        } else {
+            free(file);
+        }
+    }
+
+    boolean hasHeldDue(long wallMs) {
+        return firstHeld <= Math.min(lastHeld, wallMs);
+    }
+
+    void onHeldExpired(long firstLeft) {
+        firstHeld = Math.min(firstLeft, lastHeld + 1);
     }
 
     void free(StoredFile file) {
@@ -102,7 +151,7 @@ final class ManifestHead {
     void onFolded(Folded folded) {
         head = folded.tree().head();
         edits.values().removeIf(edit -> edit.number() <= folded.lastEdit());
-        folded.tree().freed().forEach(this::free);
+        folded.tree().freed().forEach(this::freeReplaced);
         lostSegments = new long[0];
     }
 

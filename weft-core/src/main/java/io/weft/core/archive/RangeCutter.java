@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Cuts the log into ranges for one kind of copy. The root does not know how many bytes a range holds, so it goes by the last one.
+ * Cuts the log into ranges for one track of copies. The root does not know how many bytes a range holds, so it goes by the last one.
  *
  * <p>The whole log and compacted topics are copied within seconds. Other topics are copied only once the log's start comes near, so one
  * that keeps less than the log does is never copied.
@@ -27,7 +27,7 @@ final class RangeCutter {
 
     private final Loop loop;
     private final ArchiveRegistry archive;
-    private final Task.Kind kind;
+    private final Task.Track track;
     private long positions = FIRST_POSITIONS;
 
     /** Up to here, even a short range is cut. */
@@ -35,10 +35,10 @@ final class RangeCutter {
 
     private long copiedNs;
 
-    RangeCutter(Loop loop, ArchiveRegistry archive, Task.Kind kind) {
+    RangeCutter(Loop loop, ArchiveRegistry archive, Task.Track track) {
         this.loop = loop;
         this.archive = archive;
-        this.kind = kind;
+        this.track = track;
         this.copiedNs = loop.nowNs();
     }
 
@@ -58,13 +58,13 @@ final class RangeCutter {
 
     /** The first range that is due and not leased. */
     Optional<Task> next() {
-        long from = archive.copiedEnd(kind);
+        long from = archive.copiedEnd(track);
         long end = archive.root.end();
         if (from >= end) {
             copiedNs = loop.nowNs();
             return Optional.empty();
         }
-        List<Leases.Lease> leases = archive.leases.of(kind);
+        List<Leases.Lease> leases = archive.leases.of(track);
         for (Leases.Lease lease : leases) {
             if (lease.task().from() > from) {
                 return range(from, lease.task().from());
@@ -72,7 +72,7 @@ final class RangeCutter {
             from = Math.max(from, lease.task().to());
         }
         stayAheadOfTrims(from, end);
-        boolean isEager = kind != Task.Kind.COPY_RETAINED;
+        boolean isEager = track.kind() != Task.Kind.COPY_RETAINED;
         if (isEager && leases.isEmpty() && loop.nowNs() - copiedNs > LONGEST_WAIT_NS) {
             wanted = end;
         }
@@ -83,7 +83,7 @@ final class RangeCutter {
 
     private void stayAheadOfTrims(long from, long end) {
         Retention retention = archive.catalog.retention();
-        boolean guardsDisks = kind == Task.Kind.COPY_LOG || !archive.hasWholeLog();
+        boolean guardsDisks = track.kind() == Task.Kind.COPY_LOG || !archive.hasWholeLog();
         long start = guardsDisks ? archive.root.view().start() : ArchiveBounds.logStart(archive.root.view());
         long due = guardsDisks ? retention.due() : retention.dueWithoutSize();
         long lead = (end - due) / LEAD_PARTS;
@@ -94,7 +94,7 @@ final class RangeCutter {
 
     private Optional<Task> range(long from, long limit) {
         return limit > from
-                ? Optional.of(new Task(kind, 0, from, from + Math.min(positions, limit - from)))
+                ? Optional.of(new Task(track.kind(), track.series(), from, from + Math.min(positions, limit - from)))
                 : Optional.empty();
     }
 }

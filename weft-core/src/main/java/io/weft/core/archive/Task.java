@@ -5,7 +5,7 @@ import io.weft.protocol.wire.Sized;
 /**
  * What a job is to do.
  *
- * @param series the one that it tidies or expires
+ * @param series the one that it tidies or expires, or the first of those that it copies
  * @param from the first position that it copies
  * @param to the position below which it copies, or expires
  */
@@ -38,12 +38,21 @@ record Task(Kind kind, long series, long from, long to) {
         }
     }
 
+    /** Work that goes on apart from all other: it has its own ranges, and its trouble holds up no other. */
+    record Track(Kind kind, long series) {
+        static final Track WHOLE_LOG = new Track(Kind.COPY_LOG, FileEntry.WHOLE_LOG);
+    }
+
+    Track track() {
+        return new Track(kind, series);
+    }
+
     static Task of(Kind kind) {
         return new Task(kind, 0, 0, 0);
     }
 
     /** Whether the two must not be leased at once. */
     boolean overlaps(Task other) {
-        return kind == other.kind && series == other.series && (!kind.copies() || (from < other.to && other.from < to));
+        return track().equals(other.track()) && (!kind.copies() || (from < other.to && other.from < to));
     }
 }

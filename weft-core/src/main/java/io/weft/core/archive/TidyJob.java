@@ -1,5 +1,7 @@
 package io.weft.core.archive;
 
+import io.weft.core.host.Steps;
+import io.weft.protocol.wire.Failure;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -76,6 +78,9 @@ final class TidyJob {
         List<FileEntry> inputs = first.stream()
                 .filter(file -> compact || file.info().from() < topic.highestFloor())
                 .toList();
+        if (compact && first.size() == MOST_FILES && cleaned.cleanTo() >= endOf(first) && FileEntry.bytesOf(first) > MOST_FILES * job.worker.fileBytes() / 4) {
+            throw new Steps.Stopped(new Failure(Failure.Code.INVALID, "the topic " + topic.name() + " is too large to compact. Give the archivers more memory"));
+        }
         long tombstonesBelow = rules.tombstonesBelow();
         long begunNs = job.loop.nowNs();
         return merge(inputs, cleaned.cleanTo(), tombstonesBelow).thenAccept(result -> {

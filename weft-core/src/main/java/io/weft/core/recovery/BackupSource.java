@@ -1,5 +1,6 @@
 package io.weft.core.recovery;
 
+import io.weft.core.archive.ArchiveRegistry;
 import io.weft.core.catalog.Catalog;
 import io.weft.core.catalog.Losses;
 import io.weft.core.root.Refusal;
@@ -28,17 +29,18 @@ public final class BackupSource {
 
     private final Root root;
     private final Catalog catalog;
+private final ArchiveRegistry archive;
     private long ticket;
     private byte[] bytes = {};
     private Loop.@Nullable Timer expiry;
 
-    private BackupSource(Root root, Catalog catalog) {
+    private BackupSource(Root root, Catalog catalog, ArchiveRegistry archive) { this.archive = archive;
         this.root = root;
         this.catalog = catalog;
     }
 
-    public static void addTo(Root root, Catalog catalog) {
-        root.query(ReadSnapshot.class, new BackupSource(root, catalog)::read);
+    public static void addTo(Root root, Catalog catalog, ArchiveRegistry archive) {
+        root.query(ReadSnapshot.class, new BackupSource(root, catalog, archive)::read);
     }
 
     private SnapshotPage read(ReadSnapshot request) {
@@ -72,7 +74,8 @@ public final class BackupSource {
         if (rollback != null) {
             throw new Refusal(Failure.Code.INVALID, "the cluster waits for " + rollback.waitingFor());
         }
-        List<Losses.Listed> listed = catalog.losses().list();
+        if (!archive.prepareBackup()) { throw new Refusal(Failure.Code.UNAVAILABLE, "the archive has yet to hold its files for the backup"); }
+List<Losses.Listed> listed = catalog.losses().list();
         if (listed.stream().anyMatch(Losses.Listed::lost)) {
             throw new Refusal(
                     Failure.Code.INVALID, "some segments have no copy on a node that is up: see `weft status`");

@@ -1,5 +1,6 @@
 package io.weft.core.retention;
 
+import io.weft.core.view.ArchiveBounds;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.front.PendingChange;
 import io.weft.core.retention.Trims.RequestForcedTrim;
@@ -20,7 +21,7 @@ record AdminTrim(Cluster cluster, Trim request, PendingChange<Trimmed> change, l
 
     private static final Failure WAITING = new Failure(
             Failure.Code.UNAVAILABLE,
-            "the trim is accepted, and happens once the topic index has counted that far and any upgrade has ended:"
+            "the trim is accepted, and happens once the topic index and the archive have got that far and any upgrade has ended:"
                     + " check `weft status`, or trim with --force");
 
     static void take(Cluster cluster, Trim request, PendingChange<Trimmed> change) {
@@ -30,12 +31,12 @@ record AdminTrim(Cluster cluster, Trim request, PendingChange<Trimmed> change, l
         } else if (position > RequestedTrim.positionIn(cluster.view())) {
             change.submit(new RequestedTrim.Declare(position));
         } else {
-            new AdminTrim(cluster, request, change, cluster.view().start()).await(TICKS);
+            new AdminTrim(cluster, request, change, ArchiveBounds.logStart(cluster.view())).await(TICKS);
         }
     }
 
     private void await(int ticksLeft) {
-        long start = cluster.view().start();
+        long start = ArchiveBounds.logStart(cluster.view());
         if (start >= request.position() || start > startBefore) {
             change.submit(new RequestedTrim.Declare(request.position()));
         } else if (ticksLeft == 0) {

@@ -1,5 +1,6 @@
 package io.weft.core.retention;
 
+import io.weft.core.view.ArchiveBounds;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.archive.ArchiveRegistry;
 import io.weft.core.catalog.Catalog;
@@ -135,18 +136,19 @@ public final class Trims implements RootPart {
 
     private Trimmed request(long position) {
         catalog.retention().requireInLog(position);
-        if (position > Math.max(root.view().start(), RequestedTrim.positionIn(root.view()))) {
+        if (position > Math.max(ArchiveBounds.logStart(root.view()), RequestedTrim.positionIn(root.view()))) {
             root.change(ViewChange.FactSet.of(new RequestedTrim(position)));
         }
         return root.view().hasFormat(4)
-                ? new Trimmed(root.view().start())
+                ? new Trimmed(ArchiveBounds.logStart(root.view()))
                 : catalog.retention().legacy().onRequested(position);
     }
 
     private Trimmed force(RequestForcedTrim command) {
-        Trimmed trimmed = request(command.position);
+        request(command.position);
         forcedEnd = Math.max(forcedEnd, command.position);
-        return trimmed;
+        archive.onForcedTrim(command.position);
+return new Trimmed(ArchiveBounds.logStart(root.view()));
     }
 
     private Done prepare(PrepareTrim command) {

@@ -88,10 +88,11 @@ public record Status() implements Request<Status.Report> {
      *
      * @param end it has all that it needs below this position, and no trim passes that unless it is forced
      * @param bytes the size of its files
+     * @param archivers the nodes that get its jobs
      * @param problem why it has not got on for some seconds, or empty
      */
     @Sized
-    public record Archive(long localStart, long end, long bytes, String problem) {}
+    public record Archive(long localStart, long end, long bytes, List<Integer> archivers, String problem) {}
 
     /** A member. {@code segments} is how many still depend on it, and is counted only while it drains. */
     public record Node(
