@@ -1,5 +1,6 @@
 package io.weft.cli;
 
+import io.weft.protocol.front.Status;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -44,6 +45,10 @@ final class BackupCommand implements Callable<Integer> {
         String history;
         try (Weft weft = server.connect()) {
             history = weft.history();
+            Status.Report status = weft.admin().status().join();
+            if (status.archive() != null && !status.archive().url().isEmpty()) {
+                System.err.println("The backup refers to the object store, and copies nothing from it. The cluster keeps those files for 7 days, unless they expire");
+            }
         }
         List<String> seeds =
                 Arrays.stream(server.servers().split(",")).map(String::strip).toList();

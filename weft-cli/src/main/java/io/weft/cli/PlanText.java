@@ -33,14 +33,15 @@ final class PlanText {
                         + " another recovery or the end of an upgrade.");
     }
 
-    static List<String> lines(RecoveryPlan plan) {
+    static List<String> lines(RecoveryPlan plan, int lostArchiveSegments) {
         List<String> lines = new ArrayList<>();
         lines.add("Plan " + plan.id() + ": " + plan.lostSegments() + " segments have no whole copy"
                 + (plan.downNodes().isEmpty() ? "." : ", unless brokers " + plan.downNodes() + " come back."));
         lines.add("It gives up " + plan.lostMessages() + " of the " + (plan.end() - plan.start())
                 + " messages from position " + plan.start() + " to " + plan.end() + ". Readers will pass over them.");
         list(lines, plan.lostPositions(), range -> "positions " + range.first() + " to " + (range.end() - 1));
-        if (plan.unconfirmedBuckets().length > 0) {
+        if (lostArchiveSegments > 0) { lines.add("It also gives up the archive's files in " + lostArchiveSegments + " segments, with the older messages of kept topics in them."); }
+if (plan.unconfirmedBuckets().length > 0) {
             lines.add(
                     "It confirms the loss of any groups and names that could not be listed when a trim restarted the log, in "
                             + plan.unconfirmedBuckets().length + " of their " + Buckets.COUNT

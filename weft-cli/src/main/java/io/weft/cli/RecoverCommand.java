@@ -58,7 +58,7 @@ final class RecoverCommand implements Callable<Integer> {
 
     /** Says whether to go on with a plan. */
     interface Judge {
-        boolean accepts(RecoveryPlan plan) throws IOException;
+        boolean accepts(RecoveryPlan plan, int lostArchiveSegments) throws IOException;
     }
 
     /** Plans, and plans again for as long as the cluster changes under it. Returns whether it has recovered. */
@@ -69,7 +69,7 @@ final class RecoverCommand implements Callable<Integer> {
                 PlannedRecovery recovery = weft.admin()
                         .planRecovery(work -> System.err.println("The leader is " + work))
                         .join();
-                if (recovery.plan().givesUpNothing() || !judge.accepts(recovery.plan())) {
+                if (recovery.plan().givesUpNothing() || !judge.accepts(recovery.plan(), recovery.lostArchiveSegments())) {
                     return false;
                 }
                 accept.apply(recovery).join();
@@ -88,11 +88,13 @@ final class RecoverCommand implements Callable<Integer> {
         }
     }
 
-    private boolean decide(RecoveryPlan plan) throws IOException {
+    private record Shown(@JsonUnwrapped RecoveryPlan plan, int lostArchiveSegments) {}
+
+private boolean decide(RecoveryPlan plan, int lostArchiveSegments) throws IOException {
         if (json) {
-            Output.json(plan);
+            Output.json(new Shown(plan, lostArchiveSegments));
         } else {
-            PlanText.lines(plan).forEach(System.out::println);
+            PlanText.lines(plan, lostArchiveSegments).forEach(System.out::println);
         }
         requireConsent(plan.id(), "Nothing has been changed");
         return true;

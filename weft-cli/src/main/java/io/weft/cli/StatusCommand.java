@@ -217,3 +217,4 @@ final class StatusCommand implements Callable<Integer> {
                 + (node.draining() ? ", draining (" + node.segments() + " segments left)" : "");
     }
 }
+

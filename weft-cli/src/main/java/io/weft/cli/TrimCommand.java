@@ -28,6 +28,7 @@ import picocli.CommandLine.Parameters;
         name = "trim",
         description = {
             "Deletes every message below a position, for good, and prints the first position kept.",
+"Topics with a retention of their own, or with compaction, keep theirs in the archive.",
             "It first names the groups that lose unread messages of their own."
         })
 final class TrimCommand implements Runnable {
@@ -45,7 +46,7 @@ final class TrimCommand implements Runnable {
     @Option(
             names = "--force",
             description =
-                    "Does not wait for the topic index. Kafka's offsets jump, and every reader below the position is told of a loss.")
+                    "Waits neither for the topic index nor for the archive. Kafka's offsets jump, and every reader below the position is told of a loss.")
     private boolean force;
 
     @Override
@@ -106,9 +107,9 @@ final class TrimCommand implements Runnable {
         }
     }
 
-    static boolean mayGoOn(RecoveryPlan plan) {
-        PlanText.lines(plan).forEach(System.err::println);
-        if (plan.lostMessages() > 0
+    static boolean mayGoOn(RecoveryPlan plan, int lostArchiveSegments) {
+        PlanText.lines(plan, lostArchiveSegments).forEach(System.err::println);
+        if (plan.lostMessages() > 0 || lostArchiveSegments > 0
                 || Stream.of(plan.downNodes(), plan.groups(), plan.names()).anyMatch(list -> !list.isEmpty())) {
             throw new IllegalStateException(
                     "the log is trimmed, but stays stopped, since that is more than the trim asked"

@@ -13,9 +13,10 @@ class TrimCommandTest {
     void aTrimRestartsNoLogAtTheCostOfAGroupOrANameThatIsKnown() {
         List<SetBack> one = List.of(new SetBack("a", 7));
 
-        assertThat(TrimCommand.mayGoOn(plan(List.of(), List.of()))).isTrue();
+        assertThat(TrimCommand.mayGoOn(plan(List.of(), List.of()), 0)).isTrue();
+assertThatThrownBy(() -> TrimCommand.mayGoOn(plan(List.of(), List.of()), 1)).hasMessageContaining("stays stopped");
         for (RecoveryPlan plan : List.of(plan(one, List.of()), plan(List.of(), one))) {
-            assertThatThrownBy(() -> TrimCommand.mayGoOn(plan)).hasMessageContaining("--accept-data-loss --plan 1f");
+            assertThatThrownBy(() -> TrimCommand.mayGoOn(plan, 0)).hasMessageContaining("--accept-data-loss --plan 1f");
         }
     }
 
@@ -24,7 +25,7 @@ class TrimCommandTest {
     void aPlanDoesNotClaimThatEveryGroupWhichItListsLosesCommits() {
         List<SetBack> groups = List.of(new SetBack("a", 7), new SetBack("b", SetBack.OFFSETS));
 
-        assertThat(PlanText.lines(plan(groups, List.of())))
+        assertThat(PlanText.lines(plan(groups, List.of()), 0))
                 .contains(
                         "  group \"a\" goes back to position 7, or stays there",
                         "  group \"b\" may go back to earlier offsets");

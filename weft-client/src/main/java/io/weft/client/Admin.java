@@ -1,5 +1,6 @@
 package io.weft.client;
 
+import io.weft.protocol.admin.RecoveryMessages.RecoveryState;
 import io.weft.client.context.Call;
 import io.weft.client.context.Change;
 import io.weft.client.context.ClientContext;
@@ -218,8 +219,7 @@ public final class Admin {
     public CompletableFuture<PlannedRecovery> planRecovery(Consumer<String> onWork) {
         return CompletableFuture.supplyAsync(() -> context.loop().random().nextLong(), context.loop())
                 .thenCompose(ticket -> poll(new PlanRecovery(ticket, Consent.NONE), "", onWork)
-                        .thenApply(plan -> new PlannedRecovery(
-                                plan, consent -> accept(new PlanRecovery(ticket, consent), onWork))));
+                        .thenApply(state -> new PlannedRecovery(state, consent -> accept(new PlanRecovery(ticket, consent), onWork))));
     }
 
     /** The new history usually ends this client before the answer can reach it. */
@@ -232,10 +232,10 @@ public final class Admin {
                         : CompletableFuture.failedFuture(thrown));
     }
 
-    private CompletableFuture<RecoveryPlan> poll(PlanRecovery request, String told, Consumer<String> onWork) {
+    private CompletableFuture<RecoveryState> poll(PlanRecovery request, String told, Consumer<String> onWork) {
         return ask(request, TIMEOUT_NS).thenCompose(state -> {
             if (state.plan() != null) {
-                return CompletableFuture.completedFuture(state.plan());
+                return CompletableFuture.completedFuture(state);
             }
             if (!state.work().equals(told)) {
                 onWork.accept(state.work());

@@ -1,5 +1,7 @@
 package io.weft.client;
 
+import io.weft.protocol.admin.RecoveryMessages.RecoveryState;
+import java.util.Objects;
 import io.weft.protocol.admin.RecoveryMessages.Consent;
 import io.weft.protocol.admin.RecoveryMessages.RecoveryPlan;
 import io.weft.protocol.wire.Done;
@@ -9,15 +11,21 @@ import java.util.function.Function;
 /** A recovery that has been worked out, and has changed nothing yet. Get it from {@link Admin#planRecovery}. */
 public final class PlannedRecovery {
     private final RecoveryPlan plan;
+private final int lostArchiveSegments;
     private final Function<Consent, CompletableFuture<Done>> accept;
 
-    PlannedRecovery(RecoveryPlan plan, Function<Consent, CompletableFuture<Done>> accept) {
-        this.plan = plan;
+    PlannedRecovery(RecoveryState state, Function<Consent, CompletableFuture<Done>> accept) {
+        this.plan = Objects.requireNonNull(state.plan()); this.lostArchiveSegments = state.lostArchiveSegments();
         this.accept = accept;
     }
 
     public RecoveryPlan plan() {
         return plan;
+    }
+
+    /** How many of the plan's lost segments are the archive's. Their files are given up too, and its count of messages leaves those out. */
+    public int lostArchiveSegments() {
+        return lostArchiveSegments;
     }
 
     /**

@@ -234,3 +234,4 @@ public final class Node {
         return new Coordinator(() -> agent.format() >= 4);
     }
 }
+

@@ -164,7 +164,7 @@ requests.command(KeepRecords.class, leases::keep);
             return null;
         }
         long bytes = logBytes + kept.all().stream().mapToLong(KeptTopic::bytes).sum();
-        return new Status.Archive(root.view().start(), Math.min(root.end(), trimLimit()), bytes, planner.archivers(), planner.problem());
+        return new Status.Archive(ArchiveBounds.in(root.view()).url(), root.view().start(), Math.min(root.end(), trimLimit()), bytes, planner.archivers(), planner.problem());
     }
 
     @Override
@@ -405,3 +405,4 @@ long firstEnd = expired.firstEnd() == 0 ? task.to() + 1 : expired.firstEnd();
         }
     }
 }
+

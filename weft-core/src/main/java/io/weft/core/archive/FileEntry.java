@@ -35,3 +35,4 @@ public record FileEntry(long series, FileInfo info, StoredFile stored, long[] to
         return files.stream().mapToLong(file -> file.info.bytes()).sum();
     }
 }
+

@@ -21,3 +21,4 @@ final class FileNames {
         return other.startsWith(name.substring(0, name.indexOf('/') + 1));
     }
 }
+

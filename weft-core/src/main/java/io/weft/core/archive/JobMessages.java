@@ -107,3 +107,4 @@ final class JobMessages {
     @Tag(0x41C4B024)
     record Swept(List<Unlisted> garbage) implements JobResult {}
 }
+

@@ -318,3 +318,4 @@ case COPY_RETAINED, COPY_COMPACTED -> archive.kept.all().stream().map(KeptTopic:
         return Optional.empty();
     }
 }
+

@@ -93,3 +93,4 @@ static final int IN_A_TRACK = 128;
         return new KeptTopic(name, series, compact, from, end, lostTo, copiedFiles, copiedBytes, next);
     }
 }
+

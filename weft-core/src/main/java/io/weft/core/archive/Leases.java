@@ -201,3 +201,4 @@ String prefix = FileNames.prefix(
                 .toList())));
     }
 }
+

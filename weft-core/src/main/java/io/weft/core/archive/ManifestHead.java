@@ -160,3 +160,4 @@ record Hold(long wallMs, long generation) {}
                 .toArray();
     }
 }
+

@@ -98,3 +98,4 @@ final class RangeCutter {
                 : Optional.empty();
     }
 }
+

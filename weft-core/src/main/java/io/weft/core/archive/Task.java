@@ -56,3 +56,4 @@ record Task(Kind kind, long series, long from, long to) {
         return track().equals(other.track()) && (!kind.copies() || (from < other.to && other.from < to));
     }
 }
+

@@ -161,3 +161,4 @@ final class TidyJob {
         return files.isEmpty() ? 0 : files.get(files.size() - 1).info().to();
     }
 }
+

@@ -95,3 +95,4 @@ List<Losses.Listed> listed = catalog.losses().list();
                 root.snapshot());
     }
 }
+

@@ -1,5 +1,7 @@
 package io.weft.core.recovery;
 
+import java.util.Set;
+import java.util.stream.Collectors;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.buffer.ByteBuf;
@@ -63,6 +65,7 @@ final class Inquiry {
     private List<BucketSalvage.Rebuilt> rebuilt = List.of();
     private @Nullable CountsSetBack counts;
     private long lostMessages;
+private int lostArchiveSegments;
 
     /** What an inquiry needs of the root. */
     record Taken(
@@ -118,6 +121,11 @@ final class Inquiry {
                         giveUp -> counts == null ? giveUp : new Recovery.GiveUpAndSetBack(giveUp, counts, firstLost()));
     }
 
+    /** After {@link #plan}, for any thread. */
+    int lostArchiveSegments() {
+        return lostArchiveSegments;
+    }
+
     private long firstLost() {
         return root.view.hasFormat(4)
                 ? ranges.stream().mapToLong(PositionRange::first).min().orElse(root.end)
@@ -156,6 +164,8 @@ final class Inquiry {
     private RecoveryPlan describe(BucketSalvage buckets) {
         rebuilt = buckets.rebuilt(root.nextEpoch);
         counts = buckets.counts();
+        Set<Long> cut = remains.cuts().stream().map(GivenUp.Cut::segment).collect(Collectors.toSet());
+        lostArchiveSegments = (int) root.segments.stream().filter(listed -> listed.segment().kind() == Kind.ARCHIVE && cut.contains(listed.segment().id())).count();
         List<Integer> down = root.view.members().values().stream()
                 .filter(member -> !member.up() && member.has(Role.BROKER))
                 .map(Member::id)

@@ -190,7 +190,7 @@ public final class Recovery implements RootPart {
             }
             String obstacle = obstacle(nowNs);
             if (!obstacle.isEmpty()) {
-                return new RecoveryState("waiting for " + obstacle, null);
+                return new RecoveryState("waiting for " + obstacle);
             }
             dropJob();
             job = new Job(request.ticket());
@@ -300,12 +300,12 @@ public final class Recovery implements RootPart {
 
         RecoveryState answer(Consent consent) {
             if (!plan.isDone() || isOutdated()) {
-                return new RecoveryState("reading what is left", null);
+                return new RecoveryState("reading what is left");
             }
             RecoveryPlan made = outcome(plan);
             if (consent == Consent.NONE
                     || (consent == Consent.ALL ? made.givesUpNothing() : made.lostSegments() == 0)) {
-                return new RecoveryState("", made);
+                return new RecoveryState("", made, inquiry.join().lostArchiveSegments());
             }
             if (applied == null && made.lostSegments() == 0) {
                 applied = submit(new ConfirmLoss(historyIn(studied)));
@@ -319,10 +319,10 @@ public final class Recovery implements RootPart {
                         .thenComposeAsync(command -> submit(command, made), root.loop());
             }
             if (!applied.isDone()) {
-                return new RecoveryState("storing what was rebuilt, which needs f+1 brokers with room", null);
+                return new RecoveryState("storing what was rebuilt, which needs f+1 brokers with room");
             }
             outcome(applied);
-            return new RecoveryState("", made);
+            return new RecoveryState("", made, inquiry.join().lostArchiveSegments());
         }
 
         void close() {

@@ -46,3 +46,4 @@ record AdminTrim(Cluster cluster, Trim request, PendingChange<Trimmed> change, l
         }
     }
 }
+

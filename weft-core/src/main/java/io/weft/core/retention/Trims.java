@@ -169,3 +169,4 @@ return new Trimmed(ArchiveBounds.logStart(root.view()));
         return new Trimmed(root.view().start());
     }
 }
+

@@ -1,5 +1,6 @@
 package io.weft.core.topic;
 
+import java.util.stream.Stream;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.broker.TopicRegistration.RegisterTopics;
 import io.weft.core.root.Refusal;
@@ -192,9 +193,10 @@ public final class TopicRegistry implements RootPart {
         return new Done();
     }
 
+    /** Its sender has not checked that they are empty. A revival would mend that, but not bring back the archive's files. */
     private DeleteTopics.Outcome deleteEmpty(DeleteEmptyTopics command) {
         editor().change(
-                        command.topics.stream()
+                        command.topics.stream().filter(name -> Stream.ofNullable(find(name)).noneMatch(topic -> topic.settings().outlivesLog()))
                                 .<TopicChange>map(topic -> new TopicChange.DeleteEmpty(topic, 0))
                                 .toList(),
                         false);

@@ -1,5 +1,6 @@
 package io.weft.protocol.admin;
 
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.net.History;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
@@ -27,7 +28,11 @@ public final class RecoveryMessages {
     }
 
     /** {@code work} says what is being done or waited for. Once it is empty, there is a plan. */
-    public record RecoveryState(String work, @Nullable RecoveryPlan plan) {}
+    public record RecoveryState(String work, @Nullable RecoveryPlan plan, @Added int lostArchiveSegments) {
+        public RecoveryState(String work) {
+            this(work, null, 0);
+        }
+    }
 
     /**
      * All that a recovery gives up. Each list is cut short at some hundred thousand items, and the counts are exact.

@@ -86,13 +86,14 @@ public record Status() implements Request<Status.Report> {
     /**
      * How the archive is, if the cluster uses it.
      *
+     * @param url the object store's, or empty
      * @param end it has all that it needs below this position, and no trim passes that unless it is forced
      * @param bytes the size of its files
      * @param archivers the nodes that get its jobs
      * @param problem why it has not got on for some seconds, or empty
      */
     @Sized
-    public record Archive(long localStart, long end, long bytes, List<Integer> archivers, String problem) {}
+    public record Archive(String url, long localStart, long end, long bytes, List<Integer> archivers, String problem) {}
 
     /** A member. {@code segments} is how many still depend on it, and is counted only while it drains. */
     public record Node(
@@ -110,3 +111,4 @@ public record Status() implements Request<Status.Report> {
     /** A shard with its owner, its standby or 0, and its buckets. */
     public record Shard(int id, int node, int standby, int firstBucket, int endBucket, long generation) {}
 }
+

@@ -1,0 +1,262 @@
+package io.weft.testing.archive;
+
+import io.weft.protocol.admin.DeleteTopics;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.weft.client.Publisher;
+import io.weft.protocol.memory.MemoryUse;
+import io.weft.protocol.wire.Failure;
+import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.sim.SimMachine;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.assertj.core.api.Assertions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What is copied into the archive and dropped from it, and what trims wait for. */
+class ArchiveTest {
+    private static final Failure AWAY = new Failure(Failure.Code.UNREACHABLE, "the store is away");
+
+    @Test
+    void itCostsNothingWhileNoTopicNeedsIt() {
+        KeptLog log = new KeptLog(KeptLog.clusterOf(1, false));
+        log.publish("plain", 100);
+        log.trimAll();
+        assertThat(log.cluster.status().archive()).isNull();
+
+        log.create("brief", Map.of("retention.time", "1s"));
+        log.publish("brief", 100);
+        log.world.run(Duration.ofSeconds(10));
+        log.trimAll();
+        assertThat(log.cluster.metric("weft.archive.written.bytes")).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRaisedRetentionKeepsWhatTheLogStillHas(boolean hasObjectStore) {
+        KeptLog log = new KeptLog(KeptLog.clusterOf(1, hasObjectStore).set("retention.bytes", "1MiB"));
+        log.create("audit", KeptLog.FOR_EVER);
+        for (int round = 0; round < 40; round++) {
+            log.publish("audit", 100);
+            log.publish("late", 100);
+        }
+        log.world.run(Duration.ofSeconds(30));
+        long start = log.cluster.status().start();
+        log.set("late", KeptLog.FOR_EVER);
+        log.trimAll();
+
+        assertThat(start == 0).isEqualTo(hasObjectStore);
+        assertThat(log.read("late"))
+                .isEqualTo(log.sent("late").stream()
+                        .filter(sent -> sent.position() >= start)
+                        .toList());
+        assertThat(log.read("audit")).isEqualTo(log.sent("audit"));
+    }
+
+    @Test
+    void aTopicWhoseMessagesAreAllArchivedIsNotEmpty() {
+        KeptLog log = new KeptLog(KeptLog.clusterOf(1, false));
+        log.create("audit", KeptLog.FOR_EVER);
+        log.publish("audit", 10);
+        log.trimAll();
+
+        assertThat(log.cluster.await(log.weft.admin().deleteTopics(List.of("audit"))).deleted()).isEmpty();
+        log.cluster.ask(1, new DeleteTopics(List.of("audit")));
+        log.world.run(Duration.ofSeconds(5));
+        assertThat(log.read("audit")).isEqualTo(log.sent("audit"));
+    }
+
+    @Test
+    void expiredFilesLeaveTheDisks() {
+        KeptLog log = new KeptLog(KeptLog.clusterOf(1, false));
+        log.create("audit", Map.of("retention.time", "30s"));
+        log.publish("audit", 10_000);
+        log.trimAll();
+        log.world.run(Duration.ofSeconds(10));
+        double copies = log.cluster.metric("weft.store.segments");
+        assertThat(log.archive().bytes()).isGreaterThan(3_000_000);
+
+        log.awaitArchive("the files have expired", archive -> archive.bytes() == 0);
+        log.world.run(Duration.ofSeconds(5));
+        assertThat(log.cluster.metric("weft.store.segments")).isLessThan(copies - 2.0 * 3_000_000 / 65_536);
+    }
+
+    @Test
+    void aSizeLimitHoldsBeyondTheLogAlthoughOnePartitionIsIdle() {
+        KeptLog log = new KeptLog(KeptLog.clusterOf(1, false));
+        log.create("sized", Map.of("retention.bytes", "200000"));
+        for (int round = 0; round < 12; round++) {
+            IntStream.range(0, 100).forEach(i -> log.send("sized", "busy", 1000));
+            log.flush();
+            log.trimAll();
+        }
+        log.awaitArchive("it has shrunk", archive -> archive.bytes() < 250_000);
+
+        assertThat(log.read("sized"))
+                .hasSizeBetween(195, 205)
+                .endsWith(log.sent("sized").get(1199));
+    }
+
+    @Test
+    void aTopicThatWasOverwrittenAHundredTimesStaysWithinTwiceItsLiveSize() {
+        KeptLog log = new KeptLog(KeptLog.clusterOf(1, false).set("retention.bytes", "1MiB"));
+        log.create("table", Map.of("compact", "true"));
+        long liveBytes = 1000 * 400;
+        for (int round = 1; round <= 100; round++) {
+            log.publish("table", 1000);
+            if (round % 10 == 0) {
+                log.world.run(Duration.ofSeconds(3));
+                assertThat(log.archive().bytes()).isLessThan(2 * liveBytes);
+            }
+        }
+        log.trimAll();
+        log.world.run(Duration.ofSeconds(15));
+
+        assertThat(log.read("table")).isEqualTo(KeptLog.live(log.sent("table")));
+    }
+
+    @Test
+    void moreKeysThanFitInMemoryTakeSeveralPasses() {
+        SimCluster cluster = KeptLog.clusterOf(1, false);
+        cluster.machines().forEach(machine -> machine.limitMemory(MemoryUse.COMPACTION_KEYS, 16 << 10));
+        KeptLog log = new KeptLog(cluster);
+        log.create("table", Map.of("compact", "true"));
+        IntStream.range(0, 3).forEach(round -> log.publish("table", 1000));
+        log.trimAll();
+        log.world.run(Duration.ofSeconds(30));
+
+        assertThat(log.read("table")).isEqualTo(KeptLog.live(log.sent("table")));
+    }
+
+    @Test
+    void aTombstoneStaysForItsTimeAfterTheKeysMessagesHaveGone() {
+        KeptLog log = new KeptLog(KeptLog.clusterOf(1, false));
+        log.create("table", Map.of("retention.time", "unlimited", "delete.retention.ms", "20000"));
+        log.publish("table", 10);
+        log.send("table", "key-3", 0);
+        log.publish("table", 1);
+        log.trimAll();
+        log.world.run(Duration.ofSeconds(30));
+        assertThat(log.read("table")).hasSize(12);
+
+        log.set("table", Map.of("compact", "true"));
+        log.world.run(Duration.ofSeconds(18));
+        assertThat(log.read("table")).hasSize(10).isEqualTo(KeptLog.compacted(log.sent("table")));
+        log.world.run(Duration.ofSeconds(5));
+        assertThat(log.read("table")).hasSize(9).isEqualTo(KeptLog.live(log.sent("table")));
+        assertThatThrownBy(() -> log.read(log.weft.reader().topics("table").from(5)))
+                .hasStackTraceContaining("TrimmedException");
+    }
+
+    @Test
+    void aStoreThatIsAwayShowsInTheStatusAndHoldsTrimsUntilItIsBack() {
+        KeptLog log = new KeptLog(KeptLog.clusterOf(1, true).set("retention.bytes", "1MiB"));
+        log.world.objectStore().refuse(AWAY);
+        log.publish("plain", 8000);
+        assertThat(log.awaitArchive("it is stuck", archive -> !archive.problem().isEmpty())
+                        .problem())
+                .contains(AWAY.message());
+        log.world.run(Duration.ofSeconds(40));
+        assertThat(log.archive().localStart()).isZero();
+
+        log.world.objectStore().refuse(null);
+        log.awaitArchive(
+                "it goes on",
+                archive -> archive.localStart() > 0 && archive.problem().isEmpty());
+        assertThat(log.read()).isEqualTo(log.sent());
+    }
+
+    @Test
+    void fullDisksThenRefusePublishersAndLoseNothing() {
+        SimCluster cluster =
+                KeptLog.clusterOf(1, true).set("retention.bytes", "8MiB").set("disk.reserved.bytes", "32MiB");
+        KeptLog log = new KeptLog(cluster);
+        log.world.objectStore().refuse(AWAY);
+        assertThat(fill(log)).hasMessageContaining("full");
+        log.world.run(Duration.ofSeconds(150));
+        assertThat(log.archive().localStart()).isZero();
+
+        log.world.objectStore().refuse(null);
+        long end = cluster.awaitStatus("there is room", report -> report.ready() && report.localStart() > 0)
+                .end();
+        assertThat(log.read()).hasSize((int) end);
+    }
+
+    @Test
+    void aCopyHasReservedSpaceSoThatFullDisksCanBeTrimmed() {
+        KeptLog log = new KeptLog(KeptLog.clusterOf(1, false).set("disk.reserved.bytes", "32MiB"));
+        log.create("audit", KeptLog.FOR_EVER);
+        log.publish("audit", 5000);
+        assertThat(fill(log)).hasMessageContaining("full");
+
+        log.trimAll();
+        assertThat(log.read("audit")).isEqualTo(log.sent("audit"));
+    }
+
+    @Test
+    void aForcedTrimLosesOnlyWhatWasNotCopiedAndReadersAreTold() {
+        KeptLog log = new KeptLog(KeptLog.clusterOf(1, true));
+        log.create("audit", KeptLog.FOR_EVER);
+        log.publish("audit", 100);
+        log.trimAll();
+        List<KeptLog.Sent> copied = log.sent("audit");
+        log.world.objectStore().refuse(AWAY);
+        log.publish("audit", 100);
+        assertThat(log.cluster.await(log.weft.admin().forceTrim(200))).isEqualTo(200);
+        log.world.objectStore().refuse(null);
+
+        assertThat(log.read("audit")).isEqualTo(copied);
+        assertThatThrownBy(() -> log.read(log.weft.reader().topics("audit").from(150)))
+                .hasStackTraceContaining("TrimmedException");
+    }
+
+    @Test
+    void theLogsRetentionTimeExpiresTheStoresFilesAndNoOthers() {
+        KeptLog log = new KeptLog(
+                KeptLog.clusterOf(1, true).set("retention.bytes", "1MiB").set("retention.time", "30s"));
+        log.world.objectStore().files().put("another/000000000001-0", new byte[1]);
+        log.publish("plain", 8000);
+        log.awaitArchive("the disks are trimmed", archive -> archive.localStart() > 0 && archive.end() == 8000);
+        assertThat(log.cluster.status().start()).isZero();
+
+        log.cluster.awaitStatus("the log has expired", report -> report.start() == 8000);
+        log.world.run(Duration.ofSeconds(5));
+        assertThat(log.world.objectStore().files()).containsOnlyKeys("another/000000000001-0");
+    }
+
+    @Test
+    void aMistypedStoreCanBeCorrectedUntilItHoldsAFile() {
+        KeptLog log = new KeptLog(KeptLog.clusterOf(1, true));
+        log.world.objectStore().refuse(new Failure(Failure.Code.NOT_FOUND, "no such bucket"));
+        log.publish("plain", 10);
+        restartWith(log.cluster, "s3://right");
+        log.world.objectStore().refuse(null);
+        log.awaitArchive("all is archived", archive -> archive.end() == 10);
+
+        restartWith(log.cluster, "s3://wrong");
+        assertThat(log.awaitArchive("it is stuck", archive -> !archive.problem().isEmpty())
+                        .problem())
+                .contains("archive.url=s3://right");
+    }
+
+    private static void restartWith(SimCluster cluster, String url) {
+        cluster.set("archive.url", url).machines().forEach(SimMachine::kill);
+        cluster.ids().forEach(cluster::start);
+        cluster.awaitHealthy();
+    }
+
+    /** Leaves the disks little room, and publishes until that is refused. */
+    private static Throwable fill(KeptLog log) {
+        log.cluster
+                .machines()
+                .forEach(machine -> machine.disk().setCapacity(machine.disk().usedBytes() + (56 << 20)));
+        Publisher publisher = log.cluster.await(log.weft.publisher().openAsync());
+        return Assertions.catchThrowable(() ->
+                IntStream.range(0, 3000).forEach(i -> log.cluster.await(publisher.publish("plain", new byte[30_000]))));
+    }
+}
