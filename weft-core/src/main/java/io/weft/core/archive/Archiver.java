@@ -1,5 +1,6 @@
 package io.weft.core.archive;
 
+import io.weft.client.read.ReadLoop;
 import static java.util.Objects.requireNonNull;
 
 import io.weft.client.read.ReadContext;
@@ -56,7 +57,7 @@ public final class Archiver {
             Cluster cluster,
             LocalIndex epochs,
             Manifest manifest,
-            ReadContext reads,
+            ReadContext reads, ReadLoop archiveReads,
             TopicIndexClient index,
             TopicFollower topics,
             long fileBytes) {
@@ -73,7 +74,7 @@ public final class Archiver {
                     epochs,
                     new Manifest(host, cluster, new Fetcher(loop, epochs.locator(loop))),
                     ReadContext.ranked(loop, () -> List.of(cluster.self().address())),
-                    Indexers.clientOf(cluster),
+                    ReadLoop.inNode(loop, cluster.self().address(), host.memory().share(MemoryUse.ARCHIVE_WRITES)), Indexers.clientOf(cluster),
                     new TopicFollower(cluster::askRoot),
                     Math.min(
                             MOST_FILE_BYTES,

@@ -1,7 +1,15 @@
 package io.weft.core.archive;
 
+import io.weft.core.archive.file.ArchiveFile;
+import io.weft.core.archive.file.OrderTimes;
+import io.weft.core.view.ArchiveBounds;
+import io.weft.protocol.archive.ArchiveMessages;
+import io.weft.protocol.net.Principal;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.weft.client.read.ArchiveSource;
 import io.weft.client.read.Assembler;
 import io.weft.client.read.Chunk;
 import io.weft.client.read.ChunkSource;
@@ -14,7 +22,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Hands a job the chunks of a range of the log, one at a time, and says when they were ordered. */
+/** Hands a job the chunks of a range of the log, one at a time, and says when they were ordered. What the brokers have trimmed, it takes from the whole log's files. */
 final class RangeReader implements ChunkSource.Listener {
     private static final long MOST_STALLED_TICKS = 20 * Archiver.TICK_NS / ChunkSource.TICK_NS;
     private static final Failure STALLED = new Failure(Failure.Code.UNAVAILABLE, "it cannot read the log");
@@ -23,22 +31,29 @@ final class RangeReader implements ChunkSource.Listener {
     private final ArrayDeque<Chunk> chunks = new ArrayDeque<>();
     private CompletableFuture<Chunk> wanted = failedFuture(new Steps.Stopped(STALLED));
 
-    RangeReader(Job job) {
+    private Filter filter = Filter.ALL;
+private @Nullable ChunkSource source;
+private long position;
+private long to;
+
+RangeReader(Job job) {
         this.job = job;
     }
 
     /** With no topics it reads all. */
-    void open(long from, long to, List<String> topics) {
+    void open(long from, long end, List<String> topics) {
         job.noteProgress();
-        Filter filter = topics.isEmpty() || topics.size() > Filter.MAX_TOPICS ? null : new Filter(topics, Slots.ALL);
-        ChunkSource source = new Assembler(job.worker.reads(), from, to, filter, (int) job.worker.fileBytes(), this);
+        filter = new Filter(topics, Slots.ALL);
+        position = from;
+        to = end;
+        readBrokers();
         job.everyTick(() -> {
-            if (source.stalledTicks() > MOST_STALLED_TICKS && !wanted.isDone()) {
+            if (requireNonNull(source).stalledTicks() > MOST_STALLED_TICKS && !wanted.isDone()) {
                 job.fail(STALLED);
             }
         });
         job.onEnd(() -> {
-            source.close();
+            requireNonNull(source).close();
             chunks.forEach(Chunk::release);
         });
     }
@@ -52,21 +67,47 @@ final class RangeReader implements ChunkSource.Listener {
         return wanted;
     }
 
-    CompletableFuture<EpochTimes> timesFrom(long position) {
+    CompletableFuture<EpochTimes> timesFrom(long first) {
         CompletableFuture<EpochTimes> times = job.step();
-        job.worker.epochs().timesFrom(job.loop, position, times);
-        return times;
+        job.worker.epochs().timesFrom(job.loop, first, times);
+        return times.exceptionallyCompose(thrown -> isArchived(Steps.cause(thrown)) ? archivedTimes(first, thrown) : failedFuture(thrown));
     }
 
     @Override
     public void onChunk(Chunk chunk) {
-        if (!wanted.complete(chunk)) {
+        position = chunk.endPosition();
+if (!wanted.complete(chunk)) {
             chunks.add(chunk);
         }
     }
 
     @Override
     public void onFailure(Failure failure) {
-        job.fail(failure);
+        if (source instanceof Assembler && isArchived(failure)) {
+            ArchiveMessages.Wanted all = new ArchiveMessages.Wanted(filter, Principal.UNKNOWN_SCOPE, true, ArchiveMessages.ALL_PARTITIONS, List.of());
+            source = new ArchiveSource(job.worker.archiveReads(), all, position, to, (int) job.worker.fileBytes(), this, this::readBrokers);
+        } else {
+            job.fail(failure);
+        }
+    }
+
+    private void readBrokers() {
+        source = new Assembler(job.worker.reads(), position, to, filter.isAll() ? null : filter, (int) job.worker.fileBytes(), this);
+    }
+
+    private boolean isArchived(Failure failure) {
+        return failure.code() == Failure.Code.TRIMMED && ArchiveBounds.in(job.worker.cluster().view()).hasWholeLog();
+    }
+
+    private CompletableFuture<EpochTimes> archivedTimes(long first, Throwable trimmed) {
+        return job.worker.manifest().files(first, List.of(), 1).thenCompose(listing -> {
+            if (first < listing.logStart() || listing.files().isEmpty()) {
+                return failedFuture(trimmed);
+            }
+            ArchiveFile file = listing.files().get(0);
+            return file.footer()
+                    .thenCompose(footer -> file.read(footer.times(), OrderTimes.class))
+                    .thenApply(times -> new EpochTimes(times.positions(), times.wallMs(), file.info().to()));
+        });
     }
 }
