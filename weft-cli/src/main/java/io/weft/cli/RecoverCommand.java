@@ -1,5 +1,6 @@
 package io.weft.cli;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.weft.cli.common.Output;
 import io.weft.cli.common.ServerOptions;
 import io.weft.cli.common.UsageException;

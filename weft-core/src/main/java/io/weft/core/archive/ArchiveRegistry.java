@@ -145,10 +145,7 @@ requests.command(KeepRecords.class, leases::keep);
         leases.onLost(lost.id());
     }
 
-    /** Only a forced trim passes the limit. */
-    @Override
-    public void onTrimmed(long from, long to) {
-        if (to > trimLimit()) { onForcedTrim(to); } }
+    
 
     /** From a command: the log begins at a position, or as near as the brokers have trimmed, whatever has not been copied. */
     public void onForcedTrim(long position) {

@@ -164,7 +164,7 @@ return new Trimmed(ArchiveBounds.logStart(root.view()));
         }
         if ((command.forced || isPrepared(command.position))
                 && command.position <= Math.max(forcedEnd, archive.trimLimit())) {
-            catalog.retention().trim(command.position);
+            catalog.retention().trim(command.position); archive.onForcedTrim(forcedEnd);
         }
         return new Trimmed(root.view().start());
     }

@@ -65,8 +65,8 @@ class ArchiveTest {
         log.publish("audit", 10);
         log.trimAll();
 
-        assertThat(log.cluster.await(log.weft.admin().deleteTopics(List.of("audit"))).deleted()).isEmpty();
-        log.cluster.ask(1, new DeleteTopics(List.of("audit")));
+        assertThat(log.cluster.await(log.weft.admin().deleteEmptyTopics(List.of("audit")))).isEmpty();
+        log.cluster.ask(1, new DeleteTopics(List.of("audit"), 3, false));
         log.world.run(Duration.ofSeconds(5));
         assertThat(log.read("audit")).isEqualTo(log.sent("audit"));
     }
