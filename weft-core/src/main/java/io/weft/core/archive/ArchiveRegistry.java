@@ -1,5 +1,6 @@
 package io.weft.core.archive;
 
+import io.weft.core.archive.JobMessages.Damage;
 import io.weft.core.archive.JobMessages.AnnounceBackup;
 import static java.util.Objects.requireNonNull;
 
@@ -324,7 +325,7 @@ files.forEach(file -> free.accept(file.stored()));
         remove(expired.removed(), manifest::free);
 long firstEnd = expired.firstEnd() == 0 ? task.to() + 1 : expired.firstEnd();
         if (task.series() == FileEntry.WHOLE_LOG) {
-            logBytes -= FileEntry.bytesOf(expired.removed());
+            logBytes = expired.firstEnd() == 0 && logEnd <= task.to() ? 0 : logBytes - FileEntry.bytesOf(expired.removed());
             logFirstEnd = firstEnd; } else if (task.series() == FileEntry.HELD) { manifest.onHeldExpired(firstEnd);
         } else if (expired.firstEnd() == 0) {
             kept.dropped().remove(task.series());
@@ -373,11 +374,19 @@ long firstEnd = expired.firstEnd() == 0 ? task.to() + 1 : expired.firstEnd();
                                 .filter(topic -> topic.end() < task.to())
                                 .toList(),
                 manifest.version(series -> kind == Task.Kind.FOLD || (!kind.copies() && series == task.series())),
-                manifest.lostSegments(),
+                kind == Task.Kind.FOLD ? damage() : Damage.UNASKED,
                 manifest.garbage().stream()
                         .filter(file -> kind == Task.Kind.SWEEP && file.dueMs() <= root.wallMs())
                         .limit(SWEPT_AT_ONCE)
                         .toList());
+    }
+
+    private Damage damage() {
+        return new Damage(
+                manifest.lostSegments(),
+                planner == null ? new long[0] : planner.stuckSeries(),
+                kept.all().stream().filter(topic -> topic.copiedFiles() > 0).mapToLong(KeptTopic::series).toArray(),
+                manifest.version(series -> series == FileEntry.WHOLE_LOG).edits().stream().flatMap(edit -> Stream.ofNullable(edit.file())).mapToLong(file -> file.info().from()).reduce(logEnd, Math::min));
     }
 
     private Manifest.State describe(Manifest.AskManifest ask) {

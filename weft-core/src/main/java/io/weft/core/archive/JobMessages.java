@@ -50,7 +50,6 @@ final class JobMessages {
      *
      * @param wallMs the root's time of day
      * @param prefix begins the names of its files
-     * @param lostSegments those that a recovery gave up, and the manifest may still refer to
      */
     record JobInput(
             Task task,
@@ -59,8 +58,21 @@ final class JobMessages {
             boolean usesObjectStore,
             List<KeptTopic> topics,
             ManifestTree.Version manifest,
-            long[] lostSegments,
+            Damage damage,
             List<Unlisted> garbage) {}
+
+    /**
+     * What a fold needs to mend the tree.
+     *
+     * @param lostSegments those that a recovery gave up, and the manifest may still refer to
+     * @param stuckSeries those whose expiry keeps failing
+     * @param keptSeries those of kept topics that have files
+     * @param foldedLogEnd no file of the whole log in the tree ends above this position
+     */
+    @Sized
+    record Damage(long[] lostSegments, long[] stuckSeries, long[] keptSeries, long foldedLogEnd) {
+        static final Damage UNASKED = new Damage(new long[0], new long[0], new long[0], 0);
+    }
 
     /** A file of the object store that nothing refers to, or all whose names have a prefix. It may go once the time of day is {@code dueMs}. */
     @Sized

@@ -70,6 +70,9 @@ private long dueTrim;
 private long dueTrimNs;
     private boolean waiting;
 
+/** Whether an expiry has met a missing or damaged page since the last fold. */
+private boolean mayMend;
+
     /** The failures since a track's last success. */
     private record Trouble(long sinceNs, long retryNs, Backoff backoff, Failure cause) {}
 
@@ -94,6 +97,10 @@ private long dueTrimNs;
                 .findFirst().orElse(loop.nowNs() - dueTrimNs > SLOW_NS ? "it has held up a trim for over a minute. Add archivers, or check its store" : "");
     }
 
+    long[] stuckSeries() {
+        return troubles.entrySet().stream().filter(entry -> entry.getKey().kind() == Task.Kind.EXPIRE && !entry.getValue().cause.isPassing()).mapToLong(entry -> entry.getKey().series()).toArray();
+    }
+
     void announceBackup() { leadership.submit(new AnnounceBackup()); }
 
 void onRenewed(Leases.Lease lease) {
@@ -105,7 +112,8 @@ void onRenewed(Leases.Lease lease) {
         if (!task.kind().copies() || task.from() <= archive.copiedEnd(task.track())) {
             troubles.remove(task.track());
         }
-        if (result instanceof Copied copied) {
+        mayMend &= task.kind() != Task.Kind.FOLD;
+if (result instanceof Copied copied) {
             cutter(task.track())
                     .onCopied(copied.to() - task.from(), FileEntry.bytesOf(copied.files()));
         }
@@ -117,7 +125,8 @@ void onRenewed(Leases.Lease lease) {
             return;
         }
         Task task = lease.task();
-        Trouble last = troubles.get(task.track());
+        mayMend |= task.kind() == Task.Kind.EXPIRE && !cause.isPassing();
+Trouble last = troubles.get(task.track());
         Backoff backoff = last == null ? new Backoff(TICK_NS, PATIENCE_NS) : last.backoff;
         Failure named = new Failure(
                 cause.code(), "the archiver on node " + lease.assignment().node() + " has failed: " + cause.message());
@@ -242,7 +251,7 @@ case COPY_RETAINED, COPY_COMPACTED -> archive.kept.all().stream().map(KeptTopic:
                         Stream.concat(when(manifest.hasHeldDue(wallMs()), new Task(kind, FileEntry.HELD, 0, wallMs())), archive.kept.dropped().stream().map(series -> new Task(kind, series, 0, Long.MAX_VALUE))));
             case FOLD ->
                 when(
-                        manifest.edits() >= FOLDED_EDITS
+                        manifest.edits() >= FOLDED_EDITS || mayMend
                                 || (manifest.edits() > 0 && archive.isEmpty())
                                 || manifest.lostSegments().length > 0,
                         Task.of(kind));

@@ -1,5 +1,7 @@
 package io.weft.core.archive;
 
+import io.weft.core.host.Steps;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.weft.protocol.wire.Sized;
@@ -86,10 +88,10 @@ public final class ManifestTree {
      * Stores a tree that has a version's edits.
      *
      * @param lost segments that a recovery gave up. If there are any, it goes through all pages, and leaves out what lay in them
+     * @param isHarmless whether nothing needs some files any more. A missing or damaged page of such files is left out too
      */
-    public CompletableFuture<Updated> update(
-            Version version, LongSet lost, Function<Page, CompletableFuture<Link>> store) {
-        Update update = new Update(lost, store);
+    public CompletableFuture<Updated> update(Version version, LongSet lost, Predicate<Loss> isHarmless, Function<Page, CompletableFuture<Link>> store) {
+        Update update = new Update(lost, isHarmless, store);
         CompletableFuture<List<Link>> top = version.head == null
                 ? update.storeLeaves(List.of(), version.edits)
                 : update.replace(version.head, LEAST, version.edits);
@@ -144,10 +146,11 @@ public final class ManifestTree {
         final List<StoredFile> freed = new ArrayList<>();
         final List<Loss> losses = new ArrayList<>();
         private final LongSet lost;
+private final Predicate<Loss> isHarmless;
         private final Function<Page, CompletableFuture<Link>> store;
 
-        Update(LongSet lost, Function<Page, CompletableFuture<Link>> store) {
-            this.lost = lost;
+        Update(LongSet lost, Predicate<Loss> isHarmless, Function<Page, CompletableFuture<Link>> store) {
+            this.lost = lost; this.isHarmless = isHarmless;
             this.store = store;
         }
 
@@ -157,12 +160,11 @@ public final class ManifestTree {
                 return completedFuture(List.of(link));
             }
             freed.add(link.stored);
-            if (link.stored.segments().anyMatch(lost::contains)) {
-                losses.add(new Loss(before.series(), link.last));
+            Loss loss = new Loss(before.series(), link.last);
+if (link.stored.segments().anyMatch(lost::contains)) { losses.add(loss);
                 return storeLeaves(List.of(), edits);
             }
-            return pages.apply(link)
-                    .thenCompose(page -> page.children.isEmpty()
+            return pages.apply(link).exceptionallyCompose(thrown -> !Steps.cause(thrown).isPassing() && isHarmless.test(loss) ? completedFuture(new Page(List.of(), List.of())) : failedFuture(thrown)).thenCompose(page -> page.children.isEmpty()
                             ? storeLeaves(page.files, edits)
                             : inTurn(page.children.size(), child -> replaceChild(page.children, child, before, edits))
                                     .thenCompose(this::storeParents));

@@ -230,6 +230,29 @@ class ArchiveTest {
     }
 
     @Test
+    void anEmptiedStoreStopsTheArchiveUntilAllThatItHeldHasBeenGivenUp() {
+        KeptLog log = new KeptLog(KeptLog.clusterOf(1, true));
+        List<String> topics = IntStream.range(0, 300).mapToObj(i -> "old-" + i).toList();
+        topics.forEach(topic -> log.create(topic, KeptLog.FOR_EVER));
+        topics.forEach(topic -> log.publish(topic, 1));
+        log.trimAll();
+        log.world.run(Duration.ofSeconds(5));
+        log.world.objectStore().files().clear();
+        restartWith(log.cluster, log.archive().url());
+
+        topics.subList(1, 300).forEach(topic -> log.cluster.await(log.weft.admin().topics().delete(topic)));
+        assertThat(log.awaitArchive("it is stuck", archive -> !archive.problem().isEmpty()).problem()).contains("cannot read the archive's manifest");
+        assertThatThrownBy(() -> log.read("old-0")).hasMessageContaining("cannot read the archive's manifest");
+
+        log.cluster.await(log.weft.admin().topics().delete("old-0"));
+        log.awaitArchive("it goes on", archive -> archive.problem().isEmpty());
+        log.create("new", KeptLog.FOR_EVER);
+        log.publish("new", 10);
+        log.trimAll();
+        assertThat(log.read("new")).isEqualTo(log.sent("new"));
+    }
+
+    @Test
     void aMistypedStoreCanBeCorrectedUntilItHoldsAFile() {
         KeptLog log = new KeptLog(KeptLog.clusterOf(1, true));
         log.world.objectStore().refuse(new Failure(Failure.Code.NOT_FOUND, "no such bucket"));

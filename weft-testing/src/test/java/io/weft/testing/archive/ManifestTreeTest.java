@@ -129,7 +129,7 @@ class ManifestTreeTest {
     }
 
     private ManifestTree.Updated update(ManifestTree.Version version, LongSet lost) {
-        ManifestTree.Updated updated = tree.update(version, lost, page -> {
+        ManifestTree.Updated updated = tree.update(version, lost, loss -> false, page -> {
                     pages.put("page-" + ++stored, page);
                     return completedFuture(
                             page.linkAt(new StoredFile("page-" + stored, List.of(new RecordRef(stored, 0, 1))), 0, 0));
