@@ -78,7 +78,7 @@ def connect(cluster: Cluster) -> str:
     trim(cluster)
     source.write_text("a\nb\nc\n")
     running = java(*worker)
-    expect_values(cluster, "lines", ["a", "b", "c"])
+    expect_values(cluster, "lines", ["c"])
     running.stop()
     return "a new worker found its connector and its offset in the archive"
 
