@@ -1,6 +1,5 @@
 package io.weft.cli;
 
-import io.weft.protocol.front.Status;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -12,6 +11,7 @@ import io.weft.core.recovery.BackupFolder;
 import io.weft.node.FileDisk;
 import io.weft.protocol.admin.RecoveryMessages.SegmentCopy;
 import io.weft.protocol.admin.RecoveryMessages.Snapshot;
+import io.weft.protocol.front.Status;
 import io.weft.protocol.net.History;
 import io.weft.protocol.net.netty.Transport;
 import java.io.IOException;
@@ -47,7 +47,8 @@ final class BackupCommand implements Callable<Integer> {
             history = weft.history();
             Status.Report status = weft.admin().status().join();
             if (status.archive() != null && !status.archive().url().isEmpty()) {
-                System.err.println("The backup refers to the object store, and copies nothing from it. The cluster keeps those files for 7 days, unless they expire");
+                System.err.println(
+                        "The backup refers to the object store, and copies nothing from it. The cluster keeps those files for 7 days, unless they expire");
             }
         }
         List<String> seeds =

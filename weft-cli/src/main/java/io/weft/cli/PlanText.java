@@ -40,8 +40,11 @@ final class PlanText {
         lines.add("It gives up " + plan.lostMessages() + " of the " + (plan.end() - plan.start())
                 + " messages from position " + plan.start() + " to " + plan.end() + ". Readers will pass over them.");
         list(lines, plan.lostPositions(), range -> "positions " + range.first() + " to " + (range.end() - 1));
-        if (lostArchiveSegments > 0) { lines.add("It also gives up the archive's files in " + lostArchiveSegments + " segments, with the older messages of kept topics in them."); }
-if (plan.unconfirmedBuckets().length > 0) {
+        if (lostArchiveSegments > 0) {
+            lines.add("It also gives up the archive's files in " + lostArchiveSegments
+                    + " segments, with the older messages of kept topics in them.");
+        }
+        if (plan.unconfirmedBuckets().length > 0) {
             lines.add(
                     "It confirms the loss of any groups and names that could not be listed when a trim restarted the log, in "
                             + plan.unconfirmedBuckets().length + " of their " + Buckets.COUNT

@@ -70,7 +70,8 @@ final class RecoverCommand implements Callable<Integer> {
                 PlannedRecovery recovery = weft.admin()
                         .planRecovery(work -> System.err.println("The leader is " + work))
                         .join();
-                if (recovery.plan().givesUpNothing() || !judge.accepts(recovery.plan(), recovery.lostArchiveSegments())) {
+                if (recovery.plan().givesUpNothing()
+                        || !judge.accepts(recovery.plan(), recovery.lostArchiveSegments())) {
                     return false;
                 }
                 accept.apply(recovery).join();
@@ -91,7 +92,7 @@ final class RecoverCommand implements Callable<Integer> {
 
     private record Shown(@JsonUnwrapped RecoveryPlan plan, int lostArchiveSegments) {}
 
-private boolean decide(RecoveryPlan plan, int lostArchiveSegments) throws IOException {
+    private boolean decide(RecoveryPlan plan, int lostArchiveSegments) throws IOException {
         if (json) {
             Output.json(new Shown(plan, lostArchiveSegments));
         } else {

@@ -217,4 +217,3 @@ final class StatusCommand implements Callable<Integer> {
                 + (node.draining() ? ", draining (" + node.segments() + " segments left)" : "");
     }
 }
-

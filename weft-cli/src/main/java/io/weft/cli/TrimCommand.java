@@ -28,7 +28,7 @@ import picocli.CommandLine.Parameters;
         name = "trim",
         description = {
             "Deletes every message below a position, for good, and prints the first position kept.",
-"Topics with a retention of their own, or with compaction, keep theirs in the archive.",
+            "Topics with a retention of their own, or with compaction, keep theirs in the archive.",
             "It first names the groups that lose unread messages of their own."
         })
 final class TrimCommand implements Runnable {
@@ -109,7 +109,8 @@ final class TrimCommand implements Runnable {
 
     static boolean mayGoOn(RecoveryPlan plan, int lostArchiveSegments) {
         PlanText.lines(plan, lostArchiveSegments).forEach(System.err::println);
-        if (plan.lostMessages() > 0 || lostArchiveSegments > 0
+        if (plan.lostMessages() > 0
+                || lostArchiveSegments > 0
                 || Stream.of(plan.downNodes(), plan.groups(), plan.names()).anyMatch(list -> !list.isEmpty())) {
             throw new IllegalStateException(
                     "the log is trimmed, but stays stopped, since that is more than the trim asked"

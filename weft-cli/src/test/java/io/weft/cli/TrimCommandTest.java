@@ -14,7 +14,8 @@ class TrimCommandTest {
         List<SetBack> one = List.of(new SetBack("a", 7));
 
         assertThat(TrimCommand.mayGoOn(plan(List.of(), List.of()), 0)).isTrue();
-assertThatThrownBy(() -> TrimCommand.mayGoOn(plan(List.of(), List.of()), 1)).hasMessageContaining("stays stopped");
+        assertThatThrownBy(() -> TrimCommand.mayGoOn(plan(List.of(), List.of()), 1))
+                .hasMessageContaining("stays stopped");
         for (RecoveryPlan plan : List.of(plan(one, List.of()), plan(List.of(), one))) {
             assertThatThrownBy(() -> TrimCommand.mayGoOn(plan, 0)).hasMessageContaining("--accept-data-loss --plan 1f");
         }

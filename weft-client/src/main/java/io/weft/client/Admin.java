@@ -1,6 +1,5 @@
 package io.weft.client;
 
-import io.weft.protocol.admin.RecoveryMessages.RecoveryState;
 import io.weft.client.context.Call;
 import io.weft.client.context.Change;
 import io.weft.client.context.ClientContext;
@@ -18,7 +17,7 @@ import io.weft.protocol.admin.ChangeMessages.Ticket;
 import io.weft.protocol.admin.RecoveryMessages.AskRootRemains;
 import io.weft.protocol.admin.RecoveryMessages.Consent;
 import io.weft.protocol.admin.RecoveryMessages.PlanRecovery;
-import io.weft.protocol.admin.RecoveryMessages.RecoveryPlan;
+import io.weft.protocol.admin.RecoveryMessages.RecoveryState;
 import io.weft.protocol.admin.RecoveryMessages.RootRemains;
 import io.weft.protocol.admin.SettingsMessages.ChangeSettings;
 import io.weft.protocol.admin.SettingsMessages.ClusterSetting;
@@ -219,7 +218,8 @@ public final class Admin {
     public CompletableFuture<PlannedRecovery> planRecovery(Consumer<String> onWork) {
         return CompletableFuture.supplyAsync(() -> context.loop().random().nextLong(), context.loop())
                 .thenCompose(ticket -> poll(new PlanRecovery(ticket, Consent.NONE), "", onWork)
-                        .thenApply(state -> new PlannedRecovery(state, consent -> accept(new PlanRecovery(ticket, consent), onWork))));
+                        .thenApply(state -> new PlannedRecovery(
+                                state, consent -> accept(new PlanRecovery(ticket, consent), onWork))));
     }
 
     /** The new history usually ends this client before the answer can reach it. */

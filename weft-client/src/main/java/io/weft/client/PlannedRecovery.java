@@ -1,21 +1,22 @@
 package io.weft.client;
 
-import io.weft.protocol.admin.RecoveryMessages.RecoveryState;
-import java.util.Objects;
 import io.weft.protocol.admin.RecoveryMessages.Consent;
 import io.weft.protocol.admin.RecoveryMessages.RecoveryPlan;
+import io.weft.protocol.admin.RecoveryMessages.RecoveryState;
 import io.weft.protocol.wire.Done;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** A recovery that has been worked out, and has changed nothing yet. Get it from {@link Admin#planRecovery}. */
 public final class PlannedRecovery {
     private final RecoveryPlan plan;
-private final int lostArchiveSegments;
+    private final int lostArchiveSegments;
     private final Function<Consent, CompletableFuture<Done>> accept;
 
     PlannedRecovery(RecoveryState state, Function<Consent, CompletableFuture<Done>> accept) {
-        this.plan = Objects.requireNonNull(state.plan()); this.lostArchiveSegments = state.lostArchiveSegments();
+        this.plan = Objects.requireNonNull(state.plan());
+        this.lostArchiveSegments = state.lostArchiveSegments();
         this.accept = accept;
     }
 

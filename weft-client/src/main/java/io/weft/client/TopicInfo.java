@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
  * A topic as it is now.
  *
  * @param partitions how many Kafka's clients see
- * @param settings those that it has been given, written as in a settings file. The whole log's retention applies as well
+ * @param settings those that it has been given, written as in a settings file
  * @param floors for each partition, the position below which its messages are hidden from readers that name the topic
  */
 public record TopicInfo(String name, int partitions, Map<String, String> settings, List<Long> floors) {
@@ -34,7 +34,7 @@ public record TopicInfo(String name, int partitions, Map<String, String> setting
     }
 
     private static String text(String key, String stored) {
-        if (!key.startsWith(TopicSettings.KAFKA_PREFIX) && Long.parseLong(stored) == TopicSettings.UNLIMITED) {
+        if (!key.startsWith(TopicSettings.KAFKA_PREFIX) && stored.equals("" + TopicSettings.UNLIMITED)) {
             return "unlimited";
         } else if (!key.equals(TopicSettings.RETENTION_TIME)) {
             return stored;

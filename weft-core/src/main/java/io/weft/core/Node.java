@@ -234,4 +234,3 @@ public final class Node {
         return new Coordinator(() -> agent.format() >= 4);
     }
 }
-

@@ -1,13 +1,13 @@
 package io.weft.core.archive;
 
-import io.weft.core.archive.JobMessages.Damage;
-import io.weft.core.archive.JobMessages.AnnounceBackup;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.core.archive.JobMessages.AnnounceBackup;
 import io.weft.core.archive.JobMessages.AskJob;
 import io.weft.core.archive.JobMessages.CommitJob;
 import io.weft.core.archive.JobMessages.Copied;
+import io.weft.core.archive.JobMessages.Damage;
 import io.weft.core.archive.JobMessages.Enlist;
 import io.weft.core.archive.JobMessages.Expired;
 import io.weft.core.archive.JobMessages.Folded;
@@ -124,8 +124,11 @@ public final class ArchiveRegistry implements RootPart {
     public void register(Requests requests) {
         requests.command(Enlist.class, this::enlist);
         requests.command(GrantLease.class, leases::grant);
-        requests.command(AnnounceBackup.class, command -> { manifest.onBackup(leases.nextGeneration() - 1); return new Done(); });
-requests.command(KeepRecords.class, leases::keep);
+        requests.command(AnnounceBackup.class, command -> {
+            manifest.onBackup(leases.nextGeneration() - 1);
+            return new Done();
+        });
+        requests.command(KeepRecords.class, leases::keep);
         requests.command(CommitJob.class, this::commit);
         requests.command(RevokeLease.class, this::revoke);
         requests.command(MoveLogStart.class, command -> {
@@ -146,14 +149,15 @@ requests.command(KeepRecords.class, leases::keep);
         leases.onLost(lost.id());
     }
 
-    
-
     /** From a command: the log begins at a position, or as near as the brokers have trimmed, whatever has not been copied. */
     public void onForcedTrim(long position) {
         long to = Math.min(position, root.view().start());
-        if (to > Math.min(trimLimit(), kept.end())) { leases.fence(lease -> lease.task().kind().copies());
+        if (to > Math.min(trimLimit(), kept.end())) {
+            leases.fence(lease -> lease.task().kind().copies());
             kept.update(topic -> topic.end() < to ? topic.reaching(to).withLoss(to) : topic);
-            logEnd = Math.max(logEnd, to); } moveLogStart(to);
+            logEnd = Math.max(logEnd, to);
+        }
+        moveLogStart(to);
     }
 
     @Override
@@ -162,7 +166,13 @@ requests.command(KeepRecords.class, leases::keep);
             return null;
         }
         long bytes = logBytes + kept.all().stream().mapToLong(KeptTopic::bytes).sum();
-        return new Status.Archive(ArchiveBounds.in(root.view()).url(), root.view().start(), Math.min(root.end(), trimLimit()), bytes, planner.archivers(), planner.problem());
+        return new Status.Archive(
+                ArchiveBounds.in(root.view()).url(),
+                root.view().start(),
+                Math.min(root.end(), trimLimit()),
+                bytes,
+                planner.archivers(),
+                planner.problem());
     }
 
     @Override
@@ -196,7 +206,8 @@ requests.command(KeepRecords.class, leases::keep);
     }
 
     /** Up to where a track of copies is complete, or the largest long if it has nothing to copy. */
-    long copiedEnd(Task.Track track) { if (track.kind() == Task.Kind.COPY_LOG) {
+    long copiedEnd(Task.Track track) {
+        if (track.kind() == Task.Kind.COPY_LOG) {
             return hasWholeLog() ? logEnd : Long.MAX_VALUE;
         }
         return kept.copiedBy(track).mapToLong(KeptTopic::end).min().orElse(Long.MAX_VALUE);
@@ -299,13 +310,15 @@ requests.command(KeepRecords.class, leases::keep);
             }
             end(lease, copied.files().stream().map(FileEntry::stored).toList());
             copied.files().forEach(file -> take(file, track));
-            kept.copiedBy(track).toList().forEach(topic -> kept.put(topic.reaching(copied.to()))); logEnd = track.kind() == Task.Kind.COPY_LOG ? copied.to() : logEnd;
+            kept.copiedBy(track).toList().forEach(topic -> kept.put(topic.reaching(copied.to())));
+            logEnd = track.kind() == Task.Kind.COPY_LOG ? copied.to() : logEnd;
         }
     }
 
     private void take(FileEntry file, Task.Track track) {
         KeptTopic topic = kept.find(file.series());
-        if (track.kind() == Task.Kind.COPY_LOG) { logBytes += file.info().bytes();
+        if (track.kind() == Task.Kind.COPY_LOG) {
+            logBytes += file.info().bytes();
         } else if (topic != null && topic.copiedBy().equals(track)) {
             kept.put(topic.withFile(file.info().bytes()));
         } else {
@@ -318,15 +331,19 @@ requests.command(KeepRecords.class, leases::keep);
     private void remove(List<FileEntry> files, Consumer<StoredFile> free) {
         boolean isFolding = !leases.of(Task.of(Task.Kind.FOLD).track()).isEmpty();
         files.forEach(file -> manifest.remove(file, isFolding));
-files.forEach(file -> free.accept(file.stored()));
+        files.forEach(file -> free.accept(file.stored()));
     }
 
     private void onExpired(Task task, Expired expired) {
         remove(expired.removed(), manifest::free);
-long firstEnd = expired.firstEnd() == 0 ? task.to() + 1 : expired.firstEnd();
+        long firstEnd = expired.firstEnd() == 0 ? task.to() + 1 : expired.firstEnd();
         if (task.series() == FileEntry.WHOLE_LOG) {
-            logBytes = expired.firstEnd() == 0 && logEnd <= task.to() ? 0 : logBytes - FileEntry.bytesOf(expired.removed());
-            logFirstEnd = firstEnd; } else if (task.series() == FileEntry.HELD) { manifest.onHeldExpired(firstEnd);
+            logBytes = expired.firstEnd() == 0 && logEnd <= task.to()
+                    ? 0
+                    : logBytes - FileEntry.bytesOf(expired.removed());
+            logFirstEnd = firstEnd;
+        } else if (task.series() == FileEntry.HELD) {
+            manifest.onHeldExpired(firstEnd);
         } else if (expired.firstEnd() == 0) {
             kept.dropped().remove(task.series());
         }
@@ -360,7 +377,8 @@ long firstEnd = expired.firstEnd() == 0 ? task.to() + 1 : expired.firstEnd();
         Task task = lease.task();
         Task.Kind kind = task.kind();
         KeptTopic own = kind == Task.Kind.TIDY ? kept.find(task.series()) : null;
-        if ((kind == Task.Kind.TIDY && own == null) || (kind == Task.Kind.COPY_LOG && task.from() < copiedEnd(task.track()))) {
+        if ((kind == Task.Kind.TIDY && own == null)
+                || (kind == Task.Kind.COPY_LOG && task.from() < copiedEnd(task.track()))) {
             throw new Refusal(Failure.Code.FENCED, "the archiver's task is out of date");
         }
         return new JobInput(
@@ -385,8 +403,14 @@ long firstEnd = expired.firstEnd() == 0 ? task.to() + 1 : expired.firstEnd();
         return new Damage(
                 manifest.lostSegments(),
                 planner == null ? new long[0] : planner.stuckSeries(),
-                kept.all().stream().filter(topic -> topic.copiedFiles() > 0).mapToLong(KeptTopic::series).toArray(),
-                manifest.version(series -> series == FileEntry.WHOLE_LOG).edits().stream().flatMap(edit -> Stream.ofNullable(edit.file())).mapToLong(file -> file.info().from()).reduce(logEnd, Math::min));
+                kept.all().stream()
+                        .filter(topic -> topic.copiedFiles() > 0)
+                        .mapToLong(KeptTopic::series)
+                        .toArray(),
+                manifest.version(series -> series == FileEntry.WHOLE_LOG).edits().stream()
+                        .flatMap(edit -> Stream.ofNullable(edit.file()))
+                        .mapToLong(file -> file.info().from())
+                        .reduce(logEnd, Math::min));
     }
 
     private Manifest.State describe(Manifest.AskManifest ask) {
@@ -411,4 +435,3 @@ long firstEnd = expired.firstEnd() == 0 ? task.to() + 1 : expired.firstEnd();
         }
     }
 }
-

@@ -1,9 +1,9 @@
 package io.weft.core.archive;
 
-import io.weft.client.read.ReadLoop;
 import static java.util.Objects.requireNonNull;
 
 import io.weft.client.read.ReadContext;
+import io.weft.client.read.ReadLoop;
 import io.weft.core.archive.JobMessages.Assignment;
 import io.weft.core.archive.JobMessages.Assignments;
 import io.weft.core.archive.JobMessages.Enlist;
@@ -57,7 +57,8 @@ public final class Archiver {
             Cluster cluster,
             LocalIndex epochs,
             Manifest manifest,
-            ReadContext reads, ReadLoop archiveReads,
+            ReadContext reads,
+            ReadLoop archiveReads,
             TopicIndexClient index,
             TopicFollower topics,
             long fileBytes) {
@@ -74,7 +75,9 @@ public final class Archiver {
                     epochs,
                     new Manifest(host, cluster, new Fetcher(loop, epochs.locator(loop))),
                     ReadContext.ranked(loop, () -> List.of(cluster.self().address())),
-                    ReadLoop.inNode(loop, cluster.self().address(), host.memory().share(MemoryUse.ARCHIVE_WRITES)), Indexers.clientOf(cluster),
+                    ReadLoop.inNode(
+                            loop, cluster.self().address(), host.memory().share(MemoryUse.ARCHIVE_WRITES)),
+                    Indexers.clientOf(cluster),
                     new TopicFollower(cluster::askRoot),
                     Math.min(
                             MOST_FILE_BYTES,

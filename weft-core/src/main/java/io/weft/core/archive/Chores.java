@@ -1,9 +1,5 @@
 package io.weft.core.archive;
 
-import io.weft.core.view.ArchiveBounds;
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.stream.Stream;
 import io.weft.core.archive.JobMessages.Expired;
 import io.weft.core.archive.JobMessages.Folded;
 import io.weft.core.archive.JobMessages.JobInput;
@@ -12,12 +8,16 @@ import io.weft.core.archive.JobMessages.Swept;
 import io.weft.core.archive.JobMessages.Unlisted;
 import io.weft.core.host.FileStore;
 import io.weft.core.host.Steps;
+import io.weft.core.view.ArchiveBounds;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The jobs that read no messages. */
 record Chores(Job job, JobInput input) {
@@ -51,7 +51,10 @@ record Chores(Job job, JobInput input) {
         return job.worker
                 .manifest()
                 .tree
-                .update(touchingFirstPages(), new LongOpenHashSet(input.damage().lostSegments()), this::isHarmless,
+                .update(
+                        touchingFirstPages(),
+                        new LongOpenHashSet(input.damage().lostSegments()),
+                        this::isHarmless,
                         page -> files.store(page).thenApply(link -> {
                             pages.add(link.stored());
                             return link;
@@ -61,14 +64,24 @@ record Chores(Job job, JobInput input) {
 
     /** Expiry stops at a page that it cannot read. No file ends at position 0, so these edits only lead the fold there. */
     private ManifestTree.Version touchingFirstPages() {
-        Stream<ManifestTree.Edit> touches = Arrays.stream(input.damage().stuckSeries()).mapToObj(series -> new ManifestTree.Edit(0, new FileEntry.Key(series, 0), null));
-        return new ManifestTree.Version(input.manifest().head(), Stream.concat(touches, input.manifest().edits().stream()).sorted(Comparator.comparing(ManifestTree.Edit::key)).toList());
+        Stream<ManifestTree.Edit> touches = Arrays.stream(input.damage().stuckSeries())
+                .mapToObj(series -> new ManifestTree.Edit(0, new FileEntry.Key(series, 0), null));
+        return new ManifestTree.Version(
+                input.manifest().head(),
+                Stream.concat(touches, input.manifest().edits().stream())
+                        .sorted(Comparator.comparing(ManifestTree.Edit::key))
+                        .toList());
     }
 
     private boolean isHarmless(ManifestTree.Loss loss) {
-        long logEnd = loss.last().series() == FileEntry.WHOLE_LOG ? loss.last().to() : input.damage().foldedLogEnd();
-        return (loss.firstSeries() > FileEntry.WHOLE_LOG || logEnd <= ArchiveBounds.logStart(job.worker.cluster().view()))
-                && Arrays.stream(input.damage().keptSeries()).noneMatch(series -> series >= loss.firstSeries() && series <= loss.last().series());
+        long logEnd = loss.last().series() == FileEntry.WHOLE_LOG
+                ? loss.last().to()
+                : input.damage().foldedLogEnd();
+        return (loss.firstSeries() > FileEntry.WHOLE_LOG
+                        || logEnd <= ArchiveBounds.logStart(job.worker.cluster().view()))
+                && Arrays.stream(input.damage().keptSeries())
+                        .noneMatch(series -> series >= loss.firstSeries()
+                                && series <= loss.last().series());
     }
 
     /** Another history's files stay, since the cluster that this one was restored from may still list them. */

@@ -17,7 +17,6 @@ public record FileEntry(long series, FileInfo info, StoredFile stored, long[] to
     /** The series of replaced objects that a backup may refer to. Each one's end is the time of day at which it may go. */
     static final long HELD = 1L << 62;
 
-
     /** The manifest's order. It goes by a file's end, so the first key after a position is of the file that holds it. */
     @Sized
     public record Key(long series, long to) implements Comparable<Key> {
@@ -35,4 +34,3 @@ public record FileEntry(long series, FileInfo info, StoredFile stored, long[] to
         return files.stream().mapToLong(file -> file.info.bytes()).sum();
     }
 }
-

@@ -21,4 +21,3 @@ final class FileNames {
         return other.startsWith(name.substring(0, name.indexOf('/') + 1));
     }
 }
-

@@ -119,4 +119,3 @@ final class JobMessages {
     @Tag(0x41C4B024)
     record Swept(List<Unlisted> garbage) implements JobResult {}
 }
-

@@ -1,9 +1,8 @@
 package io.weft.core.archive;
 
-import io.weft.core.archive.JobMessages.AnnounceBackup;
-import java.util.Comparator;
 import static java.util.Objects.requireNonNull;
 
+import io.weft.core.archive.JobMessages.AnnounceBackup;
 import io.weft.core.archive.JobMessages.Assignment;
 import io.weft.core.archive.JobMessages.Copied;
 import io.weft.core.archive.JobMessages.Enlist;
@@ -21,7 +20,7 @@ import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.EnumMap;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -55,7 +54,7 @@ final class JobPlanner {
     private static final long PATIENCE_NS = 5 * Archiver.TICK_NS;
 
     private static final long SLOW_NS = 60 * Archiver.TICK_NS;
-private static final Failure SILENT = new Failure(Failure.Code.UNREACHABLE, "it has stopped answering");
+    private static final Failure SILENT = new Failure(Failure.Code.UNREACHABLE, "it has stopped answering");
     private static final Failure OUTDATED = new Failure(Failure.Code.FENCED, "its range must be copied again");
 
     private final Leadership leadership;
@@ -66,12 +65,12 @@ private static final Failure SILENT = new Failure(Failure.Code.UNREACHABLE, "it 
     private final Map<Task.Track, Trouble> troubles = new LinkedHashMap<>();
     private long tidiedSeries;
     private long staffedNs;
-private long dueTrim;
-private long dueTrimNs;
+    private long dueTrim;
+    private long dueTrimNs;
     private boolean waiting;
 
-/** Whether an expiry has met a missing or damaged page since the last fold. */
-private boolean mayMend;
+    /** Whether an expiry has met a missing or damaged page since the last fold. */
+    private boolean mayMend;
 
     /** The failures since a track's last success. */
     private record Trouble(long sinceNs, long retryNs, Backoff backoff, Failure cause) {}
@@ -80,7 +79,8 @@ private boolean mayMend;
         this.leadership = leadership;
         this.loop = leadership.loop();
         this.archive = archive;
-        this.staffedNs = loop.nowNs(); this.dueTrimNs = staffedNs;
+        this.staffedNs = loop.nowNs();
+        this.dueTrimNs = staffedNs;
         leadership.every(Archiver.TICK_NS, this::review);
         leadership.every(TICK_NS, this::plan);
     }
@@ -94,16 +94,26 @@ private boolean mayMend;
         return troubles.values().stream()
                 .filter(trouble -> loop.nowNs() - trouble.sinceNs > PATIENCE_NS)
                 .map(trouble -> trouble.cause.message())
-                .findFirst().orElse(loop.nowNs() - dueTrimNs > SLOW_NS ? "it has held up a trim for over a minute. Add archivers, or check its store" : "");
+                .findFirst()
+                .orElse(
+                        loop.nowNs() - dueTrimNs > SLOW_NS
+                                ? "it has held up a trim for over a minute. Add archivers, or check its store"
+                                : "");
     }
 
     long[] stuckSeries() {
-        return troubles.entrySet().stream().filter(entry -> entry.getKey().kind() == Task.Kind.EXPIRE && !entry.getValue().cause.isPassing()).mapToLong(entry -> entry.getKey().series()).toArray();
+        return troubles.entrySet().stream()
+                .filter(entry -> entry.getKey().kind() == Task.Kind.EXPIRE
+                        && !entry.getValue().cause.isPassing())
+                .mapToLong(entry -> entry.getKey().series())
+                .toArray();
     }
 
-    void announceBackup() { leadership.submit(new AnnounceBackup()); }
+    void announceBackup() {
+        leadership.submit(new AnnounceBackup());
+    }
 
-void onRenewed(Leases.Lease lease) {
+    void onRenewed(Leases.Lease lease) {
         heardNs.put(lease.generation(), loop.nowNs());
     }
 
@@ -113,9 +123,8 @@ void onRenewed(Leases.Lease lease) {
             troubles.remove(task.track());
         }
         mayMend &= task.kind() != Task.Kind.FOLD;
-if (result instanceof Copied copied) {
-            cutter(task.track())
-                    .onCopied(copied.to() - task.from(), FileEntry.bytesOf(copied.files()));
+        if (result instanceof Copied copied) {
+            cutter(task.track()).onCopied(copied.to() - task.from(), FileEntry.bytesOf(copied.files()));
         }
         loop.execute(this::plan);
     }
@@ -126,7 +135,7 @@ if (result instanceof Copied copied) {
         }
         Task task = lease.task();
         mayMend |= task.kind() == Task.Kind.EXPIRE && !cause.isPassing();
-Trouble last = troubles.get(task.track());
+        Trouble last = troubles.get(task.track());
         Backoff backoff = last == null ? new Backoff(TICK_NS, PATIENCE_NS) : last.backoff;
         Failure named = new Failure(
                 cause.code(), "the archiver on node " + lease.assignment().node() + " has failed: " + cause.message());
@@ -152,7 +161,9 @@ Trouble last = troubles.get(task.track());
     private void review() {
         cutters.keySet().removeIf(track -> archive.copiedEnd(track) == Long.MAX_VALUE);
         if (archive.trimLimit() >= dueTrim) {
-            dueTrim = archive.trimLimit() == Long.MAX_VALUE ? 0 : archive.catalog.retention().due();
+            dueTrim = archive.trimLimit() == Long.MAX_VALUE
+                    ? 0
+                    : archive.catalog.retention().due();
             dueTrimNs = loop.nowNs();
         }
     }
@@ -241,17 +252,27 @@ Trouble last = troubles.get(task.track());
         }
         return switch (kind) {
             case COPY_LOG -> cutter(Task.Track.WHOLE_LOG).next().stream();
-case COPY_RETAINED, COPY_COMPACTED -> archive.kept.all().stream().map(KeptTopic::copiedBy).filter(track -> track.kind() == kind).distinct().flatMap(track -> cutter(track).next().stream()).sorted(Comparator.comparingLong(Task::from));
+            case COPY_RETAINED, COPY_COMPACTED ->
+                archive.kept.all().stream()
+                        .map(KeptTopic::copiedBy)
+                        .filter(track -> track.kind() == kind)
+                        .distinct()
+                        .flatMap(track -> cutter(track).next().stream())
+                        .sorted(Comparator.comparingLong(Task::from));
             case TIDY -> untidy().stream();
             case EXPIRE ->
                 Stream.concat(
                         when(
                                 archive.hasExpiredLogFiles(),
                                 new Task(kind, FileEntry.WHOLE_LOG, 0, ArchiveBounds.logStart(archive.root.view()))),
-                        Stream.concat(when(manifest.hasHeldDue(wallMs()), new Task(kind, FileEntry.HELD, 0, wallMs())), archive.kept.dropped().stream().map(series -> new Task(kind, series, 0, Long.MAX_VALUE))));
+                        Stream.concat(
+                                when(manifest.hasHeldDue(wallMs()), new Task(kind, FileEntry.HELD, 0, wallMs())),
+                                archive.kept.dropped().stream()
+                                        .map(series -> new Task(kind, series, 0, Long.MAX_VALUE))));
             case FOLD ->
                 when(
-                        manifest.edits() >= FOLDED_EDITS || mayMend
+                        manifest.edits() >= FOLDED_EDITS
+                                || mayMend
                                 || (manifest.edits() > 0 && archive.isEmpty())
                                 || manifest.lostSegments().length > 0,
                         Task.of(kind));
@@ -289,10 +310,7 @@ case COPY_RETAINED, COPY_COMPACTED -> archive.kept.all().stream().map(KeptTopic:
         Trouble trouble = troubles.get(task.track());
         return (trouble == null || loop.nowNs() - trouble.retryNs >= 0)
                 && archive.leases.of(task.track()).stream()
-                        .noneMatch(lease -> lease.task().overlaps(task)
-                                || (trouble != null
-                                        && lease.isRunning()
-                                        ));
+                        .noneMatch(lease -> lease.task().overlaps(task) || (trouble != null && lease.isRunning()));
     }
 
     List<Integer> archivers() {
@@ -327,4 +345,3 @@ case COPY_RETAINED, COPY_COMPACTED -> archive.kept.all().stream().map(KeptTopic:
         return Optional.empty();
     }
 }
-

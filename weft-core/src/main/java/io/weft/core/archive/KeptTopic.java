@@ -23,8 +23,8 @@ public record KeptTopic(
         long copiedFiles,
         long copiedBytes,
         Tidied tidied) {
-/** So many topics are copied in one pass over the log. More would make small files, since they share a job's memory. */
-static final int IN_A_TRACK = 128;
+    /** So many topics are copied in one pass over the log. More would make small files, since they share a job's memory. */
+    static final int IN_A_TRACK = 128;
 
     /**
      * How the last {@link TidyJob} left the files.
@@ -68,7 +68,9 @@ static final int IN_A_TRACK = 128;
         return tidied.cleaned.tombstonesFrom;
     }
 
-    Task.Track copiedBy() { return new Task.Track(compact ? Task.Kind.COPY_COMPACTED : Task.Kind.COPY_RETAINED, series - series % IN_A_TRACK);
+    Task.Track copiedBy() {
+        return new Task.Track(
+                compact ? Task.Kind.COPY_COMPACTED : Task.Kind.COPY_RETAINED, series - series % IN_A_TRACK);
     }
 
     KeptTopic reaching(long position) {
@@ -93,4 +95,3 @@ static final int IN_A_TRACK = 128;
         return new KeptTopic(name, series, compact, from, end, lostTo, copiedFiles, copiedBytes, next);
     }
 }
-

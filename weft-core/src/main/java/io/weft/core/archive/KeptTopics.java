@@ -45,7 +45,9 @@ final class KeptTopics {
         return bySeries.tailMap(series, false).values().stream();
     }
 
-    Stream<KeptTopic> copiedBy(Task.Track track) { return bySeries.subMap(track.series(), track.series() + KeptTopic.IN_A_TRACK).values().stream().filter(topic -> topic.copiedBy().equals(track));
+    Stream<KeptTopic> copiedBy(Task.Track track) {
+        return bySeries.subMap(track.series(), track.series() + KeptTopic.IN_A_TRACK).values().stream()
+                .filter(topic -> topic.copiedBy().equals(track));
     }
 
     /** All have been copied up to here. */
@@ -99,4 +101,3 @@ final class KeptTopics {
         }
     }
 }
-

@@ -130,7 +130,7 @@ final class Leases {
                 && archivers.containsKey(assignment.node())
                 && leases.values().stream().noneMatch(lease -> lease.task.overlaps(command.task()))) {
             manifest.onLeased(nextGeneration);
-String prefix = FileNames.prefix(
+            String prefix = FileNames.prefix(
                     requireNonNull(root.view().fact(Lineage.class)).history(), nextGeneration++);
             put(new Lease(
                     assignment,
@@ -201,4 +201,3 @@ String prefix = FileNames.prefix(
                 .toList())));
     }
 }
-

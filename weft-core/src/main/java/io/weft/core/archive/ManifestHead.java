@@ -1,9 +1,8 @@
 package io.weft.core.archive;
 
-import io.weft.core.archive.file.FileInfo;
-import java.util.concurrent.TimeUnit;
 import io.weft.core.archive.JobMessages.Folded;
 import io.weft.core.archive.JobMessages.Unlisted;
+import io.weft.core.archive.file.FileInfo;
 import io.weft.core.catalog.Catalog;
 import io.weft.core.root.RootState;
 import io.weft.protocol.wire.Sized;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -39,19 +39,26 @@ final class ManifestHead {
     private ManifestTree.@Nullable Link head;
     private long lastEdit;
     private long[] lostSegments = {};
-private Hold hold = new Hold(0, 0);
+    private Hold hold = new Hold(0, 0);
 
-/** The series of held objects has keys from the first of these to the second, or none if that is lower. */
-private long firstHeld = 1;
+    /** The series of held objects has keys from the first of these to the second, or none if that is lower. */
+    private long firstHeld = 1;
 
-private long lastHeld;
+    private long lastHeld;
 
-/** The last backup was announced at this time of day, and lists nothing of a later generation. */
-@Sized
-record Hold(long wallMs, long generation) {}
+    /** The last backup was announced at this time of day, and lists nothing of a later generation. */
+    @Sized
+    record Hold(long wallMs, long generation) {}
 
     @Sized
-    record SavedHead(ManifestTree.Version version, long lastEdit, List<Unlisted> garbage, long[] lostSegments, Hold hold, long firstHeld, long lastHeld) {}
+    record SavedHead(
+            ManifestTree.Version version,
+            long lastEdit,
+            List<Unlisted> garbage,
+            long[] lostSegments,
+            Hold hold,
+            long firstHeld,
+            long lastHeld) {}
 
     ManifestHead(RootState root, Catalog catalog) {
         this.root = root;
@@ -59,12 +66,16 @@ record Hold(long wallMs, long generation) {}
     }
 
     SavedHead save() {
-        return new SavedHead(version(series -> true), lastEdit, List.copyOf(garbage), lostSegments, hold, firstHeld, lastHeld);
+        return new SavedHead(
+                version(series -> true), lastEdit, List.copyOf(garbage), lostSegments, hold, firstHeld, lastHeld);
     }
 
     void load(SavedHead saved) {
         head = saved.version.head();
-        lastEdit = saved.lastEdit; hold = saved.hold; firstHeld = saved.firstHeld; lastHeld = saved.lastHeld;
+        lastEdit = saved.lastEdit;
+        hold = saved.hold;
+        firstHeld = saved.firstHeld;
+        lastHeld = saved.lastHeld;
         lostSegments = saved.lostSegments;
         edits.clear();
         saved.version.edits().forEach(edit -> edits.put(edit.key(), edit));
@@ -104,7 +115,7 @@ record Hold(long wallMs, long generation) {}
         } else {
             edits.remove(file.key());
         }
-        }
+    }
 
     void onBackup(long lastGeneration) {
         hold = new Hold(root.wallMs(), lastGeneration);
@@ -160,4 +171,3 @@ record Hold(long wallMs, long generation) {}
                 .toArray();
     }
 }
-

@@ -1,9 +1,9 @@
 package io.weft.core.archive;
 
-import io.weft.core.host.Steps;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.weft.core.host.Steps;
 import io.weft.protocol.wire.Sized;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -90,7 +90,8 @@ public final class ManifestTree {
      * @param lost segments that a recovery gave up. If there are any, it goes through all pages, and leaves out what lay in them
      * @param isHarmless whether nothing needs some files any more. A missing or damaged page of such files is left out too
      */
-    public CompletableFuture<Updated> update(Version version, LongSet lost, Predicate<Loss> isHarmless, Function<Page, CompletableFuture<Link>> store) {
+    public CompletableFuture<Updated> update(
+            Version version, LongSet lost, Predicate<Loss> isHarmless, Function<Page, CompletableFuture<Link>> store) {
         Update update = new Update(lost, isHarmless, store);
         CompletableFuture<List<Link>> top = version.head == null
                 ? update.storeLeaves(List.of(), version.edits)
@@ -146,11 +147,12 @@ public final class ManifestTree {
         final List<StoredFile> freed = new ArrayList<>();
         final List<Loss> losses = new ArrayList<>();
         private final LongSet lost;
-private final Predicate<Loss> isHarmless;
+        private final Predicate<Loss> isHarmless;
         private final Function<Page, CompletableFuture<Link>> store;
 
         Update(LongSet lost, Predicate<Loss> isHarmless, Function<Page, CompletableFuture<Link>> store) {
-            this.lost = lost; this.isHarmless = isHarmless;
+            this.lost = lost;
+            this.isHarmless = isHarmless;
             this.store = store;
         }
 
@@ -161,10 +163,15 @@ private final Predicate<Loss> isHarmless;
             }
             freed.add(link.stored);
             Loss loss = new Loss(before.series(), link.last);
-if (link.stored.segments().anyMatch(lost::contains)) { losses.add(loss);
+            if (link.stored.segments().anyMatch(lost::contains)) {
+                losses.add(loss);
                 return storeLeaves(List.of(), edits);
             }
-            return pages.apply(link).exceptionallyCompose(thrown -> !Steps.cause(thrown).isPassing() && isHarmless.test(loss) ? completedFuture(new Page(List.of(), List.of())) : failedFuture(thrown)).thenCompose(page -> page.children.isEmpty()
+            return pages.apply(link)
+                    .exceptionallyCompose(thrown -> !Steps.cause(thrown).isPassing() && isHarmless.test(loss)
+                            ? completedFuture(new Page(List.of(), List.of()))
+                            : failedFuture(thrown))
+                    .thenCompose(page -> page.children.isEmpty()
                             ? storeLeaves(page.files, edits)
                             : inTurn(page.children.size(), child -> replaceChild(page.children, child, before, edits))
                                     .thenCompose(this::storeParents));

@@ -1,11 +1,5 @@
 package io.weft.core.archive;
 
-import io.weft.core.archive.file.ArchiveFile;
-import io.weft.core.archive.file.OrderTimes;
-import io.weft.core.view.ArchiveBounds;
-import io.weft.protocol.archive.ArchiveMessages;
-import io.weft.protocol.net.Principal;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -13,14 +7,20 @@ import io.weft.client.read.ArchiveSource;
 import io.weft.client.read.Assembler;
 import io.weft.client.read.Chunk;
 import io.weft.client.read.ChunkSource;
+import io.weft.core.archive.file.ArchiveFile;
+import io.weft.core.archive.file.OrderTimes;
 import io.weft.core.host.Steps;
 import io.weft.core.index.EpochTimes;
+import io.weft.core.view.ArchiveBounds;
+import io.weft.protocol.archive.ArchiveMessages;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Slots;
+import io.weft.protocol.net.Principal;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Hands a job the chunks of a range of the log, one at a time, and says when they were ordered. What the brokers have trimmed, it takes from the whole log's files. */
 final class RangeReader implements ChunkSource.Listener {
@@ -32,11 +32,11 @@ final class RangeReader implements ChunkSource.Listener {
     private CompletableFuture<Chunk> wanted = failedFuture(new Steps.Stopped(STALLED));
 
     private Filter filter = Filter.ALL;
-private @Nullable ChunkSource source;
-private long position;
-private long to;
+    private @Nullable ChunkSource source;
+    private long position;
+    private long to;
 
-RangeReader(Job job) {
+    RangeReader(Job job) {
         this.job = job;
     }
 
@@ -70,13 +70,14 @@ RangeReader(Job job) {
     CompletableFuture<EpochTimes> timesFrom(long first) {
         CompletableFuture<EpochTimes> times = job.step();
         job.worker.epochs().timesFrom(job.loop, first, times);
-        return times.exceptionallyCompose(thrown -> isArchived(Steps.cause(thrown)) ? archivedTimes(first, thrown) : failedFuture(thrown));
+        return times.exceptionallyCompose(
+                thrown -> isArchived(Steps.cause(thrown)) ? archivedTimes(first, thrown) : failedFuture(thrown));
     }
 
     @Override
     public void onChunk(Chunk chunk) {
         position = chunk.endPosition();
-if (!wanted.complete(chunk)) {
+        if (!wanted.complete(chunk)) {
             chunks.add(chunk);
         }
     }
@@ -84,19 +85,29 @@ if (!wanted.complete(chunk)) {
     @Override
     public void onFailure(Failure failure) {
         if (source instanceof Assembler && isArchived(failure)) {
-            ArchiveMessages.Wanted all = new ArchiveMessages.Wanted(filter, Principal.UNKNOWN_SCOPE, true, ArchiveMessages.ALL_PARTITIONS, List.of());
-            source = new ArchiveSource(job.worker.archiveReads(), all, position, to, (int) job.worker.fileBytes(), this, this::readBrokers);
+            ArchiveMessages.Wanted all = new ArchiveMessages.Wanted(
+                    filter, Principal.UNKNOWN_SCOPE, true, ArchiveMessages.ALL_PARTITIONS, List.of());
+            source = new ArchiveSource(
+                    job.worker.archiveReads(),
+                    all,
+                    position,
+                    to,
+                    (int) job.worker.fileBytes(),
+                    this,
+                    this::readBrokers);
         } else {
             job.fail(failure);
         }
     }
 
     private void readBrokers() {
-        source = new Assembler(job.worker.reads(), position, to, filter.isAll() ? null : filter, (int) job.worker.fileBytes(), this);
+        source = new Assembler(
+                job.worker.reads(), position, to, filter.isAll() ? null : filter, (int) job.worker.fileBytes(), this);
     }
 
     private boolean isArchived(Failure failure) {
-        return failure.code() == Failure.Code.TRIMMED && ArchiveBounds.in(job.worker.cluster().view()).hasWholeLog();
+        return failure.code() == Failure.Code.TRIMMED
+                && ArchiveBounds.in(job.worker.cluster().view()).hasWholeLog();
     }
 
     private CompletableFuture<EpochTimes> archivedTimes(long first, Throwable trimmed) {
@@ -107,7 +118,8 @@ if (!wanted.complete(chunk)) {
             ArchiveFile file = listing.files().get(0);
             return file.footer()
                     .thenCompose(footer -> file.read(footer.times(), OrderTimes.class))
-                    .thenApply(times -> new EpochTimes(times.positions(), times.wallMs(), file.info().to()));
+                    .thenApply(times -> new EpochTimes(
+                            times.positions(), times.wallMs(), file.info().to()));
         });
     }
 }

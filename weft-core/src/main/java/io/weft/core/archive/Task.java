@@ -56,4 +56,3 @@ record Task(Kind kind, long series, long from, long to) {
         return track().equals(other.track()) && (!kind.copies() || (from < other.to && other.from < to));
     }
 }
-

@@ -1,7 +1,5 @@
 package io.weft.core.archive;
 
-import io.weft.core.host.Steps;
-import io.weft.protocol.wire.Failure;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -9,9 +7,11 @@ import io.weft.core.archive.JobMessages.JobInput;
 import io.weft.core.archive.JobMessages.JobResult;
 import io.weft.core.archive.JobMessages.Replaced;
 import io.weft.core.archive.file.Merge;
+import io.weft.core.host.Steps;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topic.TopicFollower;
+import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -78,8 +78,13 @@ final class TidyJob {
         List<FileEntry> inputs = first.stream()
                 .filter(file -> compact || file.info().from() < topic.highestFloor())
                 .toList();
-        if (compact && first.size() == MOST_FILES && cleaned.cleanTo() >= endOf(first) && FileEntry.bytesOf(first) > MOST_FILES * job.worker.fileBytes() / 4) {
-            throw new Steps.Stopped(new Failure(Failure.Code.INVALID, "the topic " + topic.name() + " is too large to compact. Give the archivers more memory"));
+        if (compact
+                && first.size() == MOST_FILES
+                && cleaned.cleanTo() >= endOf(first)
+                && FileEntry.bytesOf(first) > MOST_FILES * job.worker.fileBytes() / 4) {
+            throw new Steps.Stopped(new Failure(
+                    Failure.Code.INVALID,
+                    "the topic " + topic.name() + " is too large to compact. Give the archivers more memory"));
         }
         long tombstonesBelow = rules.tombstonesBelow();
         long begunNs = job.loop.nowNs();
@@ -161,4 +166,3 @@ final class TidyJob {
         return files.isEmpty() ? 0 : files.get(files.size() - 1).info().to();
     }
 }
-

@@ -29,12 +29,13 @@ public final class BackupSource {
 
     private final Root root;
     private final Catalog catalog;
-private final ArchiveRegistry archive;
+    private final ArchiveRegistry archive;
     private long ticket;
     private byte[] bytes = {};
     private Loop.@Nullable Timer expiry;
 
-    private BackupSource(Root root, Catalog catalog, ArchiveRegistry archive) { this.archive = archive;
+    private BackupSource(Root root, Catalog catalog, ArchiveRegistry archive) {
+        this.archive = archive;
         this.root = root;
         this.catalog = catalog;
     }
@@ -74,8 +75,10 @@ private final ArchiveRegistry archive;
         if (rollback != null) {
             throw new Refusal(Failure.Code.INVALID, "the cluster waits for " + rollback.waitingFor());
         }
-        if (!archive.prepareBackup()) { throw new Refusal(Failure.Code.UNAVAILABLE, "the archive has yet to hold its files for the backup"); }
-List<Losses.Listed> listed = catalog.losses().list();
+        if (!archive.prepareBackup()) {
+            throw new Refusal(Failure.Code.UNAVAILABLE, "the archive has yet to hold its files for the backup");
+        }
+        List<Losses.Listed> listed = catalog.losses().list();
         if (listed.stream().anyMatch(Losses.Listed::lost)) {
             throw new Refusal(
                     Failure.Code.INVALID, "some segments have no copy on a node that is up: see `weft status`");
@@ -95,4 +98,3 @@ List<Losses.Listed> listed = catalog.losses().list();
                 root.snapshot());
     }
 }
-

@@ -1,7 +1,5 @@
 package io.weft.core.recovery;
 
-import java.util.Set;
-import java.util.stream.Collectors;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.buffer.ByteBuf;
@@ -35,11 +33,13 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +65,7 @@ final class Inquiry {
     private List<BucketSalvage.Rebuilt> rebuilt = List.of();
     private @Nullable CountsSetBack counts;
     private long lostMessages;
-private int lostArchiveSegments;
+    private int lostArchiveSegments;
 
     /** What an inquiry needs of the root. */
     record Taken(
@@ -165,7 +165,10 @@ private int lostArchiveSegments;
         rebuilt = buckets.rebuilt(root.nextEpoch);
         counts = buckets.counts();
         Set<Long> cut = remains.cuts().stream().map(GivenUp.Cut::segment).collect(Collectors.toSet());
-        lostArchiveSegments = (int) root.segments.stream().filter(listed -> listed.segment().kind() == Kind.ARCHIVE && cut.contains(listed.segment().id())).count();
+        lostArchiveSegments = (int) root.segments.stream()
+                .filter(listed -> listed.segment().kind() == Kind.ARCHIVE
+                        && cut.contains(listed.segment().id()))
+                .count();
         List<Integer> down = root.view.members().values().stream()
                 .filter(member -> !member.up() && member.has(Role.BROKER))
                 .map(Member::id)

@@ -1,9 +1,9 @@
 package io.weft.core.retention;
 
-import io.weft.core.view.ArchiveBounds;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.front.PendingChange;
 import io.weft.core.retention.Trims.RequestForcedTrim;
+import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.RequestedTrim;
 import io.weft.protocol.admin.AdminMessages.Trim;
 import io.weft.protocol.admin.AdminMessages.Trimmed;
@@ -46,4 +46,3 @@ record AdminTrim(Cluster cluster, Trim request, PendingChange<Trimmed> change, l
         }
     }
 }
-

@@ -1,6 +1,5 @@
 package io.weft.core.retention;
 
-import io.weft.core.view.ArchiveBounds;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.archive.ArchiveRegistry;
 import io.weft.core.catalog.Catalog;
@@ -13,6 +12,7 @@ import io.weft.core.root.RootPart;
 import io.weft.core.root.RootState;
 import io.weft.core.topic.TopicRegistry;
 import io.weft.core.topicindex.TopicIndex;
+import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.RequestedTrim;
 import io.weft.core.view.Upgrade;
 import io.weft.core.view.ViewChange;
@@ -148,7 +148,7 @@ public final class Trims implements RootPart {
         request(command.position);
         forcedEnd = Math.max(forcedEnd, command.position);
         archive.onForcedTrim(command.position);
-return new Trimmed(ArchiveBounds.logStart(root.view()));
+        return new Trimmed(ArchiveBounds.logStart(root.view()));
     }
 
     private Done prepare(PrepareTrim command) {
@@ -164,9 +164,9 @@ return new Trimmed(ArchiveBounds.logStart(root.view()));
         }
         if ((command.forced || isPrepared(command.position))
                 && command.position <= Math.max(forcedEnd, archive.trimLimit())) {
-            catalog.retention().trim(command.position); archive.onForcedTrim(forcedEnd);
+            catalog.retention().trim(command.position);
+            archive.onForcedTrim(forcedEnd);
         }
         return new Trimmed(root.view().start());
     }
 }
-

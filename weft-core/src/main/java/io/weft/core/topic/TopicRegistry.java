@@ -1,6 +1,5 @@
 package io.weft.core.topic;
 
-import java.util.stream.Stream;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.broker.TopicRegistration.RegisterTopics;
 import io.weft.core.root.Refusal;
@@ -31,6 +30,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -196,7 +196,9 @@ public final class TopicRegistry implements RootPart {
     /** Its sender has not checked that they are empty. A revival would mend that, but not bring back the archive's files. */
     private DeleteTopics.Outcome deleteEmpty(DeleteEmptyTopics command) {
         editor().change(
-                        command.topics.stream().filter(name -> Stream.ofNullable(find(name)).noneMatch(topic -> topic.settings().outlivesLog()))
+                        command.topics.stream()
+                                .filter(name -> Stream.ofNullable(find(name))
+                                        .noneMatch(topic -> topic.settings().outlivesLog()))
                                 .<TopicChange>map(topic -> new TopicChange.DeleteEmpty(topic, 0))
                                 .toList(),
                         false);

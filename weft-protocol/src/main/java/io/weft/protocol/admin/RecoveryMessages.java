@@ -1,7 +1,7 @@
 package io.weft.protocol.admin;
 
-import io.weft.protocol.wire.Added;
 import io.weft.protocol.net.History;
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
 import java.util.List;
@@ -28,7 +28,8 @@ public final class RecoveryMessages {
     }
 
     /** {@code work} says what is being done or waited for. Once it is empty, there is a plan. */
-    public record RecoveryState(String work, @Nullable RecoveryPlan plan, @Added int lostArchiveSegments) {
+    public record RecoveryState(
+            String work, @Nullable RecoveryPlan plan, @Added int lostArchiveSegments) {
         public RecoveryState(String work) {
             this(work, null, 0);
         }

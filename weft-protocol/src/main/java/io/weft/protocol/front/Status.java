@@ -111,4 +111,3 @@ public record Status() implements Request<Status.Report> {
     /** A shard with its owner, its standby or 0, and its buckets. */
     public record Shard(int id, int node, int standby, int firstBucket, int endBucket, long generation) {}
 }
-

@@ -1,10 +1,10 @@
 package io.weft.testing.archive;
 
-import io.weft.protocol.admin.DeleteTopics;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.client.Publisher;
+import io.weft.protocol.admin.DeleteTopics;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.wire.Failure;
 import io.weft.testing.cluster.SimCluster;
@@ -65,7 +65,8 @@ class ArchiveTest {
         log.publish("audit", 10);
         log.trimAll();
 
-        assertThat(log.cluster.await(log.weft.admin().deleteEmptyTopics(List.of("audit")))).isEmpty();
+        assertThat(log.cluster.await(log.weft.admin().deleteEmptyTopics(List.of("audit"))))
+                .isEmpty();
         log.cluster.ask(1, new DeleteTopics(List.of("audit"), 3, false));
         log.world.run(Duration.ofSeconds(5));
         assertThat(log.read("audit")).isEqualTo(log.sent("audit"));
@@ -240,8 +241,11 @@ class ArchiveTest {
         log.world.objectStore().files().clear();
         restartWith(log.cluster, log.archive().url());
 
-        topics.subList(1, 300).forEach(topic -> log.cluster.await(log.weft.admin().topics().delete(topic)));
-        assertThat(log.awaitArchive("it is stuck", archive -> !archive.problem().isEmpty()).problem()).contains("cannot read the archive's manifest");
+        topics.subList(1, 300)
+                .forEach(topic -> log.cluster.await(log.weft.admin().topics().delete(topic)));
+        assertThat(log.awaitArchive("it is stuck", archive -> !archive.problem().isEmpty())
+                        .problem())
+                .contains("cannot read the archive's manifest");
         assertThatThrownBy(() -> log.read("old-0")).hasMessageContaining("cannot read the archive's manifest");
 
         log.cluster.await(log.weft.admin().topics().delete("old-0"));

@@ -60,6 +60,8 @@ public final class KeptLog {
 
     public void create(String topic, Map<String, String> settings) {
         cluster.await(weft.admin().topics().create(topic, 3, settings));
+        assertThat(cluster.await(weft.admin().topics().describe(topic)).settings())
+                .containsOnlyKeys(settings.keySet());
     }
 
     void set(String topic, Map<String, String> settings) {

@@ -1,5 +1,8 @@
 package io.weft.testing.recovery;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.weft.client.PlannedRecovery;
 import io.weft.testing.archive.KeptLog;
 import java.time.Duration;
@@ -9,8 +12,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 /** Backups and recoveries of a cluster that uses the archive. */
 class ArchiveRecoveryTest {
     @ParameterizedTest
@@ -28,7 +30,9 @@ class ArchiveRecoveryTest {
 
         overwrite(log);
         assertThat(log.read("table")).isEqualTo(log.sent("table").subList(200, 400));
-        assertThat(log.world.objectStore().files().keySet().containsAll(objects)).as("the other history's files stay").isTrue();
+        assertThat(log.world.objectStore().files().keySet().containsAll(objects))
+                .as("the other history's files stay")
+                .isTrue();
     }
 
     @Test
@@ -66,7 +70,8 @@ class ArchiveRecoveryTest {
         List<KeptLog.Sent> left = log.read("table");
         assertThat(left.size()).isBetween(5000, 19_999);
         assertThat(Set.copyOf(log.sent("table")).containsAll(left)).isTrue();
-        assertThatThrownBy(() -> log.read(log.weft.reader().topics("table").from(1))).hasStackTraceContaining("TrimmedException");
+        assertThatThrownBy(() -> log.read(log.weft.reader().topics("table").from(1)))
+                .hasStackTraceContaining("TrimmedException");
         log.publish("table", 20_000);
         log.trimAll();
         log.world.run(Duration.ofSeconds(40));
