@@ -1,5 +1,6 @@
 package io.weft.core.catalog;
 
+import io.weft.protocol.index.OrderedBatch;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.view.ClusterView;
 import io.weft.protocol.index.Entries;
@@ -36,8 +37,8 @@ public record GivenUp(long[] segments, int[] keptBytes, long endPosition, long e
         return lacks(record.segment(), record.end());
     }
 
-    public boolean lacksEntry(ByteBuf entries, int index) {
-        return lacks(Entries.segment(entries, index), Entries.offset(entries, index) + Entries.length(entries, index));
+    public boolean lacks(OrderedBatch batch) {
+        return lacks(batch.segment, batch.offset + batch.length);
     }
 
     public GivenUp plus(List<Cut> cuts, long newEndPosition, long newEndEpoch) {

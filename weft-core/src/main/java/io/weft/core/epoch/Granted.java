@@ -1,5 +1,6 @@
 package io.weft.core.epoch;
 
+import org.jspecify.annotations.Nullable;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 
@@ -11,6 +12,7 @@ public final class Granted extends SliceCursor {
     private static final int HEADER_BYTES = 28;
 
     private ByteBuf bytes = Unpooled.EMPTY_BUFFER;
+    private @Nullable SliceEntries entries;
     private int start;
     private int end;
     private int left;
@@ -56,6 +58,14 @@ public final class Granted extends SliceCursor {
         end = readBody(bytes, start + HEADER_BYTES);
         endPosition += messages();
         return true;
+    }
+
+    /** The batches of the current slice, whose bytes must be at hand. Each call begins the same cursor anew. */
+    public SliceEntries entries() {
+        if (entries == null) {
+            entries = new SliceEntries();
+        }
+        return entries.start(this);
     }
 
     /** Whether the slice's shard owned any of these buckets. */

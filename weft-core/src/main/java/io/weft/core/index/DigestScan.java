@@ -1,12 +1,12 @@
 package io.weft.core.index;
 
+import io.weft.core.epoch.SliceEntries;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.epoch.Epoch;
 import io.weft.core.epoch.Granted;
 import io.weft.core.epoch.Slice;
 import io.weft.protocol.index.DigestHeader;
 import io.weft.protocol.index.Entries;
-import io.weft.protocol.index.PackedDigestHeaders;
 import io.weft.protocol.net.Loop;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,8 +25,6 @@ final class DigestScan {
     private final TopicBuckets buckets;
     private final Listener listener;
     private final Granted slice = new Granted();
-    private final PackedDigestHeaders headers = new PackedDigestHeaders();
-    private final DigestHeader header = new DigestHeader();
 
     private volatile long hurriedUntilNs;
     private volatile boolean cancelled;
@@ -128,8 +126,7 @@ final class DigestScan {
             slice.start(epoch);
             while (slice.next()) {
                 if (slice.messages() > 0 && slice.endPosition() > from) {
-                    epochs.open(slice);
-                    pick(epoch, digests);
+                    pick(epoch, epochs.entries(slice), digests);
                 }
             }
             nextEpoch = epoch.number() + 1;
@@ -140,30 +137,23 @@ final class DigestScan {
         listener.onStep(digests, position);
     }
 
-    private void pick(Epoch epoch, List<Digest> digests) {
-        ByteBuf bytes = slice.body();
-        ByteBuf packed = Slice.digestHeaders(bytes, slice.bodyIndex());
-        headers.reset();
-        int end = Slice.entriesEnd(bytes, slice.bodyIndex());
-        long first = slice.firstPosition();
-        for (int at = slice.bodyIndex() + Slice.HEADER_BYTES; at < end; at += Entries.BYTES) {
-            int messages = Entries.messages(bytes, at);
-            boolean hole = Entries.segment(bytes, at) == Entries.HOLE;
-            headers.read(packed, header);
-            boolean wanted = hole
-                    || (header.isKnown() ? buckets.mayWant(header) : buckets.mayWant(Entries.tag(bytes, at), first));
-            if (wanted && first + messages > from) {
+    private void pick(Epoch epoch, SliceEntries batch, List<Digest> digests) {
+        DigestHeader header = batch.digest;
+        while (batch.next()) {
+            long first = batch.firstPosition();
+            boolean hole = batch.segment == Entries.HOLE;
+            boolean wanted = hole || (header.isKnown() ? buckets.mayWant(header) : buckets.mayWant(batch.tag, first));
+            if (wanted && batch.endPosition() > from) {
                 int passed = hole ? (int) Math.max(0, from - first) : 0;
-                Digest digest = new Digest(epoch.number(), epoch.wallMs(), first + passed, messages - passed);
+                Digest digest = new Digest(epoch.number(), epoch.wallMs(), first + passed, batch.messages - passed);
                 if (!hole) {
                     digest.header().copyFrom(header);
-                    digest.segment = Entries.segment(bytes, at);
-                    digest.offset = Entries.offset(bytes, at) - header.rowsBytes();
-                    digest.length = header.isKnown() ? header.rowsBytes() : Entries.length(bytes, at);
+                    digest.segment = batch.segment;
+                    digest.offset = batch.offset - header.rowsBytes();
+                    digest.length = header.isKnown() ? header.rowsBytes() : batch.length;
                 }
                 digests.add(digest);
             }
-            first += messages;
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.weft.core.index;
 
+import io.weft.core.epoch.SliceEntries;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.epoch.Epoch;
 import io.weft.core.epoch.Granted;
@@ -121,15 +122,14 @@ final class EntryFollower {
         return inPass;
     }
 
-    /** Takes the entry at an index if it is in the pass, and returns whether that used up its credit or filled its frame. */
-    boolean offer(long first, int messages, ByteBuf bytes, int at) {
-        if (!inPass || first + messages <= position) {
+    /** Takes a batch if it is in the pass, and returns whether that used up its credit or filled its frame. */
+    boolean offer(SliceEntries batch) {
+        if (!inPass || batch.endPosition() <= position) {
             return false;
         }
-        ByteBuf frame = holesUpTo(first);
-        writeSelected(
-                frame, Entries.segment(bytes, at), Entries.offset(bytes, at), Entries.length(bytes, at), messages);
-        position = first + messages;
+        ByteBuf frame = holesUpTo(batch.firstPosition());
+        writeSelected(frame, batch.segment, batch.offset, batch.length, batch.messages);
+        position = batch.endPosition();
         sentPosition = position;
         inPass = hasRoom(frame);
         return !inPass;
@@ -206,23 +206,15 @@ final class EntryFollower {
 
     /** Writes the slice's entries from the one that holds the reader's position, as far as the frame has room. */
     private void write(ByteBuf frame) {
-        epochs.open(slice);
-        ByteBuf bytes = slice.body();
-        int at = slice.bodyIndex() + Slice.HEADER_BYTES;
-        int end = Slice.entriesEnd(bytes, slice.bodyIndex());
-        long first = slice.firstPosition();
-        for (; first + Entries.messages(bytes, at) <= position; at += Entries.BYTES) {
-            first += Entries.messages(bytes, at);
-        }
-        if (frame.readableBytes() == Connection.HEADER_BYTES) {
-            frame.writeLong(first);
-        }
-        int cut = Math.min(end, at + (int) ((frameBytes - frame.readableBytes()) / Entries.BYTES + 1) * Entries.BYTES);
-        creditBytes -= cut - at;
-        frame.writeBytes(bytes, at, cut - at);
-        position = slice.endPosition();
-        for (int left = cut; left < end; left += Entries.BYTES) {
-            position -= Entries.messages(bytes, left);
+        for (SliceEntries batch = epochs.entries(slice); frame.readableBytes() < frameBytes && batch.next(); ) {
+            if (batch.endPosition() > position) {
+                if (frame.readableBytes() == Connection.HEADER_BYTES) {
+                    frame.writeLong(batch.firstPosition());
+                }
+                Entries.write(frame, batch.segment, batch.offset, batch.length, batch.messages, batch.tag);
+                creditBytes -= Entries.BYTES;
+                position = batch.endPosition();
+            }
         }
         sentPosition = position;
     }

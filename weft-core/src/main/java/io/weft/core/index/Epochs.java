@@ -1,5 +1,6 @@
 package io.weft.core.index;
 
+import io.weft.core.epoch.SliceEntries;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.epoch.Epoch;
@@ -150,7 +151,12 @@ final class Epochs {
             slice.setBody(
                     lost.isLost(stored) ? Slice.hole(slice.messages()) : Objects.requireNonNull(slices.get(stored)));
         }
-        lost.mask(slice);
+    }
+
+    /** Opens a slice, and gives its batches as readers are to see them. */
+    SliceEntries entries(Granted slice) {
+        open(slice);
+        return lost.mask(slice);
     }
 
     /** An epoch that lies beyond the number or position that was looked for means that the right one is gone. */

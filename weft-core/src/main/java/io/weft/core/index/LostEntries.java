@@ -1,5 +1,6 @@
 package io.weft.core.index;
 
+import io.weft.core.epoch.SliceEntries;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -41,25 +42,13 @@ final class LostEntries {
         return given.lacks(slice);
     }
 
-    /** Gives a cursor a copy of its slice, if some of the batches are lost. */
-    void mask(Granted slice) {
-        if (slice.firstPosition() >= given.endPosition()) {
-            return;
+    /** A slice's batches, with holes for those that are lost. */
+    SliceEntries mask(Granted slice) {
+        SliceEntries entries = slice.entries();
+        if (slice.firstPosition() < given.endPosition()) {
+            entries.hide(given::lacks);
         }
-        ByteBuf copy = null;
-        int start = slice.bodyIndex();
-        int end = Slice.entriesEnd(slice.body(), start);
-        for (int at = start + Slice.HEADER_BYTES; at < end; at += Entries.BYTES) {
-            if (given.lacksEntry(slice.body(), at)) {
-                copy = copy != null
-                        ? copy
-                        : Unpooled.wrappedBuffer(ByteBufUtil.getBytes(slice.body(), start, slice.bodyBytes()));
-                Entries.setHole(copy, at - start);
-            }
-        }
-        if (copy != null) {
-            slice.setBody(copy);
-        }
+        return entries;
     }
 
     private void follow() {

@@ -1,6 +1,7 @@
 package io.weft.core.index;
 
 import io.micrometer.core.instrument.Counter;
+import io.weft.core.epoch.SliceEntries;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.epoch.Epoch;
 import io.weft.core.epoch.Granted;
@@ -103,23 +104,16 @@ final class TagScan {
     }
 
     private void passSlice(long from) {
-        epochs.open(slice);
-        ByteBuf bytes = slice.body();
-        int end = Slice.entriesEnd(bytes, slice.bodyIndex());
-        long first = slice.firstPosition();
-        int entries = (end - slice.bodyIndex() - Slice.HEADER_BYTES) / Entries.BYTES;
-        scanned.increment(entries);
-        for (int at = slice.bodyIndex() + Slice.HEADER_BYTES; at < end; at += Entries.BYTES) {
-            int messages = Entries.messages(bytes, at);
-            long next = first + messages;
-            if (next > from) {
-                table.forEach(Entries.tag(bytes, at), match);
+        SliceEntries batch = epochs.entries(slice);
+        scanned.increment(batch.left());
+        while (batch.next()) {
+            if (batch.endPosition() > from) {
+                table.forEach(batch.tag, match);
                 for (int i = 0; i < matched.size(); i++) {
-                    hungry -= matched.get(i).offer(first, messages, bytes, at) ? 1 : 0;
+                    hungry -= matched.get(i).offer(batch) ? 1 : 0;
                 }
                 matched.clear();
             }
-            first = next;
         }
     }
 }

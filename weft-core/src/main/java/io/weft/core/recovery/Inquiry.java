@@ -1,5 +1,6 @@
 package io.weft.core.recovery;
 
+import io.weft.core.epoch.SliceEntries;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.buffer.ByteBuf;
@@ -222,14 +223,10 @@ final class Inquiry {
 
         @Override
         public void onSlice(long epoch, Granted slice) {
-            ByteBuf bytes = slice.body();
-            long position = slice.firstPosition();
-            int end = Slice.entriesEnd(bytes, slice.bodyIndex());
-            for (int at = slice.bodyIndex() + Slice.HEADER_BYTES; at < end; at += Entries.BYTES) {
-                if (remains.lacking().lacksEntry(bytes, at) && !earlier.lacksEntry(bytes, at)) {
-                    lose(position, position + Entries.messages(bytes, at));
+            for (SliceEntries batch = slice.entries(); batch.next(); ) {
+                if (remains.lacking().lacks(batch) && !earlier.lacks(batch)) {
+                    lose(batch.firstPosition(), batch.endPosition());
                 }
-                position += Entries.messages(bytes, at);
             }
         }
 

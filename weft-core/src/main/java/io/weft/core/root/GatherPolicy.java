@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class GatherPolicy {
     static final long PERIOD_NS = 1_000_000_000L;
 
-    /** What an ordered batch takes of a slice. */
-    private static final int BATCH_BYTES = 31;
+    /** About what an ordered batch takes of a slice. */
+    private static final int BATCH_BYTES = 24;
 
     /** An operator who asks for more shards than a cluster gets by default wants more threads. */
     private static final int MOST_SHARDS = 4;

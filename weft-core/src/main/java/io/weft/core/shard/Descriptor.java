@@ -1,5 +1,6 @@
 package io.weft.core.shard;
 
+import io.weft.protocol.index.OrderedBatch;
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.batch.Batches;
 import io.weft.protocol.index.DigestHeader;
@@ -8,7 +9,7 @@ import io.weft.protocol.index.DigestHeader;
  * The descriptor at hand, read from a frame or taken from the holds. One instance is used again and again. No reference
  * in it changes, because G1 puts a memory fence behind the store of one into an old object.
  */
-final class Descriptor {
+final class Descriptor extends OrderedBatch {
     private static final long MAX_SEQUENCE = 1L << 62;
 
     /** The number of the broker's session, where the answers go. */
@@ -18,14 +19,8 @@ final class Descriptor {
     long token;
     long publisher;
     long sequence;
-    int messages;
     long confirmed;
     long principal;
-    long segment;
-    int offset;
-    int length;
-    int tag;
-    final DigestHeader digest = new DigestHeader();
 
     void read(int from, ByteBuf frame, int index) {
         broker = from;

@@ -1,5 +1,6 @@
 package io.weft.core.shard;
 
+import io.weft.core.epoch.SliceEntries;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.GivenUp;
 import io.weft.core.epoch.Granted;
@@ -76,17 +77,17 @@ final class NameSalvage implements EpochSalvage.Visitor {
 
     @Override
     public void onSlice(long epoch, Granted slice) {
-        ByteBuf bytes = slice.body();
-        long position = slice.firstPosition();
-        int at = slice.bodyIndex() + Slice.HEADER_BYTES;
+        SliceEntries batch = slice.entries();
         for (long publisher : SliceRecords.publishersOfEntries(slice, this::onChange)) {
-            int messages = Entries.messages(bytes, at);
+            batch.next();
+            long position = batch.firstPosition();
+            int messages = batch.messages;
             Bucket bucket = buckets.ofPublisher(publisher);
             Bucket.Name name = bucket.nameOf(publisher);
             Tally tally = name == null ? null : byFirstIdentity.get(name.firstId());
             if (tally != null && position < countedEnds[bucket.number]) {
                 tally.hasLost |=
-                        position + messages > start && lacking.lacksEntry(bytes, at) && !earlier.lacksEntry(bytes, at);
+                        position + messages > start && lacking.lacks(batch) && !earlier.lacks(batch);
                 tally.seen += messages;
                 tally.beforeLoss += tally.hasLost ? 0 : messages;
                 tally.beforeRecovery += position < earlier.endPosition() ? messages : 0;
@@ -95,8 +96,6 @@ final class NameSalvage implements EpochSalvage.Visitor {
                     tally.earlierUnattributed = unattributed[bucket.number];
                 }
             }
-            position += messages;
-            at += Entries.BYTES;
         }
     }
 

@@ -1,5 +1,8 @@
 package io.weft.core.shard;
 
+import io.weft.protocol.index.Varints;
+import io.weft.core.epoch.SliceEntries;
+import io.weft.core.epoch.SliceWriter;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.epoch.Granted;
 import io.weft.core.epoch.Slice;
@@ -18,6 +21,9 @@ import java.util.stream.LongStream;
  * <p>A record starts with its type. The n-th order belongs to the slice's n-th entry, which has its message count. No
  * sequence is stored, since it is always the publisher's next. In place of the confirmed mark, a record says how many
  * older outcomes the owner still kept.
+ *
+ * <p>In a packed slice an order is shorter. Its type has the top bit set, and the outcomes kept in the others. Two varints
+ * follow: the publisher's slot and bucket, and its serial less that of the order before.
  */
 final class SliceRecords {
     private static final int ORDER = 0;
@@ -25,12 +31,32 @@ final class SliceRecords {
     private static final int CHANGE = 2;
     private static final int NOTE = 3;
     private static final int SET_BACK = 4;
-    private static final int ORDER_BYTES = 11;
+    private static final int SHORT_ORDER = 0x80;
+    private static final int ROW_BITS = Buckets.BITS + Buckets.SLOT_BITS;
 
     private SliceRecords() {}
 
-    static void writeOrder(ByteBuf out, long publisher, int kept) {
-        out.writeByte(ORDER).writeLong(publisher).writeShort(kept);
+    /** {@code before} is the publisher of the slice's order before this one, or 0. */
+    static void writeOrder(SliceWriter slice, long publisher, long before, int kept) {
+        ByteBuf out = slice.records();
+        if (slice.isPacked() && kept < SHORT_ORDER) {
+            Varints.write(out.writeByte(SHORT_ORDER | kept), publisher & (1 << ROW_BITS) - 1);
+            Varints.writeSigned(out, (publisher >>> ROW_BITS) - (before >>> ROW_BITS));
+        } else {
+            out.writeByte(ORDER).writeLong(publisher).writeShort(kept);
+        }
+    }
+
+    private static boolean isOrder(int type) {
+        return type == ORDER || type >= SHORT_ORDER;
+    }
+
+    private static long readPublisher(ByteBuf in, int type, long before) {
+        return type < SHORT_ORDER ? in.readLong() : Varints.read(in) | ((before >>> ROW_BITS) + Varints.readSigned(in)) << ROW_BITS;
+    }
+
+    private static int readKept(ByteBuf in, int type) {
+        return type < SHORT_ORDER ? in.readUnsignedShort() : type - SHORT_ORDER;
     }
 
     static void writeSkip(ByteBuf out, long publisher, int kept, int messages) {
@@ -52,17 +78,16 @@ final class SliceRecords {
     /** Applies a granted slice to the buckets that are wanted and do not have it already. {@code onSkipped} gets the others' changes. */
     static void replay(
             Granted slice, BucketRange buckets, Prefetcher prefetcher, IntPredicate lacks, Consumer<Change> onSkipped) {
-        ByteBuf in = slice.body().slice(slice.bodyIndex(), slice.bodyBytes());
-        in.readerIndex(Slice.recordsIndex(in, 0));
+        SliceEntries entries = slice.entries();
+        ByteBuf in = entries.records();
         Publishers table = buckets.publishers;
-        long position = slice.firstPosition();
-        int entry = 0;
+        long ordered = 0;
         int prefetched = 0;
         while (in.isReadable()) {
             if (in.readerIndex() >= prefetched) {
                 prefetched = prefetch(in, prefetcher);
             }
-            int type = in.readByte();
+            int type = in.readUnsignedByte();
             if (type == CHANGE) {
                 Change change = Wire.read(in, Change.class);
                 if (lacks.test(change.bucket())) {
@@ -86,33 +111,35 @@ final class SliceRecords {
                 }
                 continue;
             }
-            MalformedException.require(type == ORDER || type == SKIP, "unknown record in a slice");
-            long publisher = in.readLong();
-            int kept = in.readUnsignedShort();
-            int messages =
-                    type == SKIP ? in.readInt() : Entries.messages(in, Slice.HEADER_BYTES + Entries.BYTES * entry++);
+            MalformedException.require(type == SKIP || (isOrder(type) && entries.next()), "unknown record in a slice");
+            long publisher = readPublisher(in, type, ordered);
+            int kept = readKept(in, type);
+            int messages = type == SKIP ? in.readInt() : entries.messages;
             if (lacks.test(Buckets.ofPublisher(publisher))) {
                 int row = table.require(publisher);
                 table.keepNewest(row, kept);
                 if (type == SKIP) {
                     buckets.ofPublisher(publisher).skip(row, messages);
                 } else {
-                    table.append(row, messages, position);
+                    table.append(row, messages, entries.firstPosition());
                 }
             }
-            position += type == SKIP ? 0 : messages;
+            ordered = type == SKIP ? ordered : publisher;
         }
     }
 
     /** The publisher of each of a slice's entries. {@code onChange} gets the slice's changes. */
     static long[] publishersOfEntries(Granted slice, Consumer<Change> onChange) {
-        ByteBuf in = slice.body().slice(slice.bodyIndex(), slice.bodyBytes());
+        ByteBuf in = slice.entries().records();
         LongStream.Builder publishers = LongStream.builder();
-        for (in.readerIndex(Slice.recordsIndex(in, 0)); in.isReadable(); ) {
-            switch (in.readByte()) {
+        long ordered = 0;
+        while (in.isReadable()) {
+            int type = in.readUnsignedByte();
+            switch (isOrder(type) ? ORDER : type) {
                 case ORDER -> {
-                    publishers.add(in.readLong());
-                    in.skipBytes(Short.BYTES);
+                    ordered = readPublisher(in, type, ordered);
+                    publishers.add(ordered);
+                    readKept(in, type);
                 }
                 case SKIP -> in.skipBytes(Long.BYTES + Short.BYTES + Integer.BYTES);
                 case CHANGE -> onChange.accept(Wire.read(in, Change.class));
@@ -126,11 +153,15 @@ final class SliceRecords {
 
     /** Prefetches for the run of orders that comes next, and returns where the run ends. */
     private static int prefetch(ByteBuf in, Prefetcher prefetcher) {
-        int end = in.readerIndex();
+        int start = in.readerIndex();
         prefetcher.clear();
-        for (; end < in.writerIndex() && in.getByte(end) == ORDER && prefetcher.hasRoom(); end += ORDER_BYTES) {
-            prefetcher.add(in.getLong(end + 1));
+        while (in.isReadable() && isOrder(in.getUnsignedByte(in.readerIndex())) && prefetcher.hasRoom()) {
+            int type = in.readUnsignedByte();
+            prefetcher.add(readPublisher(in, type, 0));
+            readKept(in, type);
         }
+        int end = in.readerIndex();
+        in.readerIndex(start);
         prefetcher.readRowsAndOutcomes();
         return end;
     }

@@ -1,5 +1,6 @@
 package io.weft.core.shard;
 
+import io.weft.core.epoch.SliceWriter;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.buffer.ByteBuf;
@@ -13,7 +14,6 @@ import io.weft.core.view.ShardInfo;
 import io.weft.core.view.Shortage;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.index.Entries;
-import io.weft.protocol.index.PackedDigestHeaders;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
 import io.weft.protocol.net.Reply;
@@ -52,16 +52,14 @@ final class Slices {
     private final OncePerTurn sealIfRoom;
     private final Grants grants = new Grants();
 
-    private final ByteBuf entries = Unpooled.buffer();
-    private final ByteBuf digestHeaders = Unpooled.buffer();
-    private final PackedDigestHeaders packer = new PackedDigestHeaders();
-    private final ByteBuf records = Unpooled.buffer();
+    private final SliceWriter open = new SliceWriter();
+    private final ByteBuf records = open.records();
     private final Long2IntLinkedOpenHashMap segmentEnds = new Long2IntLinkedOpenHashMap();
     private final ArrayDeque<ShardOutcomeFrames> sentAnswers = new ArrayDeque<>();
     private ShardOutcomeFrames answers;
     private final List<SealedSlice.Waiter> waiters = new ArrayList<>();
     private int messages;
-    private boolean hasDigests;
+    private long lastPublisher;
     private boolean wanted;
 
     private long nextNumber;
@@ -111,11 +109,10 @@ final class Slices {
         long position = Grants.provisional(nextOffset);
         nextOffset += batch.messages;
         messages += batch.messages;
-        Entries.write(entries, batch.segment, batch.offset, batch.length, batch.messages, batch.tag);
-        packer.write(batch.digest, digestHeaders);
-        hasDigests |= batch.digest.isKnown();
+        open.add(batch);
         onChanged(Buckets.ofPublisher(batch.publisher));
-        SliceRecords.writeOrder(records, batch.publisher, kept);
+        SliceRecords.writeOrder(open, batch.publisher, lastPublisher, kept);
+        lastPublisher = batch.publisher;
         int end = batch.offset + batch.length;
         if (segmentEnds.get(batch.segment) < end) {
             segmentEnds.put(batch.segment, end);
@@ -184,6 +181,9 @@ final class Slices {
 
     void onClusterChange() {
         shortage = Shortage.in(cluster.view()).level();
+        if (cluster.view().hasFormat(4)) {
+            open.allowPacking();
+        }
         proposer.followLeader();
     }
 
@@ -219,9 +219,8 @@ final class Slices {
     }
 
     private void seal() {
-        int count = entries.writerIndex() / Entries.BYTES;
-        ByteBuf bytes =
-                Slice.of(loop.allocator(), entries, hasDigests ? digestHeaders : Unpooled.EMPTY_BUFFER, records);
+        int count = open.count();
+        ByteBuf bytes = open.finish(loop.allocator());
         SealedSlice slice = new SealedSlice(
                 nextNumber++,
                 messages,
@@ -232,11 +231,7 @@ final class Slices {
                 answers,
                 waiters.isEmpty() ? List.of() : List.copyOf(waiters),
                 loop.nowNs());
-        entries.clear();
-        digestHeaders.clear();
-        packer.reset();
-        hasDigests = false;
-        records.clear();
+        lastPublisher = 0;
         segmentEnds.clear();
         answers = answers.successor(sentAnswers.poll());
         waiters.clear();

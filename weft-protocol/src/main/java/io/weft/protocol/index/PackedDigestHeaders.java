@@ -16,19 +16,19 @@ import java.util.Arrays;
  * routing (4), body bytes (varint), rows' bytes (varint), and if there are rows, the stride (varint)
  * </pre>
  *
- * <p>A topic's number is one more than its lowest six bits, and is taken over by the next topic that has the same.
+ * <p>A topic's number is one more than its lowest 16 bits modulo 255, and is taken over by the next topic that has the same.
  */
-public final class PackedDigestHeaders {
-    private final long[] topics = new long[64];
+final class PackedDigestHeaders {
+    private final long[] topics = new long[255];
     private long previousMs;
 
     /** Forgets the slice before. */
-    public void reset() {
+    void reset() {
         Arrays.fill(topics, 0);
         previousMs = 0;
     }
 
-    public void write(DigestHeader header, ByteBuf out) {
+    void write(DigestHeader header, ByteBuf out) {
         out.writeByte(header.flags);
         if (!header.isKnown()) {
             return;
@@ -49,10 +49,10 @@ public final class PackedDigestHeaders {
         }
     }
 
-    /** Reads the next one. With no bytes left it is not known, as in a slice from before format 4. */
-    public void read(ByteBuf in, DigestHeader header) {
+    /** Reads the next one. */
+    void read(ByteBuf in, DigestHeader header) {
         header.clear();
-        header.flags = in.isReadable() ? in.readUnsignedByte() : 0;
+        header.flags = in.readUnsignedByte();
         if (!header.isKnown()) {
             return;
         }
@@ -69,6 +69,6 @@ public final class PackedDigestHeaders {
     }
 
     private int placeOf(long topic) {
-        return (int) topic & topics.length - 1;
+        return ((int) topic & 0xFFFF) % 255;
     }
 }

@@ -41,7 +41,11 @@ public final class Tags {
     }
 
     public static int of(String topic, int slotPart) {
-        return hash(topic) << SLOT_BITS | slotPart;
+        return of(hash(topic), slotPart);
+    }
+
+    static int of(int topicHash, int slotPart) {
+        return topicHash << SLOT_BITS | slotPart;
     }
 
     public static int slotPartOf(BatchReader batch) {

@@ -1,5 +1,6 @@
 package io.weft.protocol.index;
 
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -109,6 +110,55 @@ class DigestFormatTest {
             assertThat(hex(header)).isEqualTo(expected);
         }
         assertThat(packed.isReadable()).isFalse();
+    }
+
+    @Property(tries = 200, seed = "1")
+    void batchesComeBackFromPackedSlices(@ForAll @Size(max = 12) List<@From("batches") List<Sent>> batches, @ForAll long seed) {
+        Random random = new Random(seed);
+        SlicePacking packing = new SlicePacking();
+        ByteBuf packed = Unpooled.buffer();
+        List<String> sent = new ArrayList<>();
+        OrderedBatch batch = new OrderedBatch();
+        for (List<Sent> messages : batches) {
+            batch.digest.copyFrom(messages.size() == 3 ? new DigestHeader() : digest(messages, Compression.NONE));
+            batch.segment = random.nextBoolean() ? batch.segment : random.nextLong();
+            batch.offset = random.nextInt() >>> random.nextInt(1, 32);
+            batch.length = random.nextInt(1 << 25);
+            batch.messages = messages.size();
+            batch.tag = random.nextBoolean() ? Tags.of("a", batch.digest.slot() + 1) : random.nextInt(1 << 22);
+            sent.add(describe(batch));
+            packing.write(batch, packed);
+        }
+
+        packing.reset();
+        for (String expected : sent) {
+            packing.read(packed, batch);
+            assertThat(describe(batch)).isEqualTo(expected);
+        }
+        assertThat(packed.isReadable()).isFalse();
+    }
+
+    @Example
+    void aSingleMessageThatFollowsAnotherTakesTwelveBytesOfASlice() {
+        OrderedBatch batch = new OrderedBatch();
+        batch.digest.copyFrom(digest(List.of(new Sent("abc", 7, false, 1000, 5)), Compression.NONE));
+        batch.segment = 3;
+        batch.offset = 20;
+        batch.length = 60;
+        batch.messages = 1;
+        batch.tag = Tags.of(5, 8);
+        SlicePacking packing = new SlicePacking();
+        ByteBuf packed = Unpooled.buffer();
+        packing.write(batch, packed);
+        batch.offset += batch.length;
+        packing.write(batch, packed);
+
+        assertThat(ByteBufUtil.hexDump(packed))
+                .isEqualTo("05" + "0100ba7816bf8f01cfead00f000000071100" + "062856000a08" + "00" + "01bb00000000071100" + "0056");
+    }
+
+    private String describe(OrderedBatch batch) {
+        return List.of(batch.segment, batch.offset, batch.length, batch.messages, batch.tag) + hex(batch.digest);
     }
 
     @Example

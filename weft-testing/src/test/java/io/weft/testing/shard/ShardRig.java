@@ -1,5 +1,6 @@
 package io.weft.testing.shard;
 
+import io.weft.core.epoch.SliceEntries;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.ShardRequests;
@@ -232,11 +233,8 @@ final class ShardRig {
             Granted slice = new Granted();
             slice.start(epoch);
             while (slice.next()) {
-                ByteBuf entries = slice.body();
-                int end = Slice.entriesEnd(entries, slice.bodyIndex());
-                for (int at = slice.bodyIndex() + Slice.HEADER_BYTES; at < end; at += Entries.BYTES) {
-                    log.add(broker.senderOf(new RecordRef(
-                            Entries.segment(entries, at), Entries.offset(entries, at), Entries.length(entries, at))));
+                for (SliceEntries batch = slice.entries(); batch.next(); ) {
+                    log.add(broker.senderOf(new RecordRef(batch.segment, batch.offset, batch.length)));
                 }
             }
             logEnd = epoch.endPosition();

@@ -1,0 +1,67 @@
+package io.weft.core.epoch;
+
+import io.weft.protocol.index.Varints;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.weft.protocol.index.Entries;
+import io.weft.protocol.index.OrderedBatch;
+import io.weft.protocol.index.SlicePacking;
+
+/** Fills one {@link Slice} after another. */
+public final class SliceWriter {
+    private final ByteBuf entries = Unpooled.buffer();
+    private final ByteBuf records = Unpooled.buffer();
+    private final SlicePacking packing = new SlicePacking();
+    private int count;
+    private boolean mayPack;
+    private boolean packed;
+
+    /** Says that the cluster has format 4. A digest says so too. */
+    public void allowPacking() {
+        mayPack = true;
+    }
+
+    public void add(OrderedBatch batch) {
+        mayPack |= batch.digest.isKnown();
+        if (count++ == 0) {
+            packed = mayPack;
+            packing.reset();
+        }
+        if (packed) {
+            packing.write(batch, entries);
+        } else {
+            Entries.write(entries, batch.segment, batch.offset, batch.length, batch.messages, batch.tag);
+        }
+    }
+
+    public int count() {
+        return count;
+    }
+
+    public boolean isPacked() {
+        return packed;
+    }
+
+    /** Where the shard appends its own records. */
+    public ByteBuf records() {
+        return records;
+    }
+
+    /** Returns the slice, and begins the next. */
+    public ByteBuf finish(ByteBufAllocator allocator) {
+        ByteBuf out = allocator.directBuffer(Slice.HEADER_BYTES + Integer.BYTES + entries.readableBytes() + records.readableBytes());
+        if (packed) {
+            Varints.write(out.writeByte(Slice.PACKED), count);
+            Varints.write(out, entries.readableBytes());
+        } else {
+            out.writeByte(Slice.PLAIN).writeInt(count);
+        }
+        out.writeBytes(entries).writeBytes(records);
+        entries.clear();
+        records.clear();
+        count = 0;
+        packed = false;
+        return out;
+    }
+}
