@@ -1,5 +1,6 @@
 package io.weft.core.shard;
 
+import io.weft.protocol.front.Buckets;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.epoch.Propose;
 import io.weft.core.epoch.SliceBody;
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gets a grant for each sealed slice, and reports them in order.
  *
- * <p>A small slice rides in its proposal, and a large one is stored first. Proposals go to the root's leader in order,
+ * <p>A small slice rides in its proposal, and a large one is stored first. So are all while they are too many for the leader's link.
+ * Proposals go to the root's leader in order,
  * at most {@link Propose#MAX_IN_FLIGHT} beyond the last grant. After any failure or change of leader they start again
  * from the lowest slice without a grant, which is safe because the root gives a repeat the same grant. It never gives
  * up, even when it is told that it is fenced: only the view ends a generation.
@@ -32,10 +34,16 @@ final class Proposer {
     private static final long FIRST_PAUSE_NS = 2_000_000;
     private static final long LONGEST_PAUSE_NS = 20_000_000;
 
+    /** For all spread shards together. The leader sends each inline byte eight times, so this is a twentieth of 10 Gbit/s. */
+    private static final double INLINE_BYTES_PER_NS = 0.008;
+
+    private static final long BURST_NS = 500_000_000;
+
     private final SequencerContext context;
     private final Cluster cluster;
     private final ShardInfo shard;
     private final BiConsumer<SealedSlice, Propose.Grant> onGranted;
+    private final Runnable onStored;
     private final int mostCreditBytes;
     private final List<Pending> pending = new ArrayList<>();
 
@@ -52,6 +60,9 @@ final class Proposer {
      * it could mean a second wait for the very node that caused the stall.
      */
     private int creditBytes;
+
+    /** When the slices so far would have passed at this shard's part of the inline rate. */
+    private long paidUntilNs;
 
     private boolean pausing;
     private final Backoff backoff = new Backoff(FIRST_PAUSE_NS, LONGEST_PAUSE_NS);
@@ -70,7 +81,8 @@ final class Proposer {
         }
     }
 
-    Proposer(SequencerContext context, ShardInfo shard, BiConsumer<SealedSlice, Propose.Grant> onGranted) {
+    Proposer(SequencerContext context, ShardInfo shard, BiConsumer<SealedSlice, Propose.Grant> onGranted, Runnable onStored) {
+        this.onStored = onStored;
         this.context = context;
         this.cluster = context.cluster();
         this.shard = shard;
@@ -79,6 +91,7 @@ final class Proposer {
         // A limit below the default is meant to spare the root.
         this.mostCreditBytes = context.settings().inlineBytes() < 4 << 10 ? 0 : 128 << 10;
         this.creditBytes = mostCreditBytes;
+        this.paidUntilNs = cluster.loop().nowNs();
     }
 
     /** How many slices have not been reported. */
@@ -86,11 +99,17 @@ final class Proposer {
         return pending.size();
     }
 
+    /** Whether a slice is being stored under a heavy load. Every index server fetches such slices, so they should be few. */
+    boolean isStoringInBulk() {
+        return isHeavy() && !pending.isEmpty() && pending.get(pending.size() - 1).body == null;
+    }
+
     void add(SealedSlice slice) {
+        charge(slice.bytes().readableBytes());
         Pending added = new Pending(slice);
         pending.add(added);
         int savedBytes = inlineBytes() - slice.bytes().readableBytes();
-        if (creditBytes + savedBytes >= 0 || (writer != null && writer.isFull())) {
+        if ((creditBytes + savedBytes >= 0 && !isHeavy()) || (writer != null && writer.isFull())) {
             creditBytes = Math.max(0, Math.min(mostCreditBytes, creditBytes + savedBytes));
             context.metrics().inlineSlices().increment();
             added.body = new SliceBody.Inline(slice.bytes());
@@ -99,6 +118,19 @@ final class Proposer {
             context.metrics().storedSlices().increment();
             store(added);
         }
+    }
+
+    /** Gathered shards are spread before they can fill the leader's link. */
+    private void charge(int bytes) {
+        if (context.root() == null) {
+            long nowNs = cluster.loop().nowNs();
+            double rate = INLINE_BYTES_PER_NS * (shard.endBucket() - shard.firstBucket()) / Buckets.COUNT;
+            paidUntilNs = nowNs + Math.min(2 * BURST_NS, Math.max(0, paidUntilNs - nowNs) + (long) (bytes / rate));
+        }
+    }
+
+    private boolean isHeavy() {
+        return paidUntilNs - cluster.loop().nowNs() > BURST_NS;
     }
 
     /** On the root's loop one slice carries what would otherwise be all those in flight. */
@@ -160,6 +192,7 @@ final class Proposer {
         if (index >= 0 && pending.get((int) index).body == null) {
             pending.get((int) index).body = new SliceBody.Stored(new RecordRef(segment, offset, length));
             propose();
+            onStored.run();
         }
     }
 

@@ -82,7 +82,7 @@ final class Slices {
         this.answers = new ShardOutcomeFrames(context.brokers());
         this.segments = segments;
         this.grantedBelowEpoch = shard.firstEpoch();
-        this.proposer = new Proposer(context, shard, this::onGranted);
+        this.proposer = new Proposer(context, shard, this::onGranted, this::onRoom);
         LocalRoot root = context.root();
         this.sealIfRoom = new OncePerTurn(root == null ? loop::afterTurn : root::beforeEpoch, this::sealIfRoom);
     }
@@ -213,7 +213,7 @@ final class Slices {
     }
 
     private void sealIfRoom() {
-        if (wanted && !stopped && proposer.waiting() < Propose.MAX_IN_FLIGHT) {
+        if (wanted && !stopped && proposer.waiting() < Propose.MAX_IN_FLIGHT && !proposer.isStoringInBulk()) {
             seal();
         }
     }
@@ -253,6 +253,10 @@ final class Slices {
         if (slice.messages() > 0) {
             delays.onDelay(nowNs - slice.sealedNs(), 0, nowNs);
         }
+        onRoom();
+    }
+
+    private void onRoom() {
         if (wanted) {
             sealIfRoom.request();
         }

@@ -84,7 +84,7 @@ public final class LinkCensus implements Runnable {
     public void run() {
         start();
         publish(rate / 10, ofMillis(2_500));
-        publish(rate, ofMillis(500));
+        publish(rate, ofMillis(700));
         world.network().intercept(this::count);
         Duration time = ofMillis(500);
         List<Long> waitsNs = publish(rate, time);

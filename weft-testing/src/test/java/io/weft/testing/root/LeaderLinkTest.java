@@ -1,5 +1,7 @@
 package io.weft.testing.root;
 
+import io.weft.client.PublishException;
+import io.weft.client.BatchCallback;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
@@ -62,6 +64,38 @@ class LeaderLinkTest {
                 + ofNanos(waitsNs.get(waitsNs.size() / 2)) + ", p99 " + p99);
         assertThat(epochs).isLessThan(log * 3 / 2);
         assertThat(readers).allMatch(reader -> reader.position() > 0);
+    }
+
+    @Test
+    void manySmallSlicesAreStored() {
+        cluster.set("shards", "32").start();
+        Publisher publisher = cluster.await(cluster.client("writer").publisher().openAsync());
+        Traffic leader = cluster.machine(cluster.status().rootLeader()).traffic();
+        orderSingles(publisher, 60_000);
+        long before = leader.bytesSent(Service.RAFT);
+
+        orderSingles(publisher, 30_000);
+
+        // Inline, each would take four voters 18 bytes.
+        assertThat(leader.bytesSent(Service.RAFT) - before).isLessThan(30_000 * 36);
+    }
+
+    private void orderSingles(Publisher publisher, int count) {
+        int[] ordered = {0};
+        BatchCallback callback = new BatchCallback() {
+            @Override
+            public void onOrdered(long firstPosition, int messages) {
+                ordered[0]++;
+            }
+
+            @Override
+            public void onFailed(PublishException failure, int messages) {}
+        };
+        for (int i = 0; i < count; i++) {
+            publisher.publish(publisher.newBatch().add("topic", null, new byte[1]), callback);
+            world.run(ofNanos(20_000));
+        }
+        world.runUntil("all are ordered", ofMillis(100), () -> ordered[0] == count);
     }
 
     @Test
