@@ -1,9 +1,7 @@
 package io.weft.core.catalog;
 
-import io.weft.protocol.index.OrderedBatch;
-import io.netty.buffer.ByteBuf;
 import io.weft.core.view.ClusterView;
-import io.weft.protocol.index.Entries;
+import io.weft.protocol.index.OrderedBatch;
 import io.weft.protocol.segment.RecordRef;
 import io.weft.protocol.wire.Tag;
 import java.util.Arrays;

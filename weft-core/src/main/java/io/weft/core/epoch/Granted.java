@@ -1,8 +1,8 @@
 package io.weft.core.epoch;
 
-import org.jspecify.annotations.Nullable;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Steps through the slices of an {@link Epoch}. Each is laid out as the first and the end bucket that its shard owned,

@@ -1,7 +1,5 @@
 package io.weft.core.epoch;
 
-import static io.weft.protocol.wire.MalformedException.require;
-
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.protocol.index.Entries;
@@ -28,5 +26,4 @@ public final class Slice {
         Entries.setHole(out, HEADER_BYTES);
         return out;
     }
-
 }

@@ -1,14 +1,14 @@
 package io.weft.core.epoch;
 
-import io.weft.protocol.wire.MalformedException;
-import io.weft.protocol.index.Varints;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.protocol.index.Entries;
 import io.weft.protocol.index.OrderedBatch;
 import io.weft.protocol.index.SlicePacking;
 import io.weft.protocol.index.Tags;
+import io.weft.protocol.index.Varints;
 import io.weft.protocol.record.Records;
+import io.weft.protocol.wire.MalformedException;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

@@ -1,12 +1,12 @@
 package io.weft.core.epoch;
 
-import io.weft.protocol.index.Varints;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.weft.protocol.index.Entries;
 import io.weft.protocol.index.OrderedBatch;
 import io.weft.protocol.index.SlicePacking;
+import io.weft.protocol.index.Varints;
 
 /** Fills one {@link Slice} after another. */
 public final class SliceWriter {
@@ -50,7 +50,8 @@ public final class SliceWriter {
 
     /** Returns the slice, and begins the next. */
     public ByteBuf finish(ByteBufAllocator allocator) {
-        ByteBuf out = allocator.directBuffer(Slice.HEADER_BYTES + Integer.BYTES + entries.readableBytes() + records.readableBytes());
+        ByteBuf out = allocator.directBuffer(
+                Slice.HEADER_BYTES + Integer.BYTES + entries.readableBytes() + records.readableBytes());
         if (packed) {
             Varints.write(out.writeByte(Slice.PACKED), count);
             Varints.write(out, entries.readableBytes());

@@ -1,11 +1,11 @@
 package io.weft.core.index;
 
-import io.weft.core.epoch.SliceEntries;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.epoch.Epoch;
 import io.weft.core.epoch.Granted;
 import io.weft.core.epoch.Slice;
+import io.weft.core.epoch.SliceEntries;
 import io.weft.core.index.EpochMessages.AskDirectory;
 import io.weft.core.index.EpochMessages.Directory;
 import io.weft.core.view.Shortage;

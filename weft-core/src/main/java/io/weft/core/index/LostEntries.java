@@ -1,16 +1,11 @@
 package io.weft.core.index;
 
-import io.weft.core.epoch.SliceEntries;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.weft.core.catalog.GivenUp;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.epoch.Granted;
-import io.weft.core.epoch.Slice;
+import io.weft.core.epoch.SliceEntries;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.ViewChange;
-import io.weft.protocol.index.Entries;
 import io.weft.protocol.segment.RecordRef;
 import java.util.SortedMap;
 

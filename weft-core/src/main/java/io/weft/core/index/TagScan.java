@@ -1,13 +1,10 @@
 package io.weft.core.index;
 
 import io.micrometer.core.instrument.Counter;
-import io.weft.core.epoch.SliceEntries;
-import io.netty.buffer.ByteBuf;
 import io.weft.core.epoch.Epoch;
 import io.weft.core.epoch.Granted;
-import io.weft.core.epoch.Slice;
+import io.weft.core.epoch.SliceEntries;
 import io.weft.protocol.feed.Filter;
-import io.weft.protocol.index.Entries;
 import io.weft.protocol.index.TagTable;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;

@@ -1,15 +1,13 @@
 package io.weft.core.recovery;
 
-import io.weft.core.epoch.SliceEntries;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.GivenUp;
 import io.weft.core.catalog.Losses;
 import io.weft.core.catalog.Remains;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.epoch.Granted;
-import io.weft.core.epoch.Slice;
+import io.weft.core.epoch.SliceEntries;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.index.EpochSalvage;
@@ -25,7 +23,6 @@ import io.weft.core.view.Member;
 import io.weft.core.writer.SegmentWriter;
 import io.weft.protocol.admin.RecoveryMessages.PositionRange;
 import io.weft.protocol.admin.RecoveryMessages.RecoveryPlan;
-import io.weft.protocol.index.Entries;
 import io.weft.protocol.segment.RecordRef;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;

@@ -1,9 +1,8 @@
 package io.weft.core.shard;
 
-import io.weft.protocol.index.OrderedBatch;
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.batch.Batches;
-import io.weft.protocol.index.DigestHeader;
+import io.weft.protocol.index.OrderedBatch;
 
 /**
  * The descriptor at hand, read from a frame or taken from the holds. One instance is used again and again. No reference

@@ -1,14 +1,11 @@
 package io.weft.core.shard;
 
-import io.weft.core.epoch.SliceEntries;
-import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.GivenUp;
 import io.weft.core.epoch.Granted;
-import io.weft.core.epoch.Slice;
+import io.weft.core.epoch.SliceEntries;
 import io.weft.core.index.EpochSalvage;
 import io.weft.core.view.ClusterView;
 import io.weft.protocol.front.Buckets;
-import io.weft.protocol.index.Entries;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.ObjLongConsumer;
@@ -86,8 +83,7 @@ final class NameSalvage implements EpochSalvage.Visitor {
             Bucket.Name name = bucket.nameOf(publisher);
             Tally tally = name == null ? null : byFirstIdentity.get(name.firstId());
             if (tally != null && position < countedEnds[bucket.number]) {
-                tally.hasLost |=
-                        position + messages > start && lacking.lacks(batch) && !earlier.lacks(batch);
+                tally.hasLost |= position + messages > start && lacking.lacks(batch) && !earlier.lacks(batch);
                 tally.seen += messages;
                 tally.beforeLoss += tally.hasLost ? 0 : messages;
                 tally.beforeRecovery += position < earlier.endPosition() ? messages : 0;

@@ -1,12 +1,12 @@
 package io.weft.core.shard;
 
-import io.weft.protocol.front.Buckets;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.epoch.Propose;
 import io.weft.core.epoch.SliceBody;
 import io.weft.core.segment.SegmentInfo;
 import io.weft.core.view.ShardInfo;
 import io.weft.core.writer.SegmentWriter;
+import io.weft.protocol.front.Buckets;
 import io.weft.protocol.net.Backoff;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Routes;
@@ -81,7 +81,11 @@ final class Proposer {
         }
     }
 
-    Proposer(SequencerContext context, ShardInfo shard, BiConsumer<SealedSlice, Propose.Grant> onGranted, Runnable onStored) {
+    Proposer(
+            SequencerContext context,
+            ShardInfo shard,
+            BiConsumer<SealedSlice, Propose.Grant> onGranted,
+            Runnable onStored) {
         this.onStored = onStored;
         this.context = context;
         this.cluster = context.cluster();

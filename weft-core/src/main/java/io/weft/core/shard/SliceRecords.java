@@ -1,13 +1,12 @@
 package io.weft.core.shard;
 
-import io.weft.protocol.index.Varints;
-import io.weft.core.epoch.SliceEntries;
-import io.weft.core.epoch.SliceWriter;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.epoch.Granted;
 import io.weft.core.epoch.Slice;
+import io.weft.core.epoch.SliceEntries;
+import io.weft.core.epoch.SliceWriter;
 import io.weft.protocol.front.Buckets;
-import io.weft.protocol.index.Entries;
+import io.weft.protocol.index.Varints;
 import io.weft.protocol.publish.NameNote;
 import io.weft.protocol.wire.MalformedException;
 import io.weft.protocol.wire.Wire;
@@ -52,7 +51,9 @@ final class SliceRecords {
     }
 
     private static long readPublisher(ByteBuf in, int type, long before) {
-        return type < SHORT_ORDER ? in.readLong() : Varints.read(in) | ((before >>> ROW_BITS) + Varints.readSigned(in)) << ROW_BITS;
+        return type < SHORT_ORDER
+                ? in.readLong()
+                : Varints.read(in) | ((before >>> ROW_BITS) + Varints.readSigned(in)) << ROW_BITS;
     }
 
     private static int readKept(ByteBuf in, int type) {

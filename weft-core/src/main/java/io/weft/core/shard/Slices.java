@@ -1,19 +1,16 @@
 package io.weft.core.shard;
 
-import io.weft.core.epoch.SliceWriter;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.epoch.LocalRoot;
 import io.weft.core.epoch.Propose;
-import io.weft.core.epoch.Slice;
+import io.weft.core.epoch.SliceWriter;
 import io.weft.core.host.BackgroundBudget;
 import io.weft.core.view.ShardInfo;
 import io.weft.core.view.Shortage;
 import io.weft.protocol.front.Buckets;
-import io.weft.protocol.index.Entries;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
 import io.weft.protocol.net.Reply;

@@ -1,6 +1,5 @@
 package io.weft.protocol.index;
 
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -14,6 +13,7 @@ import io.weft.protocol.batch.Compression;
 import io.weft.protocol.batch.Topics;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -113,7 +113,8 @@ class DigestFormatTest {
     }
 
     @Property(tries = 200, seed = "1")
-    void batchesComeBackFromPackedSlices(@ForAll @Size(max = 12) List<@From("batches") List<Sent>> batches, @ForAll long seed) {
+    void batchesComeBackFromPackedSlices(
+            @ForAll @Size(max = 12) List<@From("batches") List<Sent>> batches, @ForAll long seed) {
         Random random = new Random(seed);
         SlicePacking packing = new SlicePacking();
         ByteBuf packed = Unpooled.buffer();
@@ -154,7 +155,8 @@ class DigestFormatTest {
         packing.write(batch, packed);
 
         assertThat(ByteBufUtil.hexDump(packed))
-                .isEqualTo("05" + "0100ba7816bf8f01cfead00f000000071100" + "062856000a08" + "00" + "01bb00000000071100" + "0056");
+                .isEqualTo("05" + "0100ba7816bf8f01cfead00f000000071100" + "062856000a08" + "00" + "01bb00000000071100"
+                        + "0056");
     }
 
     private String describe(OrderedBatch batch) {

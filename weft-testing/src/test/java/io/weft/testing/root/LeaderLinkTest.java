@@ -1,12 +1,12 @@
 package io.weft.testing.root;
 
-import io.weft.client.PublishException;
-import io.weft.client.BatchCallback;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.client.BatchCallback;
+import io.weft.client.PublishException;
 import io.weft.client.Publisher;
 import io.weft.client.Reader;
 import io.weft.client.Weft;

@@ -1,20 +1,17 @@
 package io.weft.testing.shard;
 
-import io.weft.core.epoch.SliceEntries;
-import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.ShardRequests;
 import io.weft.core.epoch.Epoch;
 import io.weft.core.epoch.EpochSource;
 import io.weft.core.epoch.Granted;
-import io.weft.core.epoch.Slice;
+import io.weft.core.epoch.SliceEntries;
 import io.weft.core.host.Settings;
 import io.weft.core.index.IndexServer;
 import io.weft.core.membership.NodeAgent;
 import io.weft.core.shard.Descriptors;
 import io.weft.core.view.ClusterView;
 import io.weft.protocol.front.Buckets;
-import io.weft.protocol.index.Entries;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.publish.OpenPublisher;
 import io.weft.protocol.segment.RecordRef;
