@@ -238,10 +238,10 @@ public final class ArchiveRegistry implements RootPart {
             return;
         }
         KeptTopic next = (old != null ? old : kept.begin(topic, ArchiveBounds.logStart(root.view())))
-                .withCompact(topic.settings().compact())
+                .with(topic.settings())
                 .reaching(topic.lowestFloor());
         kept.put(next);
-        if (old == null || old.compact() != next.compact()) {
+        if (old == null || old.eager() != next.eager()) {
             leases.fence(lease ->
                     lease.task().track().equals(next.copiedBy()) && lease.task().to() > next.end());
             if (!ArchiveBounds.in(root.view()).inUse()) {

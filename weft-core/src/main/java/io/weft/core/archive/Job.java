@@ -129,7 +129,7 @@ final class Job {
     private CompletableFuture<JobResult> perform(JobInput input) {
         JobFiles files = new JobFiles(this, input);
         return switch (input.task().kind()) {
-            case COPY_LOG, COPY_RETAINED, COPY_COMPACTED -> new CopyJob(this, input, files).run();
+            case COPY_LOG, COPY_LAZILY, COPY_EAGERLY -> new CopyJob(this, input, files).run();
             case TIDY -> TidyJob.run(this, input, files);
             case EXPIRE -> new Chores(this, input).expire();
             case FOLD -> new Chores(this, input).fold(files);

@@ -252,7 +252,7 @@ final class JobPlanner {
         }
         return switch (kind) {
             case COPY_LOG -> cutter(Task.Track.WHOLE_LOG).next().stream();
-            case COPY_RETAINED, COPY_COMPACTED ->
+            case COPY_LAZILY, COPY_EAGERLY ->
                 archive.kept.all().stream()
                         .map(KeptTopic::copiedBy)
                         .filter(track -> track.kind() == kind)

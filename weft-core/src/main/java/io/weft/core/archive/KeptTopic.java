@@ -1,11 +1,13 @@
 package io.weft.core.archive;
 
+import io.weft.protocol.topic.TopicSettings;
 import io.weft.protocol.wire.Sized;
 
 /**
  * The root's record of a topic that {@linkplain TopicSettings#outlivesLog outlives the log}, and so has files of its own.
  *
  * @param series its files' in the manifest. No number is used twice
+ * @param eager whether it is copied within seconds
  * @param from its files have all that it keeps from this position
  * @param end up to this one, which is never below the log's start
  * @param lostTo a forced trim or a recovery may have lost messages below this position
@@ -16,7 +18,7 @@ import io.weft.protocol.wire.Sized;
 public record KeptTopic(
         String name,
         long series,
-        boolean compact,
+        boolean compact, boolean eager,
         long from,
         long end,
         long lostTo,
@@ -70,28 +72,28 @@ public record KeptTopic(
 
     Task.Track copiedBy() {
         return new Task.Track(
-                compact ? Task.Kind.COPY_COMPACTED : Task.Kind.COPY_RETAINED, series - series % IN_A_TRACK);
+                eager ? Task.Kind.COPY_EAGERLY : Task.Kind.COPY_LAZILY, series - series % IN_A_TRACK);
     }
 
     KeptTopic reaching(long position) {
         return new KeptTopic(
-                name, series, compact, from, Math.max(end, position), lostTo, copiedFiles, copiedBytes, tidied);
+                name, series, compact, eager, from, Math.max(end, position), lostTo, copiedFiles, copiedBytes, tidied);
     }
 
     KeptTopic withLoss(long position) {
         return new KeptTopic(
-                name, series, compact, from, end, Math.max(lostTo, position), copiedFiles, copiedBytes, tidied);
+                name, series, compact, eager, from, end, Math.max(lostTo, position), copiedFiles, copiedBytes, tidied);
     }
 
-    KeptTopic withCompact(boolean isCompacted) {
-        return new KeptTopic(name, series, isCompacted, from, end, lostTo, copiedFiles, copiedBytes, tidied);
+    KeptTopic with(TopicSettings settings) {
+        return new KeptTopic(name, series, settings.compact(), settings.compact() || settings.indexKeys(), from, end, lostTo, copiedFiles, copiedBytes, tidied);
     }
 
     KeptTopic withFile(long bytes) {
-        return new KeptTopic(name, series, compact, from, end, lostTo, copiedFiles + 1, copiedBytes + bytes, tidied);
+        return new KeptTopic(name, series, compact, eager, from, end, lostTo, copiedFiles + 1, copiedBytes + bytes, tidied);
     }
 
     KeptTopic with(Tidied next) {
-        return new KeptTopic(name, series, compact, from, end, lostTo, copiedFiles, copiedBytes, next);
+        return new KeptTopic(name, series, compact, eager, from, end, lostTo, copiedFiles, copiedBytes, next);
     }
 }

@@ -9,7 +9,7 @@ import java.util.Optional;
 /**
  * Cuts the log into ranges for one track of copies. The root does not know how many bytes a range holds, so it goes by the last one.
  *
- * <p>The whole log and compacted topics are copied within seconds. Other topics are copied only once the log's start comes near, so one
+ * <p>The whole log, and topics that are compacted or have their keys indexed, are copied within seconds. Other topics are copied only once the log's start comes near, so one
  * that keeps less than the log does is never copied.
  */
 final class RangeCutter {
@@ -72,7 +72,7 @@ final class RangeCutter {
             from = Math.max(from, lease.task().to());
         }
         stayAheadOfTrims(from, end);
-        boolean isEager = track.kind() != Task.Kind.COPY_RETAINED;
+        boolean isEager = track.kind() != Task.Kind.COPY_LAZILY;
         if (isEager && leases.isEmpty() && loop.nowNs() - copiedNs > LONGEST_WAIT_NS) {
             wanted = end;
         }

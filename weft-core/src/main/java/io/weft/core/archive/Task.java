@@ -14,8 +14,8 @@ record Task(Kind kind, long series, long from, long to) {
     /** An archiver runs one job in each slot. Kinds have their own slots, so that a long merge holds up no trim. The ordinal is stored. */
     enum Kind {
         COPY_LOG(0, 2),
-        COPY_RETAINED(0, 2),
-        COPY_COMPACTED(0, 2),
+        COPY_LAZILY(0, 2),
+        COPY_EAGERLY(0, 2),
         /** Expires, joins and compacts one topic's files. */
         TIDY(2, 3),
         /** Takes the first files of the whole log off the manifest, or those of a topic that is no longer kept. */

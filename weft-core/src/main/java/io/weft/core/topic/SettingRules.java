@@ -27,13 +27,12 @@ final class SettingRules {
     private static final Setting<Long> BATCH_BYTES = Setting.bytes(MAX_BATCH_BYTES, "1", 1, Batches.MAX_BYTES / 2, "");
     private static final Setting<Boolean> FLAG = Setting.flag("", false, "");
     private static final Map<String, String> NOT_OFFERED = Map.of(
-            "index.keys",
-            "Weft does not index keys yet",
+            
             "conditional",
             "Weft does not offer conditional publishing yet");
 
     private static final List<String> OFFERED = List.of(
-            RETENTION_TIME, RETENTION_BYTES, TopicSettings.COMPACT, TopicSettings.DELETE_RETENTION, MAX_BATCH_BYTES);
+            RETENTION_TIME, RETENTION_BYTES, TopicSettings.COMPACT, TopicSettings.DELETE_RETENTION, TopicSettings.INDEX_KEYS, MAX_BATCH_BYTES);
 
     private SettingRules() {}
 
@@ -70,7 +69,7 @@ final class SettingRules {
         } else if (isKafkas) {
             require(KAFKA_WORD.matcher(text).matches(), "expected a number or a word");
             return text;
-        } else if (key.equals(TopicSettings.COMPACT)) {
+        } else if (key.equals(TopicSettings.COMPACT) || key.equals(TopicSettings.INDEX_KEYS)) {
             return FLAG.parser().apply(text) ? "true" : null;
         } else if (NOT_OFFERED.containsKey(key)) {
             require(!FLAG.parser().apply(text), NOT_OFFERED.get(key));

@@ -1,5 +1,6 @@
 package io.weft.core.topic;
 
+import io.weft.core.view.ArchiveBounds;
 import static io.weft.protocol.topic.TopicMessages.TOPICS_AT_ONCE;
 import static io.weft.protocol.topic.TopicSettings.UNLIMITED;
 
@@ -101,7 +102,7 @@ public final class TopicRetention implements RootPart {
     }
 
     private long due(Topic topic, long logMs) {
-        long due = marks.olderThan(topic.settings().retentionMs(logMs));
+        long due = topic.settings().followsLog() ? ArchiveBounds.logStart(root.view()) : marks.olderThan(topic.settings().retentionMs(logMs));
         return due > topic.created() ? due : 0;
     }
 
@@ -135,7 +136,7 @@ public final class TopicRetention implements RootPart {
             long nowNs = leadership.loop().nowNs();
             long logMs = topics.withRetention().isEmpty() ? UNLIMITED : logRetentionMs();
             if (topics.withRetention().stream()
-                    .anyMatch(topic -> topic.settings().retentionMs(logMs) != UNLIMITED)) {
+                    .anyMatch(topic -> topic.settings().retentionMs(logMs) != UNLIMITED || due(topic, logMs) > topic.floor())) {
                 clockNs += Math.min(nowNs - tickedNs, 2 * TICK_NS);
                 leadership.submit(new AgeTopics(TimeUnit.NANOSECONDS.toMillis(clockNs), root.end()));
             }

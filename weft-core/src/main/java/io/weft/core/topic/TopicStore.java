@@ -175,7 +175,7 @@ final class TopicStore {
         ids.add(topic.id());
         if (topic.isDeleted()) {
             deletedByVersion.put(topic.version(), topic);
-        } else if (topic.settings().limitsRetention()) {
+        } else if (topic.settings().limitsRetention() || topic.settings().followsLog()) {
             withRetention.put(topic.name(), topic);
         }
         count(topic, 1);

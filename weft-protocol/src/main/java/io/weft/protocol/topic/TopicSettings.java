@@ -21,7 +21,10 @@ public record TopicSettings(List<SettingText> values) {
     /** Whether only each key's last message is kept below the log's start. */
     public static final String COMPACT = "compact";
 
-    /** The largest batch that a Kafka client may send. */
+    /** Whether its messages are soon copied into files of its own, in which a key is found without a scan. */
+public static final String INDEX_KEYS = "index.keys";
+
+/** The largest batch that a Kafka client may send. */
     public static final String MAX_BATCH_BYTES = "max.message.bytes";
 
     /** Begins the keys of Kafka's settings that change nothing here. They are kept, so that Kafka's tools see what they have set. */
@@ -60,8 +63,21 @@ public record TopicSettings(List<SettingText> values) {
         return compact() || find(RETENTION_TIME) != null ? retentionMs() : logRetentionMs;
     }
 
-    /** Whether its own settings say what it keeps. The archive then holds whatever of that the log drops. */
+    /** Whether only its floors say what it keeps. The archive then holds whatever of that the log drops. */
     public boolean outlivesLog() {
+        return saysWhatIsKept() || indexKeys();
+    }
+
+    public boolean indexKeys() {
+        return find(INDEX_KEYS) != null;
+    }
+
+    /** Whether it has files of its own only for their keys. Its floor then follows the log's start. */
+    public boolean followsLog() {
+        return indexKeys() && !saysWhatIsKept();
+    }
+
+    private boolean saysWhatIsKept() {
         return compact() || find(RETENTION_TIME) != null || retentionBytes() != UNLIMITED;
     }
 

@@ -73,6 +73,20 @@ class ArchiveTest {
     }
 
     @Test
+    void aTopicWithIndexedKeysIsCopiedSoonAndKeepsWhatTheLogDoes() {
+        KeptLog log = new KeptLog(KeptLog.clusterOf(1, false));
+        log.create("keyed", Map.of("index.keys", "true"));
+        log.publish("keyed", 100);
+        log.awaitArchive("it is copied", archive -> archive.end() == 100);
+
+        log.cluster.await(log.weft.admin().trim(40));
+        log.world.run(Duration.ofSeconds(1));
+        assertThat(log.read("keyed")).isEqualTo(log.sent().subList(40, 100));
+        log.trimAll();
+        log.awaitArchive("its file is gone", archive -> archive.bytes() == 0);
+    }
+
+    @Test
     void expiredFilesLeaveTheDisks() {
         KeptLog log = new KeptLog(KeptLog.clusterOf(1, false));
         log.create("audit", Map.of("retention.time", "30s"));

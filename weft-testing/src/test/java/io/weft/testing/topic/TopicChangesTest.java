@@ -99,7 +99,7 @@ class TopicChangesTest {
         "retention.time, 5, with its unit",
         "compact, perhaps, cannot set compact",
         "delete.retention.ms, -1, cannot set delete",
-        "index.keys, true, does not index keys",
+        "index.keys, perhaps, cannot set index.keys",
         "conditional, true, conditional publishing",
         "colour, red, settings are"
     })
