@@ -33,8 +33,9 @@ import picocli.CommandLine.Parameters;
             "       weft topics set TOPIC KEY=VALUE... | --partitions N",
             "       weft topics delete TOPIC... [--with-messages] | --empty"
         },
-        footer = "%nA topic's settings are retention.time, retention.bytes for each partition, compact,"
-                + " delete.retention.ms, index.keys, and max.message.bytes for Kafka's clients. The value `default` takes one off.")
+        footer =
+                "%nA topic's settings are retention.time, retention.bytes for each partition, compact,"
+                        + " delete.retention.ms, index.keys, and max.message.bytes for Kafka's clients. The value `default` takes one off.")
 final class TopicsCommand implements Callable<Integer> {
     @Mixin
     private ServerOptions server = new ServerOptions();

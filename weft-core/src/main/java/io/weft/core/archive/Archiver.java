@@ -40,7 +40,8 @@ import java.util.concurrent.CompletableFuture;
 public final class Archiver {
     static final long TICK_NS = 1_000_000_000L;
 
-    private static final int WORKERS = 2;
+    /** Each slot has a thread, but the last, whose jobs only wait, shares the first. */
+    private static final int WORKERS = 3;
 
     private final Host host;
     private final Agent agent;

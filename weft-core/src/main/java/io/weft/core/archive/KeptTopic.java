@@ -18,7 +18,8 @@ import io.weft.protocol.wire.Sized;
 public record KeptTopic(
         String name,
         long series,
-        boolean compact, boolean eager,
+        boolean compact,
+        boolean eager,
         long from,
         long end,
         long lostTo,
@@ -71,8 +72,7 @@ public record KeptTopic(
     }
 
     Task.Track copiedBy() {
-        return new Task.Track(
-                eager ? Task.Kind.COPY_EAGERLY : Task.Kind.COPY_LAZILY, series - series % IN_A_TRACK);
+        return new Task.Track(eager ? Task.Kind.COPY_EAGERLY : Task.Kind.COPY_LAZILY, series - series % IN_A_TRACK);
     }
 
     KeptTopic reaching(long position) {
@@ -86,11 +86,22 @@ public record KeptTopic(
     }
 
     KeptTopic with(TopicSettings settings) {
-        return new KeptTopic(name, series, settings.compact(), settings.compact() || settings.indexKeys(), from, end, lostTo, copiedFiles, copiedBytes, tidied);
+        return new KeptTopic(
+                name,
+                series,
+                settings.compact(),
+                settings.compact() || settings.indexKeys(),
+                from,
+                end,
+                lostTo,
+                copiedFiles,
+                copiedBytes,
+                tidied);
     }
 
     KeptTopic withFile(long bytes) {
-        return new KeptTopic(name, series, compact, eager, from, end, lostTo, copiedFiles + 1, copiedBytes + bytes, tidied);
+        return new KeptTopic(
+                name, series, compact, eager, from, end, lostTo, copiedFiles + 1, copiedBytes + bytes, tidied);
     }
 
     KeptTopic with(Tidied next) {

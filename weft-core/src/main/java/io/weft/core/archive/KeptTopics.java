@@ -75,7 +75,8 @@ final class KeptTopics {
         return new KeptTopic(
                 topic.name(),
                 ++lastSeries,
-                false, false,
+                false,
+                false,
                 from,
                 Math.max(logStart, topic.firstCreated()),
                 0,

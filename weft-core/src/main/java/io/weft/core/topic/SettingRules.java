@@ -26,13 +26,16 @@ final class SettingRules {
     private static final Pattern KAFKA_WORD = Pattern.compile("[\\w.,-]{1,48}");
     private static final Setting<Long> BATCH_BYTES = Setting.bytes(MAX_BATCH_BYTES, "1", 1, Batches.MAX_BYTES / 2, "");
     private static final Setting<Boolean> FLAG = Setting.flag("", false, "");
-    private static final Map<String, String> NOT_OFFERED = Map.of(
-            
-            "conditional",
-            "Weft does not offer conditional publishing yet");
+    private static final Map<String, String> NOT_OFFERED =
+            Map.of("conditional", "Weft does not offer conditional publishing yet");
 
     private static final List<String> OFFERED = List.of(
-            RETENTION_TIME, RETENTION_BYTES, TopicSettings.COMPACT, TopicSettings.DELETE_RETENTION, TopicSettings.INDEX_KEYS, MAX_BATCH_BYTES);
+            RETENTION_TIME,
+            RETENTION_BYTES,
+            TopicSettings.COMPACT,
+            TopicSettings.DELETE_RETENTION,
+            TopicSettings.INDEX_KEYS,
+            MAX_BATCH_BYTES);
 
     private SettingRules() {}
 

@@ -1,6 +1,5 @@
 package io.weft.core.topic;
 
-import io.weft.core.view.ArchiveBounds;
 import static io.weft.protocol.topic.TopicMessages.TOPICS_AT_ONCE;
 import static io.weft.protocol.topic.TopicSettings.UNLIMITED;
 
@@ -12,6 +11,7 @@ import io.weft.core.root.RootPart;
 import io.weft.core.root.RootState;
 import io.weft.core.segment.StoreSettings;
 import io.weft.core.topic.AgeMarks.SavedMarks;
+import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.Upgrade;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.wire.Done;
@@ -102,7 +102,9 @@ public final class TopicRetention implements RootPart {
     }
 
     private long due(Topic topic, long logMs) {
-        long due = topic.settings().followsLog() ? ArchiveBounds.logStart(root.view()) : marks.olderThan(topic.settings().retentionMs(logMs));
+        long due = topic.settings().followsLog()
+                ? ArchiveBounds.logStart(root.view())
+                : marks.olderThan(topic.settings().retentionMs(logMs));
         return due > topic.created() ? due : 0;
     }
 
@@ -136,7 +138,8 @@ public final class TopicRetention implements RootPart {
             long nowNs = leadership.loop().nowNs();
             long logMs = topics.withRetention().isEmpty() ? UNLIMITED : logRetentionMs();
             if (topics.withRetention().stream()
-                    .anyMatch(topic -> topic.settings().retentionMs(logMs) != UNLIMITED || due(topic, logMs) > topic.floor())) {
+                    .anyMatch(topic ->
+                            topic.settings().retentionMs(logMs) != UNLIMITED || due(topic, logMs) > topic.floor())) {
                 clockNs += Math.min(nowNs - tickedNs, 2 * TICK_NS);
                 leadership.submit(new AgeTopics(TimeUnit.NANOSECONDS.toMillis(clockNs), root.end()));
             }

@@ -22,9 +22,9 @@ public record TopicSettings(List<SettingText> values) {
     public static final String COMPACT = "compact";
 
     /** Whether its messages are soon copied into files of its own, in which a key is found without a scan. */
-public static final String INDEX_KEYS = "index.keys";
+    public static final String INDEX_KEYS = "index.keys";
 
-/** The largest batch that a Kafka client may send. */
+    /** The largest batch that a Kafka client may send. */
     public static final String MAX_BATCH_BYTES = "max.message.bytes";
 
     /** Begins the keys of Kafka's settings that change nothing here. They are kept, so that Kafka's tools see what they have set. */
