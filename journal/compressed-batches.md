@@ -32,6 +32,8 @@ The kept batches are found by position. By sequence number they would be known s
 | lz4 | 2.41 | 1.63 | 2.41 |
 | zstd | 1.28 | 1.63 | 1.28 |
 
+That run had zstd's level 3. In blocks of 16 and 256 KiB, `zstd -b` compresses such records at 708 and 860 MB/s, by 15.7 and 19.0 times. Level 1 does 1,034 and 1,494 MB/s, by 16.5 and 20.6 times, and is now used.
+
 ## What it costs
 
 - A message's row of 14 bytes stays plain, which is a third of the stored bytes here. Filters and old readers need it so.

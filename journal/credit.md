@@ -64,6 +64,8 @@ the links allow about 50,000. Bearing slow replicas among 48 brokers made `Recov
 **Clients of release 0.3.** The simulator can only make today's client speak the old frames, and showed 0.85. The real one carried 64% at 150%, and drained at 37%, with three bytes coming in
 for each that was acknowledged, where two are needed. Its probe of other brokers is a small padded ping, which the fair queue put first. So every other broker looked quicker, and a batch that lay unread went again every few seconds.
 A saturated lane now answers no such ping, and passes on few `RESEND`s. Together with a smaller window in a crowd, that gave 86% and 90%, and 2.3 and 2.7 bytes. Each is one run on a busy machine.
+Its shares stay uneven, probably since one batch that lies unread at the thinnest broker holds up all later ones. Adding the wait in the queue to the delay that such a client is told
+cut the timeouts from 2,720 to 32 in one run each, left the least share at 19% and the rate at 34 MB/s, and was not kept.
 
 **A greedy lane.** A lane whose uploads filled its own link saw long pings, took them for distance, and opened its pool. Its neighbours' copies starved, so their pools closed, so its own copies were quick.
 On one seed of four, three brokers carried what one link does, and a user got 0.44 of another. A saturated lane among few brokers now goes by its calm ping: six seeds of six are fair, and drains rose from 0.92 to 0.96 to between 0.95 and 1.00.

@@ -30,13 +30,26 @@ To the queues it is the same as a client that has timed out by itself.
 | With receive buffers fixed at 32 KiB | 97% | 79% | 87% |
 | With three times the throttle | 95% | 74% | Not run |
 
-**The target of 90% is missed, and the cause is not proved.** No bytes are wasted: without a reader, 2.77 entered the nodes for each one acknowledged, against 2.73 at the peak. My guess is that uploads into the sockets'
+**That missed the target of 90%.** No bytes are wasted: without a reader, 2.77 entered the nodes for each one acknowledged, against 2.73 at the peak. My guess was that uploads into the sockets'
 buffers crowd out the copies on the thinnest link. One node had 127 MB unread in 769 sockets. Both variants limit that, but neither was kept. Small buffers would slow every distant producer.
 The longer throttle did not hold up on a very busy machine with thinner links: 81% and 88%, against 70% and 96%, with lower least shares. Four more runs of this design on that machine, with and without a reader, gave 73% to 89%.
 
 On a quiet host, with three clusters at a time, this design carried 84%, 84% and 90%, so the miss is no effect of a busy host. With [buffers narrowed](alternatives/narrow-receive-buffers.patch) only while a
 connection's requests queue, it carried 85%, 89% and 97%. The three runs of each went side by side, one design after the other. Their time limit cut off the drain after a pause, which fixed buffers had lowered.
 The ranges overlap, and a socket whose buffer was once set loses the kernel's tuning for good, so the patch was not kept. The next step is longer runs: the buffers fill only once, so their cost may fade.
+
+## Fewer bytes on the links
+
+That guess was wrong: 70 s of overload carried 79%, with 4.5 bytes entering the nodes for each one acknowledged, where two are needed. A listener sent two batches of three to another node's broker,
+and every listener read all of a topic, though it serves a third. One run each, on a busy machine:
+
+| Step | Peak, MB/s | Bytes in at the peak | At 150% | Least share |
+| --- | --- | --- | --- | --- |
+| Before | 23.6 | 3.87 | 79% in 70 s, and 84% to 90% in 20 s | 90% |
+| A listener publishes through its own node's broker | 25.4 | 3.76 | 104% in 20 s, and the consumer fell behind retention | 90% |
+| It reads only its own partitions | 33.4 | 2.53 | 104% in 20 s | 90% |
+
+The replicas then still copied each batch for each listener, to look at its rows: in a profile, that was two thirds of what the listeners' own loops took. So the index now leaves such batches out, by their digests.
 
 ## A wrong guess
 

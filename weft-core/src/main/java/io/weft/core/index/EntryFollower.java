@@ -4,7 +4,10 @@ import io.netty.buffer.ByteBuf;
 import io.weft.core.epoch.Epoch;
 import io.weft.core.epoch.Granted;
 import io.weft.core.epoch.SliceEntries;
+import io.weft.protocol.batch.Topics;
 import io.weft.protocol.feed.Filter;
+import io.weft.protocol.feed.Partitions;
+import io.weft.protocol.index.DigestHeader;
 import io.weft.protocol.index.Entries;
 import io.weft.protocol.index.IndexMessages.FollowFailed;
 import io.weft.protocol.index.PackedEntries;
@@ -12,6 +15,7 @@ import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Session;
 import io.weft.protocol.wire.Failure;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +32,9 @@ final class EntryFollower {
     private final Session session;
     private final Granted slice = new Granted();
     private final @Nullable Filter filter;
+
+    /** By the ids of the filter's topics, if it names partitions. */
+    private final Long2ObjectOpenHashMap<Partitions> partitions = new Long2ObjectOpenHashMap<>(0);
 
     private final TagScan scan;
 
@@ -61,6 +68,9 @@ final class EntryFollower {
         this.creditBytes = creditBytes;
         this.filter = filter;
         this.scan = scan;
+        if (filter != null && !filter.partitions().isEmpty()) {
+            filter.topics().forEach(topic -> partitions.put(Topics.id(topic), filter.partitionsOf(topic)));
+        }
     }
 
     @Nullable
@@ -123,7 +133,7 @@ final class EntryFollower {
 
     /** Takes a batch if it is in the pass, and returns whether that used up its credit or filled its frame. */
     boolean offer(SliceEntries batch) {
-        if (!inPass || batch.endPosition() <= position) {
+        if (!inPass || batch.endPosition() <= position || isOfAnotherPartition(batch.digest)) {
             return false;
         }
         ByteBuf frame = holesUpTo(batch.firstPosition());
@@ -132,6 +142,12 @@ final class EntryFollower {
         sentPosition = position;
         inPass = hasRoom(frame);
         return !inPass;
+    }
+
+    private boolean isOfAnotherPartition(DigestHeader batch) {
+        Partitions wanted = partitions.isEmpty() || !batch.isKnown() ? null : partitions.get(batch.topic());
+        int partition = wanted == null ? -1 : batch.partition(wanted.count());
+        return wanted != null && partition >= 0 && !wanted.has(partition);
     }
 
     void endPass(long reached) {

@@ -73,7 +73,8 @@ public final class Unpacker {
             throw tooLarge();
         }
         ByteBuffer records = expand(append);
-        MessageBatch batch = publisher.newBatch(records.remaining() + 28 * append.count() + 2 * append.topic.length());
+        int plainBytes = records.remaining();
+        MessageBatch batch = publisher.newBatch(plainBytes + 28 * append.count() + 2 * append.topic.length());
         pins = pins.partitions == append.partitions ? pins : new Pins(append.partitions);
         keylessHash += 0x9E3779B9;
         try {
@@ -83,7 +84,10 @@ public final class Unpacker {
                 append.countsFromZero &= record.offsetDelta() == i;
                 add(batch, append, record);
             }
-            KafkaPartitions.setCodec(batch, append.batch.compressionType().id);
+            // What its producer could not shrink by a sixteenth is not worth a second try.
+            if (append.records.remaining() < plainBytes - plainBytes / 16) {
+                KafkaPartitions.setCodec(batch, append.batch.compressionType().id);
+            }
             if (records.hasRemaining()) {
                 throw new InvalidRecordException("the batch has more records than it says");
             } else if (batch.bytes() > maxBytes) {

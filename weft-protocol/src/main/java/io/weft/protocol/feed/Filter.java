@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Which messages a reader wants.
  *
  * @param topics none means every topic that the reader has the right to read
- * @param partitions none, or those of each topic. Only replicas are told of them, so messages of others may come too
+ * @param partitions none, or those of each topic. Only index servers and replicas are told of them, so messages of others may come too
  */
 public record Filter(
         List<String> topics, Slots slots, @Unsent List<Partitions> partitions) {

@@ -1,10 +1,12 @@
 package io.weft.protocol.index;
 
 import io.weft.protocol.feed.Filter;
+import io.weft.protocol.feed.Partitions;
 import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
+import java.util.List;
 
 /** What readers and index servers say to each other, besides {@link Entries} and locating segments. */
 public final class IndexMessages {
@@ -24,7 +26,19 @@ public final class IndexMessages {
      * end of the log waits for the next heartbeat. It needs the same right.
      */
     @Tag(0x5F6A1D8C)
-    public record FollowSelected(long position, int creditBytes, Filter filter) {}
+    public record FollowSelected(
+            long position,
+            int creditBytes,
+            Filter filter,
+            @Added List<Partitions> partitions) {
+        public FollowSelected {
+            filter = filter.with(partitions);
+        }
+
+        public FollowSelected(long position, int creditBytes, Filter filter) {
+            this(position, creditBytes, filter, filter.partitions());
+        }
+    }
 
     /** Returns credit for entries that the reader has dealt with. */
     @Tag(0xBB4D0F5B)

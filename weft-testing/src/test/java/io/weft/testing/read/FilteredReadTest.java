@@ -3,6 +3,7 @@ package io.weft.testing.read;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.KafkaPartitions;
+import io.weft.client.Publisher;
 import io.weft.protocol.batch.Compression;
 import io.weft.protocol.batch.Routing;
 import io.weft.protocol.feed.Filter;
@@ -12,6 +13,7 @@ import io.weft.protocol.net.FrameType;
 import io.weft.testing.sim.SimMachine;
 import io.weft.testing.sim.SimNetwork.Verdict;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -72,6 +74,28 @@ class FilteredReadTest {
         IntStream.range(0, 3)
                 .forEach(i -> scene.assertRead(apps.get(i), 0, sent -> Routing.ofKey(sent.key()) % 3 == i));
         assertThat(scene.bytesFromBrokers()).isLessThan(scene.end() * 1024 * 12 / 10);
+    }
+
+    @Test
+    void theIndexLeavesOutTheBatchesOfOtherPartitions() {
+        scene.start();
+        Publisher publisher =
+                scene.cluster.await(scene.cluster.client("producer").publisher().openAsync());
+        scene.cluster.await(publisher.publish("t", 0, 1, 0, null, List.of(), new byte[1]));
+        List<FrameType> frames = new ArrayList<>();
+        SimMachine reading = scene.cluster.clientMachine("app");
+        scene.cluster.world().network().intercept(frame -> {
+            if (frame.to() == reading) {
+                frames.add(frame.type());
+            }
+            return Verdict.DELIVER;
+        });
+        Filter first = new Filter(List.of("t"), Slots.ALL, List.of(Partitions.where(2, partition -> partition == 0)));
+
+        scene.app("app", reader -> KafkaPartitions.filtered(reader, first).useRelays(false));
+        scene.run(1_000);
+
+        assertThat(frames).contains(FrameType.EPOCHS).doesNotContain(FrameType.BYTES);
     }
 
     @Test
