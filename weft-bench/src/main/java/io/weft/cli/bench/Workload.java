@@ -170,7 +170,7 @@ public final class Workload {
         require(get(PUBLISHERS) + get(READERS) > 0, "there is nothing to do with no publishers and no readers");
         require(get(READ_TOPICS) <= get(TOPICS), "read-topics is more than topics");
         require(get(LATE_READERS) <= get(READERS), "late-readers is more than readers");
-        
+
         require(get(BURST_LENGTH) <= get(BURST_EVERY), "burst-length is longer than burst-every");
         require(
                 get(MEMBERS).equals(List.of(1)) || get(READ) != Read.PLAIN,

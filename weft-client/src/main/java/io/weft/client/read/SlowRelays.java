@@ -30,7 +30,7 @@ final class SlowRelays {
 
     private final Loop loop;
 
-    /** Connections for echoes alone. Behind a stripe of its own, any relay at work would seem slow. */
+    /** Connections for echoes alone. Behind a frame of its own, any relay at work would seem slow. */
     private final Sessions sessions;
 
     private final Delays delays;

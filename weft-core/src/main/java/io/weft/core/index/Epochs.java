@@ -49,7 +49,7 @@ final class Epochs {
             directory = new Directory(0, 0, List.of());
             onProgress.run();
         });
-        Fetcher fetcher = new Fetcher(cluster.loop(), places);
+        Fetcher fetcher = new Fetcher(cluster.loop(), places).spread();
         this.archive = new Archive(cluster.loop(), fetcher, cacheBytes, onProgress);
         this.slices = new RecordCache<>(cluster.loop(), fetcher, cacheBytes, this::keep, ByteBuf::release, onProgress);
     }

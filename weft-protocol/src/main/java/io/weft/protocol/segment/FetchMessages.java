@@ -5,6 +5,7 @@ import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Partitions;
 import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.FrameType;
+import io.weft.protocol.record.Records;
 import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Tag;
 import java.util.Arrays;
@@ -41,6 +42,26 @@ public final class FetchMessages {
             Arrays.stream(further).forEach(frame::writeInt);
         }
         connection.send(frame);
+    }
+
+    /** Of some pairs of an offset and a length together. */
+    static int lengthOf(int[] ranges) {
+        int bytes = 0;
+        for (int i = 1; i < ranges.length; i += 2) {
+            bytes += ranges[i];
+        }
+        return bytes;
+    }
+
+    /** How much of a whole answer of raw bytes is intact, from its start. */
+    static int intactPrefix(Records records, ByteBuf body, long segment, int offset, int[] further) {
+        int at = body.readerIndex();
+        int length = body.readableBytes() - lengthOf(further);
+        int intact = records.intactPrefix(further.length == 0 ? body : body.slice(at, length), segment, offset);
+        for (int i = 0, passed = length; i < further.length && intact == passed; passed += further[i + 1], i += 2) {
+            intact += records.intactPrefix(body.slice(at + passed, further[i + 1]), segment, further[i]);
+        }
+        return intact;
     }
 
     /** Gives a number its filter, for the fetches that follow. A replica with no room for it closes the session. */

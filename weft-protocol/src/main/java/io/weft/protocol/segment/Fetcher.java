@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Fetches runs of records from whichever replica has them, on one loop, and checks every record before it is handed on.
  *
- * <p>A fetch goes to the first replica, which has recent bytes in memory, unless that is far slower or busier than
+ * <p>A fetch goes to a favoured replica, for readers the first, unless that is far slower or busier than
  * another. If the chosen one is silent the next is asked as well, and
  * the first good answer wins. One whose bytes flow, or that has said to wait, is not silent. The next is then asked only within a
  * {@link HedgeBudget}, since it may be the reader's own link that is full. When every replica has been tried, the segment is
@@ -44,8 +44,8 @@ public final class Fetcher {
     private static final int WASTED_BYTES = 1 << 20;
 
     private static final long IDLE_NS = 60_000_000_000L;
-    /** What a read from the disk is taken to cost, counting the harm to writers. */
-    private static final long UNCACHED_NS = 12_000_000;
+    /** How much slower the favoured replica may be. Keeping to one saves connections and packets. */
+    private static final long LOYALTY_NS = 12_000_000;
 
     /** A reader that is behind waits for its own requests. It must not take that for slowness and turn to the disks. */
     private static final long QUEUED_NS_A_BYTE = 20;
@@ -67,6 +67,7 @@ public final class Fetcher {
     private long nextSweepNs;
     private boolean ticking;
     private boolean forRepair;
+    private int favoured;
     private boolean closed;
 
     /** Answers {@link Locate}, through an index server or the root. Exactly one of the callbacks must follow, later. */
@@ -97,15 +98,18 @@ public final class Fetcher {
      * @param ranges pairs of an offset and a length, by rising offset
      */
     public Fetch select(
-            long segment, int[] ranges, Filter filter, Consumer<ByteBuf> onBytes, Consumer<Failure> onFailure) {
+            long segment,
+            int[] ranges,
+            @Nullable Filter filter,
+            Consumer<ByteBuf> onBytes,
+            Consumer<Failure> onFailure) {
         int[] further = Arrays.copyOfRange(ranges, 2, ranges.length);
         return start(new Fetch(segment, ranges[0], ranges[1], 0, filter, further, onBytes, onFailure));
     }
 
     /** Fetches several runs of whole records, given as for {@link #select}, in one buffer. It needs format 4. */
     public Fetch gather(long segment, int[] ranges, Consumer<ByteBuf> onBytes, Consumer<Failure> onFailure) {
-        int[] further = Arrays.copyOfRange(ranges, 2, ranges.length);
-        return start(new Fetch(segment, ranges[0], ranges[1], 0, null, further, onBytes, onFailure));
+        return select(segment, ranges, null, onBytes, onFailure);
     }
 
     public Fetch fetch(RecordRef ref, Consumer<ByteBuf> onBytes, Consumer<Failure> onFailure) {
@@ -122,6 +126,12 @@ public final class Fetcher {
     /** Marks its fetches as those of a repair, which replicas do not hold behind readers that are catching up. */
     public Fetcher forRepair() {
         forRepair = true;
+        return this;
+    }
+
+    /** For what every node may want at once, such as a slice: it favours a replica by its lane. */
+    public Fetcher spread() {
+        favoured = lane;
         return this;
     }
 
@@ -237,19 +247,6 @@ public final class Fetcher {
                     .orElse(0);
         }
 
-        /** How much of a whole answer is intact, from its start. */
-        private int intactPrefix(ByteBuf body) {
-            if (further.length == 0) {
-                return records.intactPrefix(body, segment, offset);
-            }
-            int at = body.readerIndex();
-            int intact = records.intactPrefix(body.slice(at, length), segment, offset);
-            for (int i = 0, passed = length; i < further.length && intact == passed; passed += further[i + 1], i += 2) {
-                intact += records.intactPrefix(body.slice(at + passed, further[i + 1]), segment, further[i]);
-            }
-            return intact;
-        }
-
         private boolean isOver() {
             return done || closed;
         }
@@ -285,16 +282,15 @@ public final class Fetcher {
                 return;
             }
             if (untried.isEmpty()) {
-                long pauseNs = rounds == 0 ? 0 : 10_000_000L << Math.min(rounds, 6);
+                loop.schedule(rounds == 0 ? 0 : 10_000_000L << Math.min(rounds, 6), () -> locate(true));
                 rounds++;
-                loop.schedule(pauseNs, () -> locate(true));
                 return;
             }
             long nowNs = loop.nowNs();
-            Source first = source(untried.get(0));
+            Source first = source(untried.get(favoured % untried.size()));
             Source best = Collections.min(
                     untried.stream().map(Fetcher.this::source).toList(),
-                    Comparator.comparingLong(each -> each.cost(nowNs) - (each == first ? UNCACHED_NS : 0)));
+                    Comparator.comparingLong(each -> each.cost(nowNs) - (each == first ? LOYALTY_NS : 0)));
             untried.remove(best.endpoint.address());
             if (rounds > 0 && best.isAsked(this)) {
                 tryNext();
@@ -362,10 +358,7 @@ public final class Fetcher {
                 health.restart(nowNs);
             }
             int id = forRepair ? nextId++ | Integer.MIN_VALUE : nextId++ & Integer.MAX_VALUE;
-            int bytes = length;
-            for (int i = 1; i < fetch.further.length; i += 2) {
-                bytes += fetch.further[i];
-            }
+            int bytes = length + FetchMessages.lengthOf(fetch.further);
             allOutstandingBytes += bytes;
             Attempt attempt = new Attempt(fetch, bytes, nowNs, allOutstandingBytes * QUEUED_NS_A_BYTE);
             attempts.put(id, attempt);
@@ -409,7 +402,7 @@ public final class Fetcher {
 
         private void check(Session from, Attempt attempt, ByteBuf body) {
             Fetch fetch = attempt.fetch;
-            int intact = fetch.intactPrefix(body);
+            int intact = FetchMessages.intactPrefix(records, body, fetch.segment, fetch.offset, fetch.further);
             if (intact == attempt.length || (intact > 0 && fetch.end > 0)) {
                 fetch.done = true;
                 fetch.onBytes.accept(body.slice(body.readerIndex(), intact));

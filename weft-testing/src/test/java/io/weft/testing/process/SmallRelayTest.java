@@ -22,7 +22,7 @@ import org.junit.jupiter.api.parallel.Isolated;
 @Timeout(180)
 @Isolated
 class SmallRelayTest {
-    private static final int STRIPES = 32;
+    private static final int RANGES = 32;
     private static final int POSITIONS = 4096;
 
     @Test
@@ -37,13 +37,13 @@ class SmallRelayTest {
         try (LocalCluster cluster = LocalCluster.temporary(folder, layout);
                 Weft weft = cluster.connect();
                 Publisher publisher = weft.publisher().open()) {
-            IntStream.range(0, STRIPES * POSITIONS).forEach(i -> publisher.publish("large", new byte[2000]));
+            IntStream.range(0, RANGES * POSITIONS).forEach(i -> publisher.publish("large", new byte[2000]));
             publisher.flush();
 
-            List<CompletableFuture<Reader>> readers = IntStream.range(0, STRIPES)
-                    .mapToObj(stripe -> weft.reader()
-                            .from((long) stripe * POSITIONS)
-                            .until((stripe + 1L) * POSITIONS)
+            List<CompletableFuture<Reader>> readers = IntStream.range(0, RANGES)
+                    .mapToObj(range -> weft.reader()
+                            .from((long) range * POSITIONS)
+                            .until((range + 1L) * POSITIONS)
                             .bufferBytes(256 << 10)
                             .openAsync())
                     .toList();
@@ -56,7 +56,7 @@ class SmallRelayTest {
                 }
             }
 
-            assertThat(read).isEqualTo(STRIPES * POSITIONS);
+            assertThat(read).isEqualTo(RANGES * POSITIONS);
             assertThat(cluster.node(2).isRunning()).isTrue();
         }
     }

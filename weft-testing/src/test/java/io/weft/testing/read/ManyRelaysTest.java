@@ -16,9 +16,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Readers of one topic each, on a log of 1,000 stripes a second that takes 256 relays to carry. A message stands for a
- * batch of 64 KiB, and buffers and links are smaller by as much. A stripe takes 50 ms to reach a relay, and 130 for one in
- * sixteen.
+ * Readers of one topic each, among 256 relays. A message stands for a
+ * batch of 64 KiB, and buffers and links are smaller by as much. One relay in sixteen is too slow to take in a topic.
  */
 class ManyRelaysTest {
     private static final int RELAYS = 256;
@@ -57,7 +56,7 @@ class ManyRelaysTest {
 
         assertThat(leastBehind).isLessThan(3 * MESSAGES_PER_S / 2);
         assertThat(most(apps, app -> app.machine.traffic().frames(Service.FEED)) / SECONDS)
-                .as("frames a second, of which asking for each stripe would take 2,000")
+                .as("frames a second")
                 .isLessThan(1_600);
         assertThat((leader.traffic().frames(Service.ROOT) - rootFrames) / SECONDS)
                 .isLessThan(usualRootFramesPerS * 3 / 2);

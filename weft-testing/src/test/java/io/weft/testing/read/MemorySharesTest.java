@@ -176,7 +176,7 @@ class MemorySharesTest {
                 () -> uses.stream().flatMap(this::shares).allMatch(share -> share.usedBytes() == 0));
     }
 
-    /** With two relays, one pulls each stripe from the other. Every batch is larger than a pull's credit. */
+    /** With two relays, one pulls the log from the other. Every batch is larger than a pull's credit. */
     @Test
     void aRelayThatIsRefusedSpareMemoryGoesOnThoughTheLogIsIdle() {
         cluster.addNode("relay");

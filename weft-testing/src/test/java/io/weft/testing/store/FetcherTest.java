@@ -53,6 +53,24 @@ class FetcherTest {
     }
 
     @Test
+    void fetchersThatSpreadShareOneRecordAmongItsReplicas() {
+        RecordRef ref = rig.log.get(0).ref();
+        for (int i = 0; i < 30; i++) {
+            Fetcher spreading = rig.fetcher(loop).spread();
+            loop.execute(() -> spreading.fetch(ref, bytes -> {}, failure -> {}));
+        }
+        rig.run(100);
+
+        assertThat(rig.counter("weft.store.read.bytes")).isEqualTo(30 * ref.length());
+        assertThat(rig.machine(1)
+                        .host()
+                        .metrics()
+                        .counter("weft.store.read.bytes")
+                        .count())
+                .isLessThan(20 * ref.length());
+    }
+
+    @Test
     void waitsForASilentReplicaOnlyOnce() {
         readOneByOne(100);
         rig.machine(1).pause();
