@@ -58,7 +58,7 @@ class RecoveredIndexTest {
         List<Place> now = after.ask(TOPIC, lookups).places();
         assertThat(plan.lostMessages()).isPositive();
         for (int position = 0; position < lookups.length; position++) {
-            if (position < plan.lostPositions().get(0).first()) {
+            if (given.get(position).position() < plan.lostPositions().get(0).first()) {
                 assertThat(now.get(position)).isEqualTo(given.get(position));
             } else {
                 assertThat(now.get(position).offset())
