@@ -55,7 +55,13 @@ class RewoundCommitTest extends InOneGroup {
         scene.cluster.await(other.close());
         scene.run(1_000);
 
-        scene.cluster.await(worker.reader.commitAsync(scene.end()));
+        Runnable commit = () -> scene.cluster.await(worker.reader.commitAsync(scene.end()));
+        if (rewound.contains(Message.slotOf(scene.log.get(scene.end() - 1).key()))) {
+            // It has had the last message twice, so the position does not say which time is meant.
+            assertThatThrownBy(commit::run).hasMessageContaining("both before and after it gained keys");
+        } else {
+            commit.run();
+        }
 
         assertThat(leftAfter(worker))
                 .isNotEmpty()
