@@ -9,6 +9,13 @@ import io.weft.protocol.wire.Failure;
  * @param end the next position to be given out
  */
 public record Bounds(long start, long end) {
+    static long checkPosition(long position) {
+        if (position < 0) {
+            throw new IllegalArgumentException("position " + position + " is negative");
+        }
+        return position;
+    }
+
     /** Returns a position from which the log can be read, the end included, and throws for any other. */
     public long check(long position) {
         if (position < start) {

@@ -25,6 +25,7 @@ final class Cursor implements MessageView {
     private @Nullable Chunk chunk;
     private @Nullable Body body;
     private Filter filter = Filter.ALL;
+    private @Nullable ByteBuffer onlyKey;
     private int nextBatch;
     private int bufferNumber;
     private long batchPosition;
@@ -42,8 +43,11 @@ final class Cursor implements MessageView {
         this.share = share;
     }
 
-    /** Chunks may hold messages that a reader does not want. */
-    void use(Filter wanted) {
+    
+
+    /** Chunks may hold messages that a reader does not want. A null key stands for all. */
+    void use(Filter wanted, byte @Nullable [] key) {
+        onlyKey = key == null ? null : ByteBuffer.wrap(key);
         filter = wanted;
     }
 
@@ -77,7 +81,7 @@ final class Cursor implements MessageView {
                 long at = batchPosition + batch.place(message);
                 if (at >= current.endPosition()) {
                     reset(current.endPosition());
-                } else if (at >= position && filter.slots().has(Slots.ofRouting(routing())) && filter.wants(topic())) {
+                } else if (at >= position && filter.slots().has(Slots.ofRouting(routing())) && filter.wants(topic()) && (onlyKey == null || (isReadable() && onlyKey.equals(key())))) {
                     position = at;
                     return true;
                 } else {

@@ -271,7 +271,12 @@ public final class Reader implements AutoCloseable {
 
     /** Goes on from the first message that was ordered at or after a time. */
     public void seek(Instant time) {
-        seek(share.slots(), weft.log().positionAt(time, floors.topics()), false, true);
+        seekToKept(weft.log().positionAt(time, floors.topics()));
+    }
+
+    /** Goes on with whatever its topics keep from a position, and is not told what they have dropped there. */
+    public void seekToKept(long position) {
+        seek(share.slots(), position, false, true);
     }
 
     /**
@@ -321,7 +326,7 @@ public final class Reader implements AutoCloseable {
     }
 
     public CompletableFuture<Void> commitAsync(long position) {
-        return commits().upTo(checkPosition(position), announcer.isCalling());
+        return commits().upTo(Bounds.checkPosition(position), announcer.isCalling());
     }
 
     /** Makes the poll that is waiting, or else the next one that would wait, return. Any thread may call it. */
@@ -370,7 +375,7 @@ public final class Reader implements AutoCloseable {
         if (!announcer.isCalling()) {
             checkNotPolling();
         }
-        checkPosition(position);
+        Bounds.checkPosition(position);
         toldPosition = NOWHERE;
         keptPosition = NOWHERE;
         floors.onSeek(toKept, inbox);
@@ -418,7 +423,7 @@ public final class Reader implements AutoCloseable {
         stop(position);
         if (isActive()) {
             Filter filter = new Filter(options.topics(), share.slots(), options.partitions());
-            cursor.use(filter);
+            cursor.use(filter, options.key());
             long readScope = membership == null ? Principal.UNKNOWN_SCOPE : membership.readScope();
             subscription = new Subscription(home, options, filter, readScope, position, until, inbox);
             subscription.open(check, share, floors);
@@ -470,12 +475,7 @@ public final class Reader implements AutoCloseable {
         return commits;
     }
 
-    private static long checkPosition(long position) {
-        if (position < 0) {
-            throw new IllegalArgumentException("position " + position + " is negative");
-        }
-        return position;
-    }
+    
 
     private void checkIdle() {
         checkOpen();

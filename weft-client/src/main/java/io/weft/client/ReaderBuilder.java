@@ -29,6 +29,7 @@ public final class ReaderBuilder {
     private Slots slots = Slots.ALL;
     private List<Partitions> partitions = List.of();
     private String group = "";
+    private byte @Nullable [] key;
     private boolean shared;
     private @Nullable GroupListener listener;
     private int sessionTimeoutMs = 5_000;
@@ -60,6 +61,13 @@ public final class ReaderBuilder {
 
     public ReaderBuilder topics(Collection<String> names) {
         this.topics = Filter.checkTopics(List.copyOf(names));
+        return this;
+    }
+
+    /** Reads only the messages with this key. Where the archive has the topics, they are found without a scan. */
+    public ReaderBuilder key(byte[] only) {
+        check(only.length <= Filter.MAX_MESSAGE_BYTES, "a key to read by may have 512 KiB at most");
+        this.key = only.clone();
         return this;
     }
 
@@ -177,10 +185,11 @@ public final class ReaderBuilder {
     /** If the future is cancelled or timed out, the reader is closed as soon as it has opened. */
     public CompletableFuture<Reader> openAsync() {
         check(!shared || !group.isEmpty(), "sharedByKey needs a group");
+        check(key == null || group.isEmpty(), "a group reads every key: leave out key or group");
         check(listener == null || !group.isEmpty(), "a listener needs a group");
         check(group.isEmpty() || slots.equals(Slots.ALL), "a group divides the keys itself: use sharedByKey");
         ReadOptions options = new ReadOptions(
-                topics, slots, partitions, group, shared, sessionTimeoutMs, relays, bufferBytes, stallTimeoutNs);
+                topics, slots, partitions, group, shared, sessionTimeoutMs, relays, bufferBytes, stallTimeoutNs, key);
         Start first = from;
         boolean kept = fromKept;
         GroupListener told = listener == null ? new GroupListener() {} : listener;

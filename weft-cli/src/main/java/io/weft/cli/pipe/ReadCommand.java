@@ -1,5 +1,6 @@
 package io.weft.cli.pipe;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import io.weft.cli.common.ServerOptions;
 import io.weft.cli.common.StandardOutput;
 import io.weft.cli.common.UsageException;
@@ -56,6 +57,12 @@ public final class ReadCommand implements Callable<Integer> {
             description = "Starts where the group left off, and commits what was printed.")
     private @Nullable String group;
 
+    @Option(names = "--key", paramLabel = "K", description = "Reads only the messages with this key.")
+    private @Nullable String key;
+
+    @Option(names = "--last", description = "Prints only the key's last message.")
+    private boolean last;
+
     @Option(names = "--shared", description = "Divides the keys among the group's members.")
     private boolean shared;
 
@@ -73,6 +80,8 @@ public final class ReadCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         UsageException.require(count >= 0, "--count cannot be negative");
         UsageException.require(group != null || !shared, "--shared needs --group");
+        UsageException.require(key == null || group == null, "--key cannot go with --group");
+        UsageException.require(!last || (key != null && !follow), "--last needs --key, and cannot go with --follow");
         Place start = Place.parse("--from", Objects.requireNonNullElse(from, "start"));
         FileOutputStream out = new FileOutputStream(FileDescriptor.out);
         CompletableFuture<Boolean> left = new CompletableFuture<>();
@@ -80,6 +89,9 @@ public final class ReadCommand implements Callable<Integer> {
                 Reader reader = open(weft, start)) {
             if (group != null) {
                 Runtime.getRuntime().addShutdownHook(new Thread(() -> leave(reader, left)));
+            }
+            if (last) {
+                seekLast(reader);
             }
             print(reader, format == Format.JSON ? new Printer.Json(out) : new Printer.Values(out));
         } catch (IOException | UncheckedIOException e) {
@@ -114,10 +126,23 @@ public final class ReadCommand implements Callable<Integer> {
         if (group != null) {
             builder.group(group);
         }
+        if (key != null) {
+            builder.key(key.getBytes(UTF_8));
+        }
         if (shared) {
             builder.sharedByKey();
         }
         return follow ? builder : builder.untilEnd().stallTimeout(STALL_TIMEOUT);
+    }
+
+    private static void seekLast(Reader reader) {
+        long[] found = {-1};
+        while (!reader.isFinished()) {
+            reader.poll(POLL_TIMEOUT, message -> found[0] = message.position());
+        }
+        if (found[0] >= 0) {
+            reader.seekToKept(found[0]);
+        }
     }
 
     private void noteSurprises(GroupInfo known) {

@@ -36,7 +36,7 @@ public final class Floors {
     private volatile Table latest = Table.NONE;
     private volatile Table accepted = Table.NONE;
     private volatile long dueNs;
-    private volatile ReadBounds bounds = new ReadBounds(0, 0, 0, List.of());
+    private volatile ReadBounds bounds = new ReadBounds(0, 0, 0, List.of(), false);
 
     /** What it has accepted, for the archive's servers. It holds null until one has said what was gone at a seek to what is kept. */
     private volatile AtomicReference<@Nullable List<Offset>> passedMarks = new AtomicReference<>(List.of());
@@ -98,6 +98,10 @@ public final class Floors {
     /** Takes the bounds with which the reader opens. */
     public void beginWithin(ReadBounds found) {
         bounds = found;
+    }
+
+    boolean hasArchive() {
+        return bounds.hasArchive();
     }
 
     /** Below this position it began by reading from the archive. */

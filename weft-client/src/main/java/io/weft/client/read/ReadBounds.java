@@ -15,7 +15,7 @@ import java.util.function.Consumer;
  * @param archiveEnd below this it reads from the archive
  * @param gone the marks of what those topics lack above {@code start}
  */
-public record ReadBounds(long start, long archiveEnd, long end, List<Offset> gone) {
+public record ReadBounds(long start, long archiveEnd, long end, List<Offset> gone, boolean hasArchive) {
     /** With no topics, they are those of the gap-free log. */
     public static Call<ReadBounds> find(ReadLoop home, List<String> topics) {
         return (onFound, onFailure) -> home.askIndex(
@@ -25,7 +25,7 @@ public record ReadBounds(long start, long archiveEnd, long end, List<Offset> gon
                             Math.min(kept.start(), log.end()),
                             Math.max(log.start(), kept.compactedEnd()),
                             log.end(),
-                            kept.gone()));
+                            kept.gone(), log.hasArchive()));
                     if (log.hasArchive() && !topics.isEmpty()) {
                         home.archive()
                                 .call(new AskKept(topics), topics.get(0).hashCode())

@@ -1,5 +1,6 @@
 package io.weft.client.read;
 
+import org.jspecify.annotations.Nullable;
 import io.weft.protocol.feed.Partitions;
 import io.weft.protocol.feed.Slots;
 import java.util.List;
@@ -19,4 +20,4 @@ public record ReadOptions(
         int sessionTimeoutMs,
         RelayUse relays,
         int bufferBytes,
-        long stallTimeoutNs) {}
+        long stallTimeoutNs, byte @Nullable [] key) {}

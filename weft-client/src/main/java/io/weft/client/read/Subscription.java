@@ -87,7 +87,8 @@ public final class Subscription implements ChunkSource.Listener {
     public void open(boolean check, Share share, Floors topicFloors) {
         hidden = topicFloors;
         passed = topicFloors.passedMarks();
-        archiveEnd = topicFloors.archiveEnd();
+        // Files know where a key is, so they are used even where the brokers have the log.
+        archiveEnd = options.key() != null && topicFloors.hasArchive() ? Long.MAX_VALUE : topicFloors.archiveEnd();
         floors = share.copyFloors();
         begin(check, Math.max(nextPosition, share.highest()));
     }
@@ -262,7 +263,7 @@ public final class Subscription implements ChunkSource.Listener {
                 wish.readScope(),
                 topicFloors.topics().isEmpty(),
                 ArchiveMessages.ALL_PARTITIONS,
-                passed.get());
+                passed.get(), options.key());
         Runnable onEnd = () -> {
             archived = null;
             archiveEnd = 0;
@@ -361,7 +362,7 @@ public final class Subscription implements ChunkSource.Listener {
     private void askBounds(Consumer<ReadBounds> then) {
         Consumer<ReadBounds> take = found -> {
             archiveEnd = found.archiveEnd();
-            then.accept(hidden != null ? found : new ReadBounds(archiveEnd, archiveEnd, found.end(), List.of()));
+            then.accept(hidden != null ? found : new ReadBounds(archiveEnd, archiveEnd, found.end(), List.of(), false));
         };
         ReadBounds.find(home, hidden == null ? List.of() : hidden.topics()).start(take, failure -> {
             if (!failure.isPassing()) {

@@ -51,6 +51,7 @@ public final class ArchiveMessages {
      * @param gapFree whether it wants the log itself, with what floors hide and compaction drops. That holds anyway with no topics
      * @param partition one of Kafka's, for which the answer has offsets, and dropped tombstones are no loss. Or {@link #ALL_PARTITIONS}
      * @param passed the marks of what the reader does not miss. Null stands for all that is gone now
+     * @param key the only one that is wanted, or null
      */
     @Sized
     public record Wanted(
@@ -58,7 +59,11 @@ public final class ArchiveMessages {
             long readScope,
             boolean gapFree,
             int partition,
-            @Nullable List<Offset> passed) {
+            @Nullable List<Offset> passed, byte @Nullable [] key) {
+        public Wanted(Filter filter, long readScope, boolean gapFree, int partition, @Nullable List<Offset> passed) {
+            this(filter, readScope, gapFree, partition, passed, null);
+        }
+
         public Wanted {
             gapFree |= filter.topics().isEmpty();
             if (partition != ALL_PARTITIONS && (partition < 0 || filter.topics().size() != 1)) {
@@ -67,7 +72,7 @@ public final class ArchiveMessages {
         }
 
         public Wanted passing(List<Offset> marks) {
-            return new Wanted(filter, readScope, gapFree, partition, marks);
+            return new Wanted(filter, readScope, gapFree, partition, marks, key);
         }
 
         public boolean hasPartition(int first, int last) {

@@ -9,7 +9,7 @@ import io.netty.buffer.Unpooled;
 import io.weft.core.archive.file.ArchiveFile;
 import io.weft.core.archive.file.FileWriter;
 import io.weft.core.archive.file.Footer;
-import io.weft.core.archive.file.KeyFilters;
+import io.weft.core.archive.file.KeyPage;
 import io.weft.core.archive.file.Merge;
 import io.weft.core.archive.file.MergedRows;
 import io.weft.core.archive.file.PartDecoder;
@@ -58,6 +58,7 @@ class ArchiveFileTest {
     private final Map<String, List<Place>> counts = new TreeMap<>();
     private final Map<String, Long> offsets = new TreeMap<>();
     private final List<Kept> log = new ArrayList<>();
+    private int keys = 50;
 
     private record Kept(
             long position,
@@ -90,18 +91,17 @@ class ArchiveFileTest {
     }
 
     @Test
-    void keyFiltersKnowEveryKeyAndFewOthers() {
-        ArchiveFile file = write(5);
-        KeyFilters filters = await(file.read(await(file.footer()).topic("table").keys(), KeyFilters.class));
-        Predicate<String> passes = key -> IntStream.range(0, filters.filters().size())
-                .anyMatch(block ->
-                        filters.mayHave(block, new Records().crc(Unpooled.copiedBuffer(key, UTF_8), 0, key.length())));
-        assertThat(log)
-                .filteredOn(kept -> kept.topic.equals("table") && kept.key != null)
-                .isNotEmpty()
-                .allMatch(kept -> passes.test(kept.key));
-        assertThat(IntStream.range(0, 1000).mapToObj(i -> "other" + i).filter(passes))
-                .hasSizeLessThan(30);
+    void keyPagesKnowEveryKeyAndNoOther() {
+        keys = 1_000_000;
+        ArchiveFile file = write(800);
+        List<KeyPage> pages = await(file.footer()).topic("table").keys().stream().map(part -> await(file.read(part, KeyPage.class))).toList();
+        Predicate<String> isListed = key -> {
+            int crc = new Records().crc(Unpooled.copiedBuffer(key, UTF_8), 0, key.length());
+            return pages.get(KeyPage.numberFor(crc, pages.size())).blocksWith(crc).findAny().isPresent();
+        };
+        assertThat(pages).hasSizeGreaterThan(1);
+        assertThat(log).filteredOn(kept -> kept.topic.equals("table") && kept.key != null).allMatch(kept -> isListed.test(kept.key));
+        assertThat(IntStream.range(0, 1000).mapToObj(i -> "other" + i)).noneMatch(isListed);
     }
 
     @Test
@@ -185,7 +185,7 @@ class ArchiveFileTest {
     private void publish(BatchBuilder builder) {
         SplittableRandom random = world.random();
         String topic = NAMES.get(random.nextInt(21) / 10);
-        String key = random.nextInt(20) == 0 ? null : "key" + random.nextInt(50);
+        String key = random.nextInt(20) == 0 ? null : "key" + random.nextInt(keys);
         String value = random.nextInt(5) == 0 ? null : "v".repeat(random.nextInt(80)) + log.size();
         int routing = key == null ? random.nextInt(1000) : Routing.ofKey(key.getBytes(UTF_8));
         builder.add(

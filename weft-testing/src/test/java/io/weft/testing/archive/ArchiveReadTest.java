@@ -1,5 +1,6 @@
 package io.weft.testing.archive;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -189,6 +190,20 @@ class ArchiveReadTest {
         assertThat(log.world.objectStore().bytesRead() - before)
                 .isBetween(1L, log.world.objectStore().storedBytes() * 3 / 100);
         assertThatThrownBy(() -> log.read(limited.reader().topics("audit"))).hasStackTraceContaining("audit");
+    }
+
+    @Test
+    void oneKeyIsFoundWithoutAScanOfTheFiles() {
+        KeptLog log = start(1, true);
+        log.publish("audit", 102);
+        fillAndAwaitTrim(log);
+        fillAndAwaitTrim(log);
+        log.publish("audit", 102);
+        long before = log.world.objectStore().bytesRead();
+
+        assertThat(log.read(log.weft.reader().topics("audit").key("key-101".getBytes(UTF_8))))
+                .hasSize(2).isEqualTo(log.sent("audit").stream().filter(sent -> sent.key().equals("key-101")).toList());
+        assertThat(log.world.objectStore().bytesRead() - before).isBetween(1L, log.world.objectStore().storedBytes() / 50);
     }
 
     private static KeptLog start(long seed, boolean hasObjectStore) {

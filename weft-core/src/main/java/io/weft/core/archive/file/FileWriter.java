@@ -152,7 +152,7 @@ public final class FileWriter implements AutoCloseable {
         topics.forEach((name, topic) -> {
             TopicPage page = topic.page(to);
             after.put(name, page.after());
-            entries.add(new Footer.TopicEntry(name, parts.add(page), parts.add(new KeyFilters(topic.keyFilters))));
+            entries.add(new Footer.TopicEntry(name, parts.add(page), KeyPage.divide(topic.keyCrcs, topic.keyBlocks).stream().map(parts::add).toList()));
         });
         Part times = parts.add(new OrderTimes(timePositions.toLongArray(), timesMs.toLongArray()));
         Part footer = parts.add(new Footer(Footer.VERSION, sectionEnds.toLongArray(), blocks, entries, times));
@@ -289,7 +289,10 @@ public final class FileWriter implements AutoCloseable {
                 positions.getMax() + 1,
                 plain.writerIndex(),
                 parts.add(plain)));
-        topic.keyFilters.add(KeyFilters.of(keyCrcs));
+        keyCrcs.forEach((int keyCrc) -> {
+            topic.keyCrcs.add(keyCrc);
+            topic.keyBlocks.add(blocks.size() - 1);
+        });
         keyCrcs.clear();
         blockRows.clear();
         blockBytes = 0;

@@ -13,7 +13,8 @@ final class TopicWriter {
     final int number;
     final List<Partition> partitions = new ArrayList<>();
     final List<TopicPage.Run> runs = new ArrayList<>();
-    final List<long[]> keyFilters = new ArrayList<>();
+    final IntArrayList keyCrcs = new IntArrayList();
+    final IntArrayList keyBlocks = new IntArrayList();
     Topic topic;
     Numbering numbering = Numbering.DENSE;
 

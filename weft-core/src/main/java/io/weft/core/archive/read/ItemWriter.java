@@ -1,5 +1,8 @@
 package io.weft.core.archive.read;
 
+import java.util.Arrays;
+import io.weft.protocol.batch.Body;
+import org.jspecify.annotations.Nullable;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.weft.core.archive.file.MergedRows;
@@ -22,6 +25,7 @@ final class ItemWriter {
 
     private final ByteBufAllocator allocator;
     private final SelectionWriter selection = new SelectionWriter();
+    private final Body body = new Body();
     private final Records checksums = new Records();
 
     ItemWriter(ByteBufAllocator allocator) {
@@ -70,9 +74,13 @@ final class ItemWriter {
         return merged.position() - merged.rows().place(merged.row());
     }
 
-    private static boolean next(MergedRows merged, Wanted wanted, long end) {
+    private boolean hasKey(MergedRows merged, byte @Nullable [] key) {
+        return key == null || Arrays.equals(key, merged.rows().body(merged.row(), body).key());
+    }
+
+    private boolean next(MergedRows merged, Wanted wanted, long end) {
         while (merged.next() && merged.position() < end) {
-            if (wanted.filter().slots().has(Slots.ofRouting(merged.rows().routing(merged.row())))) {
+            if (hasKey(merged, wanted.key()) && wanted.filter().slots().has(Slots.ofRouting(merged.rows().routing(merged.row())))) {
                 return true;
             }
         }

@@ -1,5 +1,12 @@
 package io.weft.core.archive.read;
 
+import java.util.stream.Collectors;
+import io.weft.protocol.feed.Filter;
+import io.weft.core.archive.file.KeyPage;
+import io.weft.protocol.record.Records;
+import java.util.Set;
+import io.weft.core.host.Steps;
+import io.netty.buffer.Unpooled;
 import io.weft.core.archive.file.ArchiveFile;
 import io.weft.core.archive.file.Footer;
 import io.weft.core.archive.file.OrderTimes;
@@ -42,7 +49,7 @@ final class PageCache {
                 file,
                 file.info().footer(),
                 Footer.class,
-                footer -> footer.blocks().size() + 2 * footer.topics().size());
+                footer -> footer.blocks().size() + footer.topics().stream().mapToInt(topic -> 2 + topic.keys().size() / 3).sum());
     }
 
     CompletableFuture<TopicPage> page(ArchiveFile file, Footer.TopicEntry topic) {
@@ -51,6 +58,17 @@ final class PageCache {
                 topic.page(),
                 TopicPage.class,
                 page -> page.runs().size() + page.after().size());
+    }
+
+    /** The blocks of some topics that may have a key. */
+    CompletableFuture<Set<Footer.Block>> blocksWith(ArchiveFile file, Footer footer, Filter topics, byte[] key) {
+        int keyCrc = new Records().crc(Unpooled.wrappedBuffer(key), 0, key.length);
+        return Steps.all(footer.topics().stream()
+                        .filter(topic -> topics.wants(topic.name()))
+                        .map(topic -> topic.keys().get(KeyPage.numberFor(keyCrc, topic.keys().size())))
+                        .map(part -> get(file, part, KeyPage.class, page -> 2 * Integer.BYTES * page.blocks().length / ITEM_BYTES))
+                        .toList())
+                .thenApply(pages -> pages.stream().flatMapToInt(page -> page.blocksWith(keyCrc)).mapToObj(footer.blocks()::get).collect(Collectors.toSet()));
     }
 
     CompletableFuture<OrderTimes> times(ArchiveFile file) {

@@ -1,5 +1,6 @@
 package io.weft.core.archive.read;
 
+import java.util.function.Predicate;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -39,7 +40,10 @@ final class RangeRead {
     private final long from;
     private final long aheadBytes;
     private List<Offset> passed = List.of();
+    private boolean isLocal;
     private @Nullable Gone gone;
+
+    private record Opened(Footer footer, Predicate<Footer.Block> mayHaveKey) {}
 
     RangeRead(Sources sources, ItemWriter items, ReadArchive request, Principal reader, long aheadBytes) {
         this.reader = reader;
@@ -52,6 +56,11 @@ final class RangeRead {
     }
 
     CompletableFuture<Archived> run() {
+        // The brokers may still have what the files cannot give.
+        return list().exceptionallyCompose(thrown -> isLocal ? completedFuture(nothingUpTo(from)) : failedFuture(thrown));
+    }
+
+    private CompletableFuture<Archived> list() {
         List<String> topics = wanted.filter().topics();
         return wanted.gapFree()
                 ? readLog()
@@ -62,7 +71,7 @@ final class RangeRead {
     }
 
     private int mostFiles() {
-        return (int) Math.min(MOST_FILES, 1 + (request.maxBytes() + aheadBytes) / FILE_BYTES);
+        return wanted.key() != null ? MOST_FILES : (int) Math.min(MOST_FILES, 1 + (request.maxBytes() + aheadBytes) / FILE_BYTES);
     }
 
     private CompletableFuture<Archived> readLog() {
@@ -103,6 +112,7 @@ final class RangeRead {
     }
 
     private CompletableFuture<Archived> read(Listing listing) {
+        isLocal = from >= listing.localStart();
         long end = Math.max(from, Math.min(listing.end(), request.to()));
         List<ArchiveFile> files = listing.files().stream()
                 .filter(file -> file.info().from() < end)
@@ -110,11 +120,10 @@ final class RangeRead {
         if (files.isEmpty() || end == from) {
             return completedFuture(nothingUpTo(end));
         }
-        List<CompletableFuture<Footer>> footers =
-                files.stream().map(sources.pages()::footer).toList();
+        List<CompletableFuture<Opened>> footers = files.stream().map(this::open).toList();
         long first = Math.max(from, files.get(0).info().from());
         int needed =
-                (int) files.stream().filter(file -> file.info().from() <= first).count();
+                (int) files.stream().filter(file -> file.info().from() <= first || wanted.key() != null).count();
         return Steps.all(footers.subList(0, needed)).thenCompose(arrived -> {
             List<Section> sections = new ArrayList<>();
             int known = 0;
@@ -134,16 +143,24 @@ final class RangeRead {
         });
     }
 
+    private CompletableFuture<Opened> open(ArchiveFile file) {
+        byte[] key = wanted.key();
+        return sources.pages().footer(file).thenCompose(footer -> key == null
+                ? completedFuture(new Opened(footer, block -> true))
+                : sources.pages().blocksWith(file, footer, wanted.filter(), key).thenApply(blocks -> new Opened(footer, blocks::contains)));
+    }
+
     private static boolean hasArrived(CompletableFuture<?> footer) {
         return footer.isDone() && !footer.isCompletedExceptionally();
     }
 
-    private List<Section> sectionsOf(ArchiveFile file, Footer footer, long end) {
+    private List<Section> sectionsOf(ArchiveFile file, Opened opened, long end) {
+        Footer footer = opened.footer;
         return Section.of(
                         file,
                         footer,
                         block -> block.end() > from
-                                && block.first() < end
+                                && block.first() < end && opened.mayHaveKey.test(block)
                                 && wanted.hasPartition(block.firstPartition(), block.lastPartition())
                                 && wanted.filter().wants(footer.topicOf(block))
                                 && reader.may(Principal.Right.READ, footer.topicOf(block)))
