@@ -11,6 +11,7 @@ import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.record.Records;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +26,7 @@ final class Cursor implements MessageView {
     private @Nullable Chunk chunk;
     private @Nullable Body body;
     private Filter filter = Filter.ALL;
-    private @Nullable ByteBuffer onlyKey;
+    private byte @Nullable [] onlyKey;
     private int nextBatch;
     private int bufferNumber;
     private long batchPosition;
@@ -43,11 +44,9 @@ final class Cursor implements MessageView {
         this.share = share;
     }
 
-    
-
     /** Chunks may hold messages that a reader does not want. A null key stands for all. */
     void use(Filter wanted, byte @Nullable [] key) {
-        onlyKey = key == null ? null : ByteBuffer.wrap(key);
+        onlyKey = key;
         filter = wanted;
     }
 
@@ -81,7 +80,11 @@ final class Cursor implements MessageView {
                 long at = batchPosition + batch.place(message);
                 if (at >= current.endPosition()) {
                     reset(current.endPosition());
-                } else if (at >= position && filter.slots().has(Slots.ofRouting(routing())) && filter.wants(topic()) && (onlyKey == null || (isReadable() && onlyKey.equals(key())))) {
+                } else if (at >= position
+                        && filter.slots().has(Slots.ofRouting(routing()))
+                        && filter.wants(topic())
+                        && (onlyKey == null
+                                || Arrays.equals(onlyKey, batch.body(message).key()))) {
                     position = at;
                     return true;
                 } else {

@@ -475,8 +475,6 @@ public final class Reader implements AutoCloseable {
         return commits;
     }
 
-    
-
     private void checkIdle() {
         checkOpen();
         checkNotPolling();

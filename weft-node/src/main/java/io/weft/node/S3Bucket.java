@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufInputStream;
+import io.netty.buffer.CompositeByteBuf;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.weft.core.host.FileStore;
 import io.weft.core.host.Steps;
@@ -40,6 +41,10 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
  */
 final class S3Bucket implements AutoCloseable {
     private static final int THREADS = 64;
+
+    /** Buffers of this size are pooled, where one for a whole section would be fresh memory each time. */
+    private static final int PIECE_BYTES = 256 << 10;
+
     private static final int BEYOND_THE_END = 416;
     private static final Duration SILENCE = Duration.ofSeconds(10);
 
@@ -113,21 +118,22 @@ final class S3Bucket implements AutoCloseable {
 
         @Override
         public CompletableFuture<ByteBuf> get(String name, long offset, int length) {
-            ByteBuf bytes = loop.allocator().directBuffer(length, length);
+            CompositeByteBuf bytes = loop.allocator().compositeDirectBuffer(Integer.MAX_VALUE);
             String range = "bytes=" + offset + "-" + (offset + length - 1);
-            return run(s3 -> fill(bytes, s3, name, range)).whenComplete((filled, thrown) -> {
-                if (thrown != null) {
-                    bytes.release();
-                }
-            });
+            return run(s3 -> fill(bytes, s3, name, range, new byte[Math.min(length, PIECE_BYTES)]))
+                    .whenComplete((filled, thrown) -> {
+                        if (thrown != null) {
+                            bytes.release();
+                        }
+                    });
         }
 
-        private ByteBuf fill(ByteBuf bytes, S3Client s3, String name, String range) throws IOException {
+        private ByteBuf fill(CompositeByteBuf bytes, S3Client s3, String name, String range, byte[] step)
+                throws IOException {
             try (ResponseInputStream<GetObjectResponse> in =
                     s3.getObject(get -> get.bucket(bucket).key(keyPrefix + name).range(range))) {
-                byte[] step = new byte[Math.min(bytes.capacity(), 128 << 10)];
-                for (int read = in.read(step); read > 0; read = in.read(step)) {
-                    bytes.writeBytes(step, 0, read);
+                for (int read; (read = in.readNBytes(step, 0, step.length)) > 0; ) {
+                    bytes.addComponent(true, loop.allocator().directBuffer(read).writeBytes(step, 0, read));
                 }
             } catch (S3Exception e) {
                 if (e.statusCode() != BEYOND_THE_END) {

@@ -1,6 +1,7 @@
 package io.weft.cli.pipe;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.weft.cli.common.ServerOptions;
 import io.weft.cli.common.StandardOutput;
 import io.weft.cli.common.UsageException;

@@ -31,6 +31,7 @@ public final class ArchiveSource implements ChunkSource {
     private final Runnable onEnd;
 
     private Consumer<List<Offset>> onPassed = marks -> {};
+    private Runnable unchecked = () -> {};
     private Wanted wanted;
     private long position;
     private long takenBytes;
@@ -100,6 +101,7 @@ public final class ArchiveSource implements ChunkSource {
     }
 
     private void take(Archived answer) {
+        checkLast();
         if (closed) {
             return;
         }
@@ -112,29 +114,48 @@ public final class ArchiveSource implements ChunkSource {
             onEnd.run();
             return;
         }
-        Chunk chunk;
-        try {
-            chunk = decode(position, answer);
-        } catch (MalformedException e) {
-            fail(new Failure(
-                    Failure.Code.UNAVAILABLE, "the archive's answer was damaged on its way: " + e.getMessage()));
-            return;
-        }
-        int bytes = Chunks.cost(position, answer.end(), answer.bytes().readableBytes());
+        long from = position;
+        int bytes = Chunks.cost(from, answer.end(), answer.bytes().readableBytes());
         heldBytes += bytes;
         takenBytes += bytes;
-        chunk.afterRelease(() -> home.loop().execute(() -> {
-            heldBytes -= bytes;
-            readOn();
-        }));
         position = answer.end();
         trouble = "";
         asking = false;
         readOn();
-        listener.onChunk(chunk);
+        // The next request leaves first, so the server works while this answer is checked.
+        answer.bytes().retain();
+        unchecked = () -> deliver(from, answer, bytes);
+        home.loop().schedule(1, this::checkLast);
+    }
+
+    private void checkLast() {
+        Runnable check = unchecked;
+        unchecked = () -> {};
+        check.run();
+    }
+
+    private void deliver(long from, Archived answer, int bytes) {
+        try {
+            if (!closed) {
+                Chunk chunk = decode(from, answer);
+                chunk.afterRelease(() -> home.loop().execute(() -> {
+                    heldBytes -= bytes;
+                    readOn();
+                }));
+                listener.onChunk(chunk);
+            }
+        } catch (MalformedException e) {
+            fail(new Failure(
+                    Failure.Code.INVALID,
+                    "the archive's messages from position " + from + " arrived damaged (" + e.getMessage()
+                            + "): seek there to read them again"));
+        } finally {
+            answer.bytes().release();
+        }
     }
 
     private void fail(Failure failure) {
+        checkLast();
         trouble = failure.message();
         if (failure.isPassing()) {
             home.loop().schedule(TICK_NS, this::ask);

@@ -25,7 +25,8 @@ public record ReadBounds(long start, long archiveEnd, long end, List<Offset> gon
                             Math.min(kept.start(), log.end()),
                             Math.max(log.start(), kept.compactedEnd()),
                             log.end(),
-                            kept.gone(), log.hasArchive()));
+                            kept.gone(),
+                            log.hasArchive()));
                     if (log.hasArchive() && !topics.isEmpty()) {
                         home.archive()
                                 .call(new AskKept(topics), topics.get(0).hashCode())

@@ -1,9 +1,9 @@
 package io.weft.client.read;
 
-import org.jspecify.annotations.Nullable;
 import io.weft.protocol.feed.Partitions;
 import io.weft.protocol.feed.Slots;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A reader's settings, as {@link io.weft.client.ReaderBuilder} describes them.
@@ -20,4 +20,5 @@ public record ReadOptions(
         int sessionTimeoutMs,
         RelayUse relays,
         int bufferBytes,
-        long stallTimeoutNs, byte @Nullable [] key) {}
+        long stallTimeoutNs,
+        byte @Nullable [] key) {}

@@ -259,11 +259,12 @@ public final class Subscription implements ChunkSource.Listener {
 
     private void readArchive(Floors topicFloors) {
         ArchiveMessages.Wanted wanted = new ArchiveMessages.Wanted(
-                wish.filter(),
-                wish.readScope(),
-                topicFloors.topics().isEmpty(),
-                ArchiveMessages.ALL_PARTITIONS,
-                passed.get(), options.key());
+                        wish.filter(),
+                        wish.readScope(),
+                        topicFloors.topics().isEmpty(),
+                        ArchiveMessages.ALL_PARTITIONS,
+                        passed.get())
+                .withKey(options.key());
         Runnable onEnd = () -> {
             archived = null;
             archiveEnd = 0;

@@ -203,7 +203,8 @@ final class Subscriptions {
                     0,
                     RelayUse.NEVER,
                     bufferBytes,
-                    STALL_NS, null);
+                    STALL_NS,
+                    null);
             subscription = new Subscription(home, options, filter, Principal.UNKNOWN_SCOPE, from, to, inbox);
             subscription.open(false);
             hasRead = true;

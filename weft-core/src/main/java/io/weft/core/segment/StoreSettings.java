@@ -66,7 +66,9 @@ public final class StoreSettings {
             REPAIR_RATE,
             SCRUB_RATE,
             PUSH_READERS,
-            ACCEPT_LOSS, ARCHIVE_URL, ARCHIVE_ENDPOINT);
+            ACCEPT_LOSS,
+            ARCHIVE_URL,
+            ARCHIVE_ENDPOINT);
 
     private static final Pattern ONE_BROKERS_LIMIT = Pattern.compile("retention\\.bytes\\.([1-9]\\d{0,4})");
 

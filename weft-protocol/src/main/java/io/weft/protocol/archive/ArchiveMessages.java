@@ -15,7 +15,7 @@ public final class ArchiveMessages {
     public static final int ALL_PARTITIONS = -1;
 
     /** The most bytes that an answer is filled to. Its last message may take it beyond. */
-    public static final int MAX_READ_BYTES = 4 << 20;
+    public static final int MAX_READ_BYTES = 2 << 20;
 
     private ArchiveMessages() {}
 
@@ -59,7 +59,8 @@ public final class ArchiveMessages {
             long readScope,
             boolean gapFree,
             int partition,
-            @Nullable List<Offset> passed, byte @Nullable [] key) {
+            @Nullable List<Offset> passed,
+            byte @Nullable [] key) {
         public Wanted(Filter filter, long readScope, boolean gapFree, int partition, @Nullable List<Offset> passed) {
             this(filter, readScope, gapFree, partition, passed, null);
         }
@@ -69,6 +70,10 @@ public final class ArchiveMessages {
             if (partition != ALL_PARTITIONS && (partition < 0 || filter.topics().size() != 1)) {
                 throw new IllegalArgumentException("a partition is 0 or more, and of one topic");
             }
+        }
+
+        public Wanted withKey(byte @Nullable [] only) {
+            return new Wanted(filter, readScope, gapFree, partition, passed, only);
         }
 
         public Wanted passing(List<Offset> marks) {

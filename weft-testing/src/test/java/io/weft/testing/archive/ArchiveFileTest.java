@@ -94,13 +94,20 @@ class ArchiveFileTest {
     void keyPagesKnowEveryKeyAndNoOther() {
         keys = 1_000_000;
         ArchiveFile file = write(800);
-        List<KeyPage> pages = await(file.footer()).topic("table").keys().stream().map(part -> await(file.read(part, KeyPage.class))).toList();
+        List<KeyPage> pages = await(file.footer()).topic("table").keys().stream()
+                .map(part -> await(file.read(part, KeyPage.class)))
+                .toList();
         Predicate<String> isListed = key -> {
             int crc = new Records().crc(Unpooled.copiedBuffer(key, UTF_8), 0, key.length());
-            return pages.get(KeyPage.numberFor(crc, pages.size())).blocksWith(crc).findAny().isPresent();
+            return pages.get(KeyPage.numberFor(crc, pages.size()))
+                    .blocksWith(crc)
+                    .findAny()
+                    .isPresent();
         };
         assertThat(pages).hasSizeGreaterThan(1);
-        assertThat(log).filteredOn(kept -> kept.topic.equals("table") && kept.key != null).allMatch(kept -> isListed.test(kept.key));
+        assertThat(log)
+                .filteredOn(kept -> kept.topic.equals("table") && kept.key != null)
+                .allMatch(kept -> isListed.test(kept.key));
         assertThat(IntStream.range(0, 1000).mapToObj(i -> "other" + i)).noneMatch(isListed);
     }
 

@@ -202,8 +202,12 @@ class ArchiveReadTest {
         long before = log.world.objectStore().bytesRead();
 
         assertThat(log.read(log.weft.reader().topics("audit").key("key-101".getBytes(UTF_8))))
-                .hasSize(2).isEqualTo(log.sent("audit").stream().filter(sent -> sent.key().equals("key-101")).toList());
-        assertThat(log.world.objectStore().bytesRead() - before).isBetween(1L, log.world.objectStore().storedBytes() / 50);
+                .hasSize(2)
+                .isEqualTo(log.sent("audit").stream()
+                        .filter(sent -> sent.key().equals("key-101"))
+                        .toList());
+        assertThat(log.world.objectStore().bytesRead() - before)
+                .isBetween(1L, log.world.objectStore().storedBytes() / 50);
     }
 
     private static KeptLog start(long seed, boolean hasObjectStore) {

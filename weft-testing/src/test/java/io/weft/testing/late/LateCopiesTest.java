@@ -64,6 +64,7 @@ class LateCopiesTest {
     private static final Set<String> READS = Set.of(
             "AskBounds",
             "AskIndexers",
+            "AskKept",
             "AskLags",
             "AskPin",
             "AskPlaces",
@@ -89,6 +90,8 @@ class LateCopiesTest {
             "PlanSelectedRead",
             "ReadFence",
             "ReadSnapshot",
+            "ReadArchive",
+            "SeekArchive",
             "SeekTime",
             "Status");
 

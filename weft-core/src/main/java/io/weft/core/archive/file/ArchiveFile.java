@@ -38,7 +38,8 @@ public record ArchiveFile(String name, FileInfo info, Source source) {
     public CompletableFuture<Done> check() {
         PartDecoder decoder = new PartDecoder();
         return footer().thenCompose(footer -> {
-            Stream<Part> pages = footer.topics().stream().flatMap(topic -> Stream.concat(Stream.of(topic.page()), topic.keys().stream()));
+            Stream<Part> pages = footer.topics().stream()
+                    .flatMap(topic -> Stream.concat(Stream.of(topic.page()), topic.keys().stream()));
             CompletableFuture<Done> checked =
                     check(Stream.concat(pages, Stream.of(footer.times())).toList(), decoder);
             for (List<Footer.Block> section : footer.sections()) {

@@ -152,7 +152,12 @@ public final class FileWriter implements AutoCloseable {
         topics.forEach((name, topic) -> {
             TopicPage page = topic.page(to);
             after.put(name, page.after());
-            entries.add(new Footer.TopicEntry(name, parts.add(page), KeyPage.divide(topic.keyCrcs, topic.keyBlocks).stream().map(parts::add).toList()));
+            entries.add(new Footer.TopicEntry(
+                    name,
+                    parts.add(page),
+                    KeyPage.divide(topic.keyCrcs, topic.keyBlocks).stream()
+                            .map(parts::add)
+                            .toList()));
         });
         Part times = parts.add(new OrderTimes(timePositions.toLongArray(), timesMs.toLongArray()));
         Part footer = parts.add(new Footer(Footer.VERSION, sectionEnds.toLongArray(), blocks, entries, times));

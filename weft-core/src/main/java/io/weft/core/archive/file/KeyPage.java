@@ -1,10 +1,11 @@
 package io.weft.core.archive.file;
 
-import java.util.stream.IntStream;
-import java.util.List;
 import io.weft.protocol.wire.Sized;
-import java.util.stream.Stream;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
 /**
  * Says which blocks may have a key. A topic's keys are divided among small pages by their CRC-32C, so a search reads one page of each file.
  *
@@ -20,15 +21,23 @@ public record KeyPage(int[] keyCrcs, int[] blocks) {
     }
 
     public IntStream blocksWith(int keyCrc) {
-        return IntStream.range(0, blocks.length).filter(i -> keyCrcs[i] == keyCrc).map(i -> blocks[i]);
+        return IntStream.range(0, blocks.length)
+                .filter(i -> keyCrcs[i] == keyCrc)
+                .map(i -> blocks[i]);
     }
 
     /** There is at least one. */
     static List<KeyPage> divide(IntArrayList keyCrcs, IntArrayList blocks) {
-        List<IntArrayList> pages = Stream.generate(IntArrayList::new).limit(1L + keyCrcs.size() / USUAL_KEYS).toList();
+        List<IntArrayList> pages = Stream.generate(IntArrayList::new)
+                .limit(1L + keyCrcs.size() / USUAL_KEYS)
+                .toList();
         for (int i = 0; i < keyCrcs.size(); i++) {
             pages.get(numberFor(keyCrcs.getInt(i), pages.size())).add(i);
         }
-        return pages.stream().map(page -> new KeyPage(page.intStream().map(keyCrcs::getInt).toArray(), page.intStream().map(blocks::getInt).toArray())).toList();
+        return pages.stream()
+                .map(page -> new KeyPage(
+                        page.intStream().map(keyCrcs::getInt).toArray(),
+                        page.intStream().map(blocks::getInt).toArray()))
+                .toList();
     }
 }

@@ -1,8 +1,5 @@
 package io.weft.core.archive.read;
 
-import java.util.Arrays;
-import io.weft.protocol.batch.Body;
-import org.jspecify.annotations.Nullable;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.weft.core.archive.file.MergedRows;
@@ -11,13 +8,16 @@ import io.weft.protocol.archive.ArchiveMessages;
 import io.weft.protocol.archive.ArchiveMessages.Archived;
 import io.weft.protocol.archive.ArchiveMessages.ReadArchive;
 import io.weft.protocol.archive.ArchiveMessages.Wanted;
+import io.weft.protocol.batch.Body;
 import io.weft.protocol.batch.SelectionWriter;
 import io.weft.protocol.feed.Chunks;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages.Offset;
 import io.weft.protocol.record.Records;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Merges blocks by position into the selections that readers know from feed servers, for one loop. */
 final class ItemWriter {
@@ -75,12 +75,14 @@ final class ItemWriter {
     }
 
     private boolean hasKey(MergedRows merged, byte @Nullable [] key) {
-        return key == null || Arrays.equals(key, merged.rows().body(merged.row(), body).key());
+        return key == null
+                || Arrays.equals(key, merged.rows().body(merged.row(), body).key());
     }
 
     private boolean next(MergedRows merged, Wanted wanted, long end) {
         while (merged.next() && merged.position() < end) {
-            if (hasKey(merged, wanted.key()) && wanted.filter().slots().has(Slots.ofRouting(merged.rows().routing(merged.row())))) {
+            if (hasKey(merged, wanted.key())
+                    && wanted.filter().slots().has(Slots.ofRouting(merged.rows().routing(merged.row())))) {
                 return true;
             }
         }

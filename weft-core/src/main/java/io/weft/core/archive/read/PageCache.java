@@ -1,23 +1,23 @@
 package io.weft.core.archive.read;
 
-import java.util.stream.Collectors;
-import io.weft.protocol.feed.Filter;
-import io.weft.core.archive.file.KeyPage;
-import io.weft.protocol.record.Records;
-import java.util.Set;
-import io.weft.core.host.Steps;
 import io.netty.buffer.Unpooled;
 import io.weft.core.archive.file.ArchiveFile;
 import io.weft.core.archive.file.Footer;
+import io.weft.core.archive.file.KeyPage;
 import io.weft.core.archive.file.OrderTimes;
 import io.weft.core.archive.file.Part;
 import io.weft.core.archive.file.TopicPage;
+import io.weft.core.host.Steps;
+import io.weft.protocol.feed.Filter;
 import io.weft.protocol.memory.MemoryShare;
+import io.weft.protocol.record.Records;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 
 /** The footers and other pages of files that were read last, on the heap, for one loop. */
 final class PageCache {
@@ -49,7 +49,10 @@ final class PageCache {
                 file,
                 file.info().footer(),
                 Footer.class,
-                footer -> footer.blocks().size() + footer.topics().stream().mapToInt(topic -> 2 + topic.keys().size() / 3).sum());
+                footer -> footer.blocks().size()
+                        + footer.topics().stream()
+                                .mapToInt(topic -> 2 + topic.keys().size() / 3)
+                                .sum());
     }
 
     CompletableFuture<TopicPage> page(ArchiveFile file, Footer.TopicEntry topic) {
@@ -65,10 +68,18 @@ final class PageCache {
         int keyCrc = new Records().crc(Unpooled.wrappedBuffer(key), 0, key.length);
         return Steps.all(footer.topics().stream()
                         .filter(topic -> topics.wants(topic.name()))
-                        .map(topic -> topic.keys().get(KeyPage.numberFor(keyCrc, topic.keys().size())))
-                        .map(part -> get(file, part, KeyPage.class, page -> 2 * Integer.BYTES * page.blocks().length / ITEM_BYTES))
+                        .map(topic -> topic.keys()
+                                .get(KeyPage.numberFor(keyCrc, topic.keys().size())))
+                        .map(part -> get(
+                                file,
+                                part,
+                                KeyPage.class,
+                                page -> 2 * Integer.BYTES * page.blocks().length / ITEM_BYTES))
                         .toList())
-                .thenApply(pages -> pages.stream().flatMapToInt(page -> page.blocksWith(keyCrc)).mapToObj(footer.blocks()::get).collect(Collectors.toSet()));
+                .thenApply(pages -> pages.stream()
+                        .flatMapToInt(page -> page.blocksWith(keyCrc))
+                        .mapToObj(footer.blocks()::get)
+                        .collect(Collectors.toSet()));
     }
 
     CompletableFuture<OrderTimes> times(ArchiveFile file) {

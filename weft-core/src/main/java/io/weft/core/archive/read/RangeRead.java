@@ -1,6 +1,5 @@
 package io.weft.core.archive.read;
 
-import java.util.function.Predicate;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -20,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +57,8 @@ final class RangeRead {
 
     CompletableFuture<Archived> run() {
         // The brokers may still have what the files cannot give.
-        return list().exceptionallyCompose(thrown -> isLocal ? completedFuture(nothingUpTo(from)) : failedFuture(thrown));
+        return list().exceptionallyCompose(
+                        thrown -> isLocal ? completedFuture(nothingUpTo(from)) : failedFuture(thrown));
     }
 
     private CompletableFuture<Archived> list() {
@@ -71,7 +72,9 @@ final class RangeRead {
     }
 
     private int mostFiles() {
-        return wanted.key() != null ? MOST_FILES : (int) Math.min(MOST_FILES, 1 + (request.maxBytes() + aheadBytes) / FILE_BYTES);
+        return wanted.key() != null
+                ? MOST_FILES
+                : (int) Math.min(MOST_FILES, 1 + (request.maxBytes() + aheadBytes) / FILE_BYTES);
     }
 
     private CompletableFuture<Archived> readLog() {
@@ -122,8 +125,9 @@ final class RangeRead {
         }
         List<CompletableFuture<Opened>> footers = files.stream().map(this::open).toList();
         long first = Math.max(from, files.get(0).info().from());
-        int needed =
-                (int) files.stream().filter(file -> file.info().from() <= first || wanted.key() != null).count();
+        int needed = (int) files.stream()
+                .filter(file -> file.info().from() <= first || wanted.key() != null)
+                .count();
         return Steps.all(footers.subList(0, needed)).thenCompose(arrived -> {
             List<Section> sections = new ArrayList<>();
             int known = 0;
@@ -145,9 +149,13 @@ final class RangeRead {
 
     private CompletableFuture<Opened> open(ArchiveFile file) {
         byte[] key = wanted.key();
-        return sources.pages().footer(file).thenCompose(footer -> key == null
-                ? completedFuture(new Opened(footer, block -> true))
-                : sources.pages().blocksWith(file, footer, wanted.filter(), key).thenApply(blocks -> new Opened(footer, blocks::contains)));
+        return sources.pages()
+                .footer(file)
+                .thenCompose(footer -> key == null
+                        ? completedFuture(new Opened(footer, block -> true))
+                        : sources.pages()
+                                .blocksWith(file, footer, wanted.filter(), key)
+                                .thenApply(blocks -> new Opened(footer, blocks::contains)));
     }
 
     private static boolean hasArrived(CompletableFuture<?> footer) {
@@ -160,7 +168,8 @@ final class RangeRead {
                         file,
                         footer,
                         block -> block.end() > from
-                                && block.first() < end && opened.mayHaveKey.test(block)
+                                && block.first() < end
+                                && opened.mayHaveKey.test(block)
                                 && wanted.hasPartition(block.firstPartition(), block.lastPartition())
                                 && wanted.filter().wants(footer.topicOf(block))
                                 && reader.may(Principal.Right.READ, footer.topicOf(block)))
