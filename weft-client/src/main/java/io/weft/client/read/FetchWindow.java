@@ -32,7 +32,13 @@ final class FetchWindow {
     /** Neighbours are joined up to this size, which the pool of buffers still serves. */
     private static final int MAX_RANGE_BYTES = 2 << 20;
 
-    private final ByteBuf entries;
+    /**
+ * The same while replicas hold its fetches back. An answer leaves in one burst, and a broker's copies wait behind it on the link.
+ * More requests then cost the reader nothing.
+ */
+private static final int PACED_RANGE_BYTES = MAX_RANGE_BYTES / 8;
+
+private final ByteBuf entries;
     private final int bytes;
     private final long firstEntryPosition;
     private final long from;
@@ -43,6 +49,7 @@ final class FetchWindow {
     private long[] order = {};
     private int fetchedBytes;
     private int gapBytesLeft;
+private int rangeBytes;
     private int unplaced;
     private boolean over;
 
@@ -82,7 +89,8 @@ final class FetchWindow {
         positions = dropHoles();
         order = sortedByPlace();
         unplaced = order.length;
-        gapBytesLeft = 2 * bytes + MAX_GAP_BYTES;
+rangeBytes = context.fetcher().waitsLong() ? PACED_RANGE_BYTES : MAX_RANGE_BYTES;
+gapBytesLeft = 2 * bytes + MAX_GAP_BYTES;
         new Filling(context, filter, ahead, onProgress, onChunk, onFailure).fill(0, order.length, true);
     }
 
@@ -104,7 +112,7 @@ final class FetchWindow {
         int next = first + 1;
         for (; isIn(next, end, segment(first)); next++) {
             int gap = offset(next) - end(next - 1);
-            if (gap > Math.min(MAX_GAP_BYTES, gapBytesLeft) || end(next) - offset(first) > MAX_RANGE_BYTES) {
+            if (gap > Math.min(MAX_GAP_BYTES, gapBytesLeft) || end(next) - offset(first) > rangeBytes) {
                 break;
             }
             gapBytesLeft -= gap;
@@ -253,7 +261,7 @@ final class FetchWindow {
                     ranges[count++] = end(after - 1) - offset(next);
                     length += ranges[count - 1];
                     next = after;
-                } while (next < end && count < ranges.length && length + end(next) - offset(next) <= MAX_RANGE_BYTES);
+                } while (next < end && count < ranges.length && length + end(next) - offset(next) <= rangeBytes);
                 fetch(begun, next, Arrays.copyOf(ranges, count));
             }
         }

@@ -281,8 +281,9 @@ public final class BackgroundBudget {
                 long meanNs = sumNs / samples;
                 usualNs = usualNs == 0 ? meanNs : usualNs;
                 long errorNs = meanNs - usualNs;
-                boolean blameless = onInterval(
-                        errorNs > Math.max(usualNs / 4, 2 * deviationNs) + JITTER_NS,
+                // Noise excuses no more than half, which is what such work may add to an acknowledgement.
+long toleratedNs = Math.max(usualNs / 8, Math.min(usualNs / 2, 2 * deviationNs));
+boolean blameless = onInterval(errorNs > toleratedNs + JITTER_NS,
                         noise.explains(errorNs, nowNs),
                         bytes,
                         published,

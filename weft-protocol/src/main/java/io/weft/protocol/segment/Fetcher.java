@@ -135,7 +135,12 @@ public final class Fetcher {
         return this;
     }
 
-    /** Takes other replicas only while the near ones are far slower. */
+    /** Whether answers have lately taken as long as they do when replicas pace a reader. */
+public boolean waitsLong() {
+return usualWaitNs > LEAST_PATIENCE_NS / 2;
+}
+
+/** Takes other replicas only while the near ones are far slower. */
     public void prefer(Predicate<String> near) {
         isNear = near;
     }
