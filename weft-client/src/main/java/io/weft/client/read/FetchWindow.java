@@ -33,12 +33,12 @@ final class FetchWindow {
     private static final int MAX_RANGE_BYTES = 2 << 20;
 
     /**
- * The same while replicas hold its fetches back. An answer leaves in one burst, and a broker's copies wait behind it on the link.
- * More requests then cost the reader nothing.
- */
-private static final int PACED_RANGE_BYTES = MAX_RANGE_BYTES / 8;
+     * The same while replicas hold its fetches back. An answer leaves in one burst, and a broker's copies wait behind it on the link.
+     * More requests then cost the reader nothing.
+     */
+    private static final int PACED_RANGE_BYTES = MAX_RANGE_BYTES / 8;
 
-private final ByteBuf entries;
+    private final ByteBuf entries;
     private final int bytes;
     private final long firstEntryPosition;
     private final long from;
@@ -49,7 +49,7 @@ private final ByteBuf entries;
     private long[] order = {};
     private int fetchedBytes;
     private int gapBytesLeft;
-private int rangeBytes;
+    private int rangeBytes;
     private int unplaced;
     private boolean over;
 
@@ -89,8 +89,8 @@ private int rangeBytes;
         positions = dropHoles();
         order = sortedByPlace();
         unplaced = order.length;
-rangeBytes = context.fetcher().waitsLong() ? PACED_RANGE_BYTES : MAX_RANGE_BYTES;
-gapBytesLeft = 2 * bytes + MAX_GAP_BYTES;
+        rangeBytes = context.fetcher().waitsLong() ? PACED_RANGE_BYTES : MAX_RANGE_BYTES;
+        gapBytesLeft = 2 * bytes + MAX_GAP_BYTES;
         new Filling(context, filter, ahead, onProgress, onChunk, onFailure).fill(0, order.length, true);
     }
 

@@ -282,8 +282,9 @@ public final class BackgroundBudget {
                 usualNs = usualNs == 0 ? meanNs : usualNs;
                 long errorNs = meanNs - usualNs;
                 // Noise excuses no more than half, which is what such work may add to an acknowledgement.
-long toleratedNs = Math.max(usualNs / 8, Math.min(usualNs / 2, 2 * deviationNs));
-boolean blameless = onInterval(errorNs > toleratedNs + JITTER_NS,
+                long toleratedNs = Math.max(usualNs / 8, Math.min(usualNs / 2, 2 * deviationNs));
+                boolean blameless = onInterval(
+                        errorNs > toleratedNs + JITTER_NS,
                         noise.explains(errorNs, nowNs),
                         bytes,
                         published,

@@ -136,11 +136,11 @@ public final class Fetcher {
     }
 
     /** Whether answers have lately taken as long as they do when replicas pace a reader. */
-public boolean waitsLong() {
-return usualWaitNs > LEAST_PATIENCE_NS / 2;
-}
+    public boolean waitsLong() {
+        return usualWaitNs > LEAST_PATIENCE_NS / 2;
+    }
 
-/** Takes other replicas only while the near ones are far slower. */
+    /** Takes other replicas only while the near ones are far slower. */
     public void prefer(Predicate<String> near) {
         isNear = near;
     }
