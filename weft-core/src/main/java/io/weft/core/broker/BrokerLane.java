@@ -16,7 +16,6 @@ import io.weft.protocol.batch.BatchReader;
 import io.weft.protocol.batch.Batches;
 import io.weft.protocol.index.DigestWriter;
 import io.weft.protocol.index.Tags;
-import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Session;
 import io.weft.protocol.publish.BrokerOutcomes;
@@ -25,7 +24,6 @@ import io.weft.protocol.publish.Submissions;
 import io.weft.protocol.record.Records;
 import io.weft.protocol.wire.MalformedException;
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 
@@ -310,11 +308,9 @@ final class BrokerLane {
         // Most changes of the view are about segments, and leave the same map of members.
         if (members != cluster.view().members()) {
             members = cluster.view().members();
-            List<Member> brokers = members.values().stream()
+            brokersDigest = BrokerOutcomes.digest(members.values().stream()
                     .filter(member -> member.takes(Role.BROKER))
-                    .toList();
-            brokersDigest = BrokerOutcomes.digest(brokers.stream().mapToInt(Member::id));
-            consolidation.setOneMachine(Endpoint.areOnOneHost(brokers.stream().map(Member::address)));
+                    .mapToInt(Member::id));
         }
     }
 

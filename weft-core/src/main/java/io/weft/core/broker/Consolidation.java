@@ -9,10 +9,6 @@ import io.weft.protocol.publish.BrokerOutcomes;
  * <p>The weight starts near nothing, where the lane learns its delay with an even share of the load. It grows while most
  * batches are no later than that and the rate stays under a ceiling. Lateness lowers the ceiling, so a slow machine finds
  * its own. Delay that was there before, as from a disk that other nodes share, does not count.
- *
- * <p>Brokers that are all on one machine have no links or disks to spread a load over, and each further writer only
- * lengthens their common queue. There the ceiling is what the lane's thread can carry, whatever the delay. The lane
- * earns it by degrees, since its code may be cold. See journal 290.
  */
 final class Consolidation {
     /** At this rate a sync carries tens of KiB, and a larger one saves little more. */
@@ -20,21 +16,14 @@ final class Consolidation {
     /** What a batch costs besides its bytes. */
     private static final int BATCH_BYTES = 256;
 
-    /** The same two for a lane that only its thread limits. They leave that idle for a third of the time. */
-    private static final double THREAD_BYTES_PER_NS = 0.38;
-
-    private static final int THREAD_BATCH_BYTES = 1536;
-
     private static final long INTERVAL_NS = 100_000_000L;
     private static final long IDLE_NS = 20 * INTERVAL_NS;
     private static final long JITTER_NS = 1_000_000L;
     private static final double FIRST_WEIGHT = 1.0 / 256;
     private static final double WEIGHT_GROWTH = 1.25;
     private static final double CEILING_GROWTH = 1.01;
-    private static final double THREAD_CEILING_GROWTH = 1.04;
     private static final double CEILING_CUT = 0.7;
 
-    private boolean oneMachine;
     private double ceiling = MOST_BYTES_PER_NS;
     private double weight = FIRST_WEIGHT;
     /** The mean delay with an even share, or 0 while that is not known. */
@@ -51,12 +40,8 @@ final class Consolidation {
         this.startNs = nowNs;
     }
 
-    void setOneMachine(boolean allBrokersOnOne) {
-        oneMachine = allBrokersOnOne;
-    }
-
     void onBatch(int batchBytes) {
-        bytes += (oneMachine ? THREAD_BATCH_BYTES : BATCH_BYTES) + batchBytes;
+        bytes += BATCH_BYTES + batchBytes;
     }
 
     void onStored(long delayNs) {
@@ -68,8 +53,7 @@ final class Consolidation {
     /** Out of {@link BrokerOutcomes#FULL_WEIGHT}. A burst ends the interval early. */
     int weight(long nowNs) {
         long elapsedNs = nowNs - startNs;
-        if (elapsedNs >= (samples > 0 ? INTERVAL_NS : IDLE_NS)
-                || bytes > 2 * Math.max(ceiling, MOST_BYTES_PER_NS) * INTERVAL_NS) {
+        if (elapsedNs >= (samples > 0 ? INTERVAL_NS : IDLE_NS) || bytes > 2 * MOST_BYTES_PER_NS * INTERVAL_NS) {
             steer(Math.max(1, elapsedNs));
             startNs = nowNs;
             bytes = 0;
@@ -83,11 +67,7 @@ final class Consolidation {
     private void steer(long elapsedNs) {
         double rate = (bytes + 1.0) / elapsedNs;
         double intervals = (double) elapsedNs / INTERVAL_NS;
-        if (!oneMachine) {
-            steerCeilingByDelay(rate, intervals);
-        } else if (rate > ceiling / WEIGHT_GROWTH) {
-            ceiling = Math.min(THREAD_BYTES_PER_NS, ceiling * StrictMath.pow(THREAD_CEILING_GROWTH, intervals));
-        }
+        steerCeilingByDelay(rate, intervals);
         if (rate > ceiling) {
             // The part of its rate that is an even share stays, so the weight must fall by more than the excess.
             weight *= ceiling / rate * ceiling / rate;

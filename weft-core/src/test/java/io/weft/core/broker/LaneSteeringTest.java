@@ -74,21 +74,6 @@ class LaneSteeringTest {
         }
     }
 
-    /** The lane is the first of five, and all are late however the load is shared. */
-    @ParameterizedTest
-    @CsvSource({"300, 1.0, 1.0", "700, 0.38, 0.46", "2500, 0, 0"})
-    void onOneMachineTheWeightTakesWhatAThreadCanCarry(int clusterMbPerS, double least, double most) {
-        Consolidation consolidation = new Consolidation(0);
-        consolidation.setOneMachine(true);
-        for (int ms = 0; ms < 30_000; ms++) {
-            double weight = (double) consolidation.weight(ms * MS) / BrokerOutcomes.FULL_WEIGHT;
-            consolidation.onBatch((int) (clusterMbPerS * (weight + (1 - weight) / 5) * 1000));
-            consolidation.onStored((1 + ms / 1000) * MS);
-
-            assertThat(ms < 20_000 ? least : weight).isBetween(least, most);
-        }
-    }
-
     /** Keeps the limit full of batches of 4 units, and returns the last delay in milliseconds. */
     private double overload(int ms, DoubleUnaryOperator diskMsAtUnits, DoubleUnaryOperator linkMsAtUnits) {
         double delayMs = 0;
