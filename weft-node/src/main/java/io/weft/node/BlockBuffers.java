@@ -9,6 +9,7 @@ import java.util.List;
 /** Memory for direct I/O, which must start at a multiple of the block size. */
 final class BlockBuffers {
     private static final int PAGE_BYTES = 8192;
+    private static final int HUGE_PAGE_BYTES = 2 << 20;
 
     /** Chunks of 8 MiB lie mostly on huge pages, from which a disk takes a write as one piece. */
     private static final int CHUNK_ORDER = 10;
@@ -18,9 +19,15 @@ final class BlockBuffers {
 
     private BlockBuffers() {}
 
+    /** A buffer that is as large as a chunk lies on huge pages alone. */
     static ByteBuf allocate(int bytes) {
         int capacity = bytes + Disk.restOfBlock(bytes);
-        return POOL.directBuffer(capacity, capacity);
+        if (capacity < PAGE_BYTES << CHUNK_ORDER) {
+            return POOL.directBuffer(capacity, capacity);
+        }
+        ByteBuf around = POOL.directBuffer(capacity + HUGE_PAGE_BYTES);
+        int skipped = -around.nioBuffer(0, 1).alignmentOffset(0, HUGE_PAGE_BYTES) & (HUGE_PAGE_BYTES - 1);
+        return around.slice(skipped, capacity).clear();
     }
 
     /** The pieces as whole, aligned blocks, which the caller releases. */
