@@ -6,15 +6,13 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.core.host.Disk;
-import io.weft.protocol.net.netty.FileSource;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.channels.WritableByteChannel;
 import java.nio.file.Path;
 
 /** A file that is read and written through the page cache. */
-class CachedFile implements Disk.File, FileSource {
+class CachedFile implements Disk.File {
     private final FileChannel channel;
 
     CachedFile(FileChannel channel) {
@@ -24,11 +22,6 @@ class CachedFile implements Disk.File, FileSource {
     /** Creates the file if it is missing. */
     CachedFile(Path file) throws IOException {
         this(FileChannel.open(file, CREATE, READ, WRITE));
-    }
-
-    @Override
-    public FileChannel channel() {
-        return channel;
     }
 
     @Override
@@ -52,11 +45,6 @@ class CachedFile implements Disk.File, FileSource {
             done += read;
         }
         return done;
-    }
-
-    @Override
-    public long transferTo(long offset, long length, WritableByteChannel target) throws IOException {
-        return channel.transferTo(offset, length, target);
     }
 
     @Override

@@ -3,9 +3,11 @@ package io.weft.node;
 import static java.nio.file.StandardOpenOption.READ;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.client.Reader;
 import io.weft.core.host.BlockFile;
 import io.weft.core.host.Disk;
 import io.weft.node.ThreadedBlockFile.Route;
+import java.io.File;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -61,6 +63,11 @@ public final class FileDisk implements Disk {
     @Override
     public ByteBuf blockBuffer(int leastBytes) {
         return BlockBuffers.allocate(leastBytes);
+    }
+
+    @Override
+    public Reader openToRead(String name) throws IOException {
+        return translating(() -> new CachedFile(FileChannel.open(path.resolve(name), READ)));
     }
 
     @Override

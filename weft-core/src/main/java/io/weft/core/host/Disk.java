@@ -1,7 +1,6 @@
 package io.weft.core.host;
 
 import io.netty.buffer.ByteBuf;
-import io.weft.protocol.net.FileRange;
 import java.io.IOException;
 import java.util.List;
 
@@ -39,6 +38,9 @@ public interface Disk {
     /** An empty buffer of whole blocks for a {@link BlockFile}. The caller counts it against its share of memory, and releases it. */
     ByteBuf blockBuffer(int leastBytes);
 
+    /** Opens a file that exists, to read it through the page cache. */
+    Reader openToRead(String name) throws IOException;
+
     /**
      * Opens a file to read what the medium holds, and not what the page cache remembers of it.
      *
@@ -69,10 +71,7 @@ public interface Disk {
     }
 
     /** An open file. */
-    interface File extends FileRange.Source, Reader {
-        @Override
-        int read(long offset, ByteBuf into, int length) throws IOException;
-
+    interface File extends Reader {
         /** Writes all readable bytes, and leaves the buffer's indexes alone. */
         void write(long offset, ByteBuf bytes) throws IOException;
 

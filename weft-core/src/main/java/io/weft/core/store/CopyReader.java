@@ -94,7 +94,7 @@ final class CopyReader implements Disk.Reader {
             opened = null;
             synchronized (copy) {
                 String name = copy.fileName;
-                file = name == null ? null : fromMedium ? folder.openUncached(name) : folder.open(name);
+                file = name == null ? null : fromMedium ? folder.openUncached(name) : folder.openToRead(name);
             }
         }
         // A deleted copy has lost its spans, and its file has holes where they were.
@@ -186,11 +186,11 @@ final class CopyReader implements Disk.Reader {
         return index;
     }
 
-    /** The page cache would read ahead into other segments' bytes, and have to be emptied when the extent is used again. */
+    /** The page cache serves the next reader too, but would hold up the writes to an extent that is still being filled. */
     private Disk.Reader open(Extent extent) throws IOException {
         if (file == null || opened != extent) {
             close();
-            file = folder.openUncached(extent.name);
+            file = extent.hasFooter && !fromMedium ? folder.openToRead(extent.name) : folder.openUncached(extent.name);
             opened = extent;
         }
         return file;

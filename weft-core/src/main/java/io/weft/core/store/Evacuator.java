@@ -38,10 +38,10 @@ final class Evacuator {
     private static final int PASS_BYTES = 32 << 20;
 
     /**
-     * An extent that has lost some copies mostly loses the rest to the next trims. So it must stay as it is for this long, times
-     * the share of it that would have to be moved.
+     * An extent that has lost some copies mostly loses the rest to the next trims. So it must stay as it is for a tick for
+     * each so many bytes that would have to be moved.
      */
-    private static final long SETTLE_NS = 16 * LogHead.TICK_NS;
+    private static final int SETTLING_BYTES = 1 << 20;
 
     private static final long RETRY_NS = 2 * LogHead.TICK_NS;
 
@@ -109,7 +109,7 @@ final class Evacuator {
             Extent extent = usage.extent();
             long since = before.getOrDefault(usage, nowNs);
             sinceNs.put(usage, since);
-            double waitNs = RETRY_NS + (double) SETTLE_NS * usage.liveBytes() / extent.fileBytes;
+            long waitNs = RETRY_NS + usage.liveBytes() / SETTLING_BYTES * LogHead.TICK_NS;
             if ((!extent.hasFooter || space.isShort() || nowNs - since >= waitNs)
                     && !moves(extent).isEmpty()) {
                 due.add(extent);

@@ -31,7 +31,7 @@ final class ExtentPool {
     private static final int LEAST_EXTENT_BYTES = 128 << 10;
     private static final int MOST_EXTENT_BYTES = 128 << 20;
     private static final int LEAST_PASSING_BYTES = 2 * Disk.BLOCK_BYTES;
-    private static final int MOST_PASSING_BYTES = 4 << 20;
+    private static final int MOST_PASSING_BYTES = 3 << 20;
 
     /** So many are ready for light loads, which leave the large files alone. One of them is empty. */
     private static final int LEAST_SMALL_SPARES = 4;

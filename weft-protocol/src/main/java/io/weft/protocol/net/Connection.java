@@ -31,9 +31,6 @@ public interface Connection {
     /** Sends a frame whose body continues with {@code tail}, which is not copied. */
     void send(ByteBuf frame, ByteBuf tail);
 
-    /** Sends a frame whose body continues with a range of a file. {@code onDone} runs when the file is free again. */
-    void send(ByteBuf frame, FileRange tail, Runnable onDone);
-
     /** False while more than a few MiB wait to be sent. {@link Receiver#onWritable} follows. */
     boolean isWritable();
 
@@ -53,11 +50,6 @@ public interface Connection {
 
     /** Releases a reservation once all that has been sent so far has left. */
     default void releaseWhenSent(Reservation room) {}
-
-    /** Whether a file's range is copied to memory to be sent, and so needs a reservation. */
-    default boolean copiesFiles() {
-        return false;
-    }
 
     /**
      * Stops or resumes reading from the socket. Meanwhile a client is told to wait. Frames that were already read still arrive,

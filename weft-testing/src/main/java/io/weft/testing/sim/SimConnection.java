@@ -7,7 +7,6 @@ import io.weft.core.host.NodeSettings;
 import io.weft.protocol.memory.Reservation;
 import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.Endpoint;
-import io.weft.protocol.net.FileRange;
 import io.weft.protocol.net.FlowControl;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.History;
@@ -17,7 +16,6 @@ import io.weft.protocol.net.Receiver;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
 import io.weft.protocol.wire.Failure;
-import java.io.IOException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -160,21 +158,6 @@ final class SimConnection implements Connection {
         }
     }
 
-    @Override
-    public void send(ByteBuf frame, FileRange tail, Runnable onDone) {
-        ByteBuf bytes = Unpooled.buffer(tail.length());
-        try {
-            if (tail.source().read(tail.offset(), bytes, tail.length()) < tail.length()) {
-                throw new IOException("a range beyond the end of the file");
-            }
-            send(frame, bytes);
-        } catch (IOException e) {
-            frame.release();
-            reset();
-        }
-        whenSent(onDone);
-    }
-
     private void post(long extraNs, FrameType type, byte[] body, @Nullable Failure end) {
         if (!peer().closed) {
             peer().inbox.add(extraNs, type, body, end);
@@ -233,12 +216,6 @@ final class SimConnection implements Connection {
         } else {
             out.whenSent(() -> loop().execute(task));
         }
-    }
-
-    /** So that the sending of files takes its turns too. */
-    @Override
-    public boolean copiesFiles() {
-        return true;
     }
 
     @Override

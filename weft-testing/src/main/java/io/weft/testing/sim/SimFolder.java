@@ -10,7 +10,6 @@ import java.io.File;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
-import java.nio.channels.WritableByteChannel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -93,6 +92,12 @@ final class SimFolder implements Disk {
     public ByteBuf blockBuffer(int leastBytes) {
         int capacity = leastBytes + Disk.restOfBlock(leastBytes);
         return Unpooled.buffer(capacity, capacity);
+    }
+
+    @Override
+    public Reader openToRead(String name) throws IOException {
+        before(Operation.OPEN, name);
+        return new Handle(name, existing(name), true);
     }
 
     @Override
@@ -188,11 +193,6 @@ final class SimFolder implements Disk {
         public int read(long offset, ByteBuf into, int length) throws IOException {
             before(Operation.READ, name);
             return file().read(offset, into, length, cached);
-        }
-
-        @Override
-        public long transferTo(long offset, long length, WritableByteChannel target) {
-            throw new UnsupportedOperationException("simulated connections read the file instead");
         }
 
         @Override

@@ -4,10 +4,9 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.ChannelPromise;
 
-/** Measures what one socket has been given and has not sent. Netty counts only whole buffers, and file ranges as memory. */
+/** Measures what one socket has been given and has not sent. Netty counts only whole buffers. */
 public final class Backlog {
     private final Channel channel;
-    private long fileBytes;
     private long lastLeftBytes;
     private long sentBytes;
 
@@ -15,21 +14,17 @@ public final class Backlog {
         this.channel = channel;
     }
 
-    /** Hands a buffer or a file range to the channel, which does not send it yet. */
+    /** Hands a buffer to the channel, which does not send it yet. */
     public void write(Object message, ChannelPromise promise) {
         sentBytes();
         channel.write(message, promise);
         lastLeftBytes = leftBytes();
     }
 
-    void addFileBytes(long change) {
-        fileBytes += change;
-    }
-
     /** The memory that waits. A buffer counts until its last byte has gone. */
     public long memoryBytes() {
         ChannelOutboundBuffer waiting = channel.unsafe().outboundBuffer();
-        return waiting == null ? 0 : Math.max(0, waiting.totalPendingWriteBytes() - fileBytes);
+        return waiting == null ? 0 : waiting.totalPendingWriteBytes();
     }
 
     /** About how much the socket has taken so far, counting each byte of a large buffer as it goes. */

@@ -8,7 +8,7 @@ import java.util.zip.CRC32C;
 
 /**
  * The trailer that ends each frame of a connection without TLS: how many bytes at the body's end are left out
- * (4 bytes), and the CRC-32C of the type and the rest of the body (4). Only a file's records are left out, which have checksums of their own.
+ * (4 bytes), and the CRC-32C of the type and the rest of the body (4). Only release 0.3 leaves any out: records from a file, which have checksums of their own.
  *
  * <p>A damaged length puts the trailer elsewhere, so it is noticed too, but only once so many bytes have come. A long frame therefore
  * follows a short one that announces its length.
@@ -39,15 +39,15 @@ final class Checksums {
                         .writeByte(FrameType.LENGTH.ordinal())
                         .writeInt(length),
                 0);
-        return announcement.writeBytes(trailer(announcement, Unpooled.EMPTY_BUFFER, 0));
+        return announcement.writeBytes(trailer(announcement, Unpooled.EMPTY_BUFFER));
     }
 
-    /** For a frame with its header, a tail, and so many bytes of a file. It is good until the next call. */
-    ByteBuf trailer(ByteBuf frame, ByteBuf tail, int fileBytes) {
+    /** For a frame with its header and a tail. It is good until the next call. */
+    ByteBuf trailer(ByteBuf frame, ByteBuf tail) {
         crc.reset();
         add(frame, frame.readerIndex() + Integer.BYTES, frame.readableBytes() - Integer.BYTES);
         add(tail, tail.readerIndex(), tail.readableBytes());
-        return trailer.clear().writeInt(fileBytes).writeInt((int) crc.getValue() ^ fileBytes);
+        return trailer.clear().writeInt(0).writeInt((int) crc.getValue());
     }
 
     /** Cuts the trailer off a body that it fits, or returns false and leaves the body as it is. */

@@ -4,12 +4,9 @@ import static io.weft.protocol.net.Connection.HEADER_BYTES;
 import static io.weft.protocol.net.Connection.MAX_FRAME_BYTES;
 
 import io.netty.buffer.ByteBuf;
-import io.weft.protocol.net.FileRange;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Wire;
-import java.io.EOFException;
-import java.io.IOException;
 
 /** Builds frames, for both kinds of connection. */
 final class Frames {
@@ -46,19 +43,5 @@ final class Frames {
         ByteBuf frame = start(FrameType.GOODBYE, 128);
         Wire.write(frame, Failure.class, why);
         return seal(frame, 0);
-    }
-
-    /** Reads part of a file range into a new buffer. */
-    static ByteBuf read(FileRange range, int skip, int length) throws IOException {
-        ByteBuf bytes = Transport.ALLOCATOR.directBuffer(length);
-        try {
-            if (range.source().read(range.offset() + skip, bytes, length) < length) {
-                throw new EOFException("the file ends inside the range");
-            }
-            return bytes;
-        } catch (IOException e) {
-            bytes.release();
-            throw e;
-        }
     }
 }

@@ -3,7 +3,6 @@ package io.weft.protocol.net.netty;
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.Endpoint;
-import io.weft.protocol.net.FileRange;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.History;
 import io.weft.protocol.net.HistoryGate;
@@ -11,7 +10,6 @@ import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Receiver;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
-import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -99,23 +97,6 @@ final class LocalConnection implements Connection {
         }
         FrameType type = readHeader(frame, tail.readableBytes());
         post(type, Transport.ALLOCATOR.compositeDirectBuffer(2).addComponents(true, frame, tail));
-    }
-
-    @Override
-    public void send(ByteBuf frame, FileRange tail, Runnable onDone) {
-        loop.execute(onDone);
-        String problem = "the file ends inside the range";
-        try {
-            if (tail.source().read(tail.offset(), frame.ensureWritable(tail.length()), tail.length())
-                    == tail.length()) {
-                send(frame);
-                return;
-            }
-        } catch (IOException e) {
-            problem = e.toString();
-        }
-        frame.release();
-        fail(new Failure(Failure.Code.UNREACHABLE, "cannot read a file to send: " + problem));
     }
 
     @Override

@@ -9,7 +9,6 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.weft.protocol.memory.MemoryBudget;
 import io.weft.protocol.memory.Reservation;
 import io.weft.protocol.net.Connection;
-import io.weft.protocol.net.FileRange;
 import io.weft.protocol.net.FlowControl;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.History;
@@ -18,7 +17,6 @@ import io.weft.protocol.net.Receiver;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
 import io.weft.protocol.wire.Wire;
-import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Connection} on a socket. A client's is under {@link FlowControl} at the node's end. */
@@ -100,36 +98,23 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
 
     @Override
     public void send(ByteBuf frame, ByteBuf tail) {
-        ByteBuf trailer = seal(frame, tail, 0);
+        ByteBuf trailer = seal(frame, tail);
         writer.writeFrame(frame);
         writer.write(tail);
         writer.write(trailer);
     }
 
     /** Gives a frame its length, and returns what must follow its tail. */
-    private ByteBuf seal(ByteBuf frame, ByteBuf tail, int fileBytes) {
+    private ByteBuf seal(ByteBuf frame, ByteBuf tail) {
         if (checksums == null) {
-            Frames.seal(frame, tail.readableBytes() + fileBytes);
+            Frames.seal(frame, tail.readableBytes());
             return Unpooled.EMPTY_BUFFER;
         }
-        int length =
-                Frames.sealForTrailer(frame, tail.readableBytes() + fileBytes).getInt(frame.readerIndex());
+        int length = Frames.sealForTrailer(frame, tail.readableBytes()).getInt(frame.readerIndex());
         if (Checksums.needsAnnouncing(frame.getByte(frame.readerIndex() + Integer.BYTES), length)) {
             writer.write(checksums.announcement(length));
         }
-        return checksums.trailer(frame, tail, fileBytes);
-    }
-
-    @Override
-    public void send(ByteBuf frame, FileRange tail, Runnable onDone) {
-        ByteBuf trailer = seal(frame, Unpooled.EMPTY_BUFFER, tail.length());
-        writer.writeFrame(frame);
-        try {
-            writer.write(tail, onDone);
-        } catch (IOException e) {
-            fail(new Failure(Failure.Code.UNREACHABLE, "cannot read a file to send to " + peer + ": " + e));
-        }
-        writer.write(trailer);
+        return checksums.trailer(frame, tail);
     }
 
     @Override
@@ -152,11 +137,6 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
         if (room != Reservation.NONE) {
             writer.whenSent(room::release);
         }
-    }
-
-    @Override
-    public boolean copiesFiles() {
-        return tls;
     }
 
     @Override
@@ -239,7 +219,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
             writer.passGathered();
             end();
             ByteBuf goodbye = Frames.goodbye(why);
-            Farewell.say(channel, goodbye.writeBytes(seal(goodbye, Unpooled.EMPTY_BUFFER, 0)));
+            Farewell.say(channel, goodbye.writeBytes(seal(goodbye, Unpooled.EMPTY_BUFFER)));
             report(why);
         }
     }

@@ -3,11 +3,8 @@ package io.weft.protocol.net.netty;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.DefaultFileRegion;
 import io.netty.channel.WriteBufferWaterMark;
-import io.weft.protocol.net.FileRange;
 import io.weft.protocol.net.FlowControl;
-import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,10 +14,6 @@ import org.jspecify.annotations.Nullable;
 final class SocketWriter {
     private static final int SMALL_BYTES = 2 << 10;
     private static final int GATHER_BYTES = 16 << 10;
-    /** Below this, reading a file range costs less than a separate {@code sendfile} and packet. */
-    private static final int SENDFILE_BYTES = 16 << 10;
-
-    private static final int FILE_CHUNK_BYTES = 256 << 10;
 
     /** Where a client's streams pause and go on while clients have left much unread. */
     private static final WriteBufferWaterMark LOW_MARK = new WriteBufferWaterMark(8 << 10, 16 << 10);
@@ -55,35 +48,6 @@ final class SocketWriter {
         if (open) {
             backlog.write(Unpooled.EMPTY_BUFFER, channel.newPromise().addListener(sent -> task.run()));
             requestFlush();
-        }
-    }
-
-    /** {@code onDone} runs when the file is free again, also if it cannot be read. */
-    void write(FileRange tail, Runnable onDone) throws IOException {
-        if (open
-                && channel.pipeline().get(TlsHandler.class) == null
-                && tail.length() >= SENDFILE_BYTES
-                && tail.source() instanceof FileSource file) {
-            passGathered();
-            backlog.addFileBytes(tail.length());
-            // The kernel still reads the file after it has taken the range. If the file is reused by then, a reader
-            // that was
-            // paused gets other bytes, and takes them for damage, since a record's checksum covers its place.
-            pass(new DefaultFileRegion(file.channel(), tail.offset(), tail.length()) {
-                @Override
-                protected void deallocate() {
-                    backlog.addFileBytes(-tail.length());
-                    loop.execute(onDone);
-                }
-            });
-            return;
-        }
-        try {
-            for (int done = 0; open && done < tail.length(); done += FILE_CHUNK_BYTES) {
-                write(Frames.read(tail, done, Math.min(FILE_CHUNK_BYTES, tail.length() - done)));
-            }
-        } finally {
-            loop.execute(onDone);
         }
     }
 

@@ -4,10 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.DefaultMessageSizeEstimator;
-import io.netty.channel.FileRegion;
 import io.netty.channel.IoHandlerFactory;
-import io.netty.channel.MessageSizeEstimator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
@@ -31,9 +28,6 @@ public final class Sockets {
     private static final boolean EPOLL = mayLoadNativeCode() && Epoll.isAvailable();
     static final WriteBufferWaterMark WATER_MARK =
             new WriteBufferWaterMark(Frames.WRITABLE_BYTES, Frames.UNWRITABLE_BYTES);
-    private static final MessageSizeEstimator.Handle BUFFER_SIZES = DefaultMessageSizeEstimator.DEFAULT.newHandle();
-    private static final MessageSizeEstimator.Handle SIZES =
-            message -> message instanceof FileRegion region ? (int) region.count() : BUFFER_SIZES.size(message);
     private static final long UNSENT_IN_KERNEL_BYTES = 512 << 10;
     private static final int CONNECT_TIMEOUT_MS = 5_000;
     private static final int KEEPALIVE_SECONDS = 10;
@@ -66,7 +60,6 @@ public final class Sockets {
         ChannelConfig config = channel.config();
         config.setAllocator(Transport.ALLOCATOR);
         config.setWriteBufferWaterMark(WATER_MARK);
-        config.setMessageSizeEstimator(() -> SIZES);
         config.setConnectTimeoutMillis(CONNECT_TIMEOUT_MS);
         config.setOption(ChannelOption.TCP_NODELAY, true);
         config.setOption(ChannelOption.SO_KEEPALIVE, true);

@@ -25,7 +25,7 @@ final class RawFrames {
 
     static byte[] sealed(ByteBuf frame) {
         Frames.sealForTrailer(frame, 0);
-        return taken(frame.writeBytes(new Checksums().trailer(frame, Unpooled.EMPTY_BUFFER, 0)));
+        return taken(frame.writeBytes(new Checksums().trailer(frame, Unpooled.EMPTY_BUFFER)));
     }
 
     /** Ends a HELLO or a WELCOME as release 0.1 or 0.2 does. */

@@ -6,12 +6,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.protocol.memory.MemoryBudget;
 import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.Endpoint;
-import io.weft.protocol.net.FileRange;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
@@ -21,10 +19,6 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
-import java.nio.channels.FileChannel;
-import java.nio.channels.WritableByteChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -34,7 +28,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -97,34 +90,6 @@ class TransportTest {
             Peer peer = peer(inProcess, lane);
             peer.send(FrameType.FETCH, new byte[0]);
             assertThat(new String(peer.next(), UTF_8)).isEqualTo("lane-" + lane % 2);
-        }
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void fileRangesArriveBetweenOtherFrames(boolean inProcess, @TempDir Path folder) throws Exception {
-        byte[] content = bytes(3 << 20);
-        try (FileChannel file = FileChannel.open(Files.write(folder.resolve("file"), content))) {
-            Peer peer = peer(inProcess, 0);
-            for (int length : new int[] {0, 100, 20_000, 2 << 20}) {
-                CompletableFuture<Void> done = new CompletableFuture<>();
-                peer.use(c -> {
-                    c.send(
-                            c.frame(FrameType.BYTES, 0),
-                            new FileRange(new RealFile(file), 7, length),
-                            () -> done.complete(null));
-                    c.send(c.frame(FrameType.BYTES, 1).writeByte(9));
-                });
-                assertThat(Arrays.mismatch(peer.next(), Arrays.copyOfRange(content, 7, 7 + length)))
-                        .isEqualTo(-1);
-                assertThat(peer.next()).containsExactly(9);
-                Peer.await(done);
-            }
-            CompletableFuture<Void> done = new CompletableFuture<>();
-            FileRange beyondTheEnd = new FileRange(new RealFile(file), 2 << 20, 2 << 20);
-            peer.use(c -> c.send(c.frame(FrameType.BYTES, 0), beyondTheEnd, () -> done.complete(null)));
-            assertThat(peer.failure().code()).isEqualTo(Failure.Code.UNREACHABLE);
-            Peer.await(done);
         }
     }
 
@@ -325,17 +290,5 @@ class TransportTest {
         byte[] bytes = new byte[length];
         random.nextBytes(bytes);
         return bytes;
-    }
-
-    private record RealFile(FileChannel channel) implements FileSource {
-        @Override
-        public int read(long offset, ByteBuf into, int length) throws IOException {
-            return Math.max(0, into.writeBytes(channel, offset, length));
-        }
-
-        @Override
-        public long transferTo(long offset, long length, WritableByteChannel target) throws IOException {
-            return channel.transferTo(offset, length, target);
-        }
     }
 }
