@@ -14,6 +14,10 @@ import java.util.zip.CRC32C;
 /** Compresses one part after another onto the end of a file in memory. */
 final class PartEncoder implements AutoCloseable {
     private static final int ZSTD_LEVEL = 1;
+    /** For a block whose last bytes do not shrink, as when its values are encrypted. It is little more than a copy. */
+    private static final int HASTY_LEVEL = -100;
+
+    private static final int SAMPLE_BYTES = 4 << 10;
     private static final int MOST_PIECE_BYTES = 1 << 20;
 
     private final ByteBufAllocator allocator;
@@ -42,7 +46,8 @@ final class PartEncoder implements AutoCloseable {
         if (packed.length < Integer.BYTES + bound) {
             packed = new byte[Integer.BYTES + bound + bound / 8];
         }
-        ByteBuffer.wrap(packed).putInt(plain.writerIndex());
+        zstd.setLevel(mayShrink(plain) ? ZSTD_LEVEL : HASTY_LEVEL);
+ByteBuffer.wrap(packed).putInt(plain.writerIndex());
         int length = Integer.BYTES
                 + zstd.compressByteArray(
                         packed, Integer.BYTES, bound, plain.array(), plain.arrayOffset(), plain.writerIndex());
@@ -60,6 +65,12 @@ final class PartEncoder implements AutoCloseable {
             done += step;
         }
         return part;
+    }
+
+    private boolean mayShrink(ByteBuf plain) {
+        int sample = plain.arrayOffset() + plain.writerIndex() - SAMPLE_BYTES;
+        return plain.writerIndex() < 4 * SAMPLE_BYTES
+                || zstd.setLevel(ZSTD_LEVEL).compressByteArray(packed, 0, packed.length, plain.array(), sample, SAMPLE_BYTES) < SAMPLE_BYTES - SAMPLE_BYTES / 16;
     }
 
     /** Hands over the file. */
