@@ -40,8 +40,8 @@ import java.util.concurrent.CompletableFuture;
 public final class Archiver {
     static final long TICK_NS = 1_000_000_000L;
 
-    /** Each slot has a thread, but the last, whose jobs only wait, shares the first. */
-    private static final int WORKERS = 3;
+    /** Jobs share these threads, since they wait for the store half of the time. Tidying has one more. */
+    private static final int SHARED_WORKERS = 2;
 
     private final Host host;
     private final Agent agent;
@@ -63,7 +63,7 @@ public final class Archiver {
             TopicIndexClient index,
             TopicFollower topics,
             long fileBytes) {
-        /** Three jobs may each hold a file twice over as it grows, and as much of what they read. */
+        /** Five jobs may each hold a file, and a little more of what they read. */
         private static final int FILES_IN_MEMORY = 12;
 
         private static final long MOST_FILE_BYTES = 64L << 20;
@@ -138,7 +138,7 @@ public final class Archiver {
             if (each.node() == cluster.self().id() && !ended.remove(each.generation())) {
                 jobs.put(
                         each.generation(),
-                        worker(each.slot() % WORKERS).thenApply(worker -> Job.start(worker, each.generation())));
+                        worker(each.slot() == Task.Kind.TIDY.firstSlot ? SHARED_WORKERS : each.slot() % SHARED_WORKERS).thenApply(worker -> Job.start(worker, each.generation())));
             }
         }
         ended.forEach(generation -> requireNonNull(jobs.remove(generation)).thenAccept(Job::cancel));

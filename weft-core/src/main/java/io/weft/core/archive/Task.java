@@ -13,17 +13,17 @@ import io.weft.protocol.wire.Sized;
 record Task(Kind kind, long series, long from, long to) {
     /** An archiver runs one job in each slot. Kinds have their own slots, so that a long merge holds up no trim. The ordinal is stored. */
     enum Kind {
-        COPY_LOG(0, 2),
-        COPY_LAZILY(0, 2),
-        COPY_EAGERLY(0, 2),
+        COPY_LOG(0, 4),
+        COPY_LAZILY(0, 4),
+        COPY_EAGERLY(0, 4),
         /** Expires, joins and compacts one topic's files. */
-        TIDY(2, 3),
+        TIDY(4, 5),
         /** Takes the first files of the whole log off the manifest, or those of a topic that is no longer kept. */
-        EXPIRE(3, 4),
+        EXPIRE(5, 6),
         /** Moves the root's edits into the manifest's tree. */
-        FOLD(3, 4),
+        FOLD(5, 6),
         /** Deletes from the object store what nothing refers to. */
-        SWEEP(3, 4);
+        SWEEP(5, 6);
 
         final int firstSlot;
         final int endSlot;
