@@ -138,7 +138,8 @@ public final class Archiver {
             if (each.node() == cluster.self().id() && !ended.remove(each.generation())) {
                 jobs.put(
                         each.generation(),
-                        worker(each.slot() == Task.Kind.TIDY.firstSlot ? SHARED_WORKERS : each.slot() % SHARED_WORKERS).thenApply(worker -> Job.start(worker, each.generation())));
+                        worker(each.slot() == Task.Kind.TIDY.firstSlot ? SHARED_WORKERS : each.slot() % SHARED_WORKERS)
+                                .thenApply(worker -> Job.start(worker, each.generation())));
             }
         }
         ended.forEach(generation -> requireNonNull(jobs.remove(generation)).thenAccept(Job::cancel));

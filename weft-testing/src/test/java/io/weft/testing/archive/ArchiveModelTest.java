@@ -54,6 +54,15 @@ class ArchiveModelTest {
                         random.nextInt(8) == 0 ? 0 : random.nextInt(8, 1000));
             }
             log.world.run(Duration.ofMillis(random.nextInt(100)));
+            if (random.nextInt(40) == 0) {
+                log.weft
+                        .admin()
+                        .topics()
+                        .set(
+                                random.nextBoolean() ? "audit" : small[random.nextInt(SMALL_TOPICS)],
+                                Map.of("index.keys", "" + random.nextBoolean()));
+                log.weft.admin().topics().setPartitions(random.nextBoolean() ? "audit" : "table", 4 + step / 100);
+            }
             if (random.nextInt(25) == 0) {
                 stageFault(cluster, random);
             }
@@ -91,7 +100,7 @@ class ArchiveModelTest {
         int node = 1 + random.nextInt(cluster.ids().size());
         SimMachine machine = cluster.machine(node);
         Duration lasting = Duration.ofMillis(random.nextInt(2000));
-        switch (random.nextInt(6)) {
+        switch (random.nextInt(7)) {
             case 0 -> machine.kill();
             case 1 -> machine.cutPower();
             case 2 -> machine.pause();
@@ -103,6 +112,7 @@ class ArchiveModelTest {
                                         .filter(other -> other != machine)
                                         .toList());
             case 4 -> world.objectStore().refuse(new Failure(Failure.Code.UNREACHABLE, "it is away"));
+            case 5 -> machine.stepClock(Duration.ofSeconds(random.nextInt(3)));
             default -> Stream.ofNullable(machine.host()).forEach(SimHost::resetConnections);
         }
         world.after(lasting, () -> {

@@ -47,7 +47,7 @@ final class PartEncoder implements AutoCloseable {
             packed = new byte[Integer.BYTES + bound + bound / 8];
         }
         zstd.setLevel(mayShrink(plain) ? ZSTD_LEVEL : HASTY_LEVEL);
-ByteBuffer.wrap(packed).putInt(plain.writerIndex());
+        ByteBuffer.wrap(packed).putInt(plain.writerIndex());
         int length = Integer.BYTES
                 + zstd.compressByteArray(
                         packed, Integer.BYTES, bound, plain.array(), plain.arrayOffset(), plain.writerIndex());
@@ -70,7 +70,9 @@ ByteBuffer.wrap(packed).putInt(plain.writerIndex());
     private boolean mayShrink(ByteBuf plain) {
         int sample = plain.arrayOffset() + plain.writerIndex() - SAMPLE_BYTES;
         return plain.writerIndex() < 4 * SAMPLE_BYTES
-                || zstd.setLevel(ZSTD_LEVEL).compressByteArray(packed, 0, packed.length, plain.array(), sample, SAMPLE_BYTES) < SAMPLE_BYTES - SAMPLE_BYTES / 16;
+                || zstd.setLevel(ZSTD_LEVEL)
+                                .compressByteArray(packed, 0, packed.length, plain.array(), sample, SAMPLE_BYTES)
+                        < SAMPLE_BYTES - SAMPLE_BYTES / 16;
     }
 
     /** Hands over the file. */
