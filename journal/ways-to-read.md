@@ -85,7 +85,8 @@ In `BackgroundWorkTest.tenReplays`, this is the ack p99 over its usual, for six 
 | A paced reader fetches 256 KiB at a time, not 2 MiB | 1.06 to 1.39, and one of 1.59 |
 | The last two, which are kept | 1.13 to 1.42, and **one of 3.5** |
 
-**Open.** That outlier was not traced, and the other rows did not run the last two seeds. One guess is that a fresh session gets the last 1.5 s unpaced. The budget also counts only bytes,
+**Open.** The outlier is seed 2 (`-Dweft.seeds=3`), which passed without the changes. Twice in its first second the brokers served five to ten times their usual rate, which the budget's
+growth cannot explain. The likely cause is a broker with no appends just then: it has no limit, though it votes and may be given copies at any moment. The budget also counts only bytes,
 though a filtered fetch of single messages takes a disk read for each, and every late reader scans the whole index.
 
 ## Zones
