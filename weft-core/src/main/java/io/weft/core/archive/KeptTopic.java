@@ -39,12 +39,13 @@ public record KeptTopic(
      */
     @Sized
     public record Tidied(long firstEnd, long smallFrom, long seenFiles, long freedBytes, Cleaned cleaned) {
-        static final Tidied NEVER = new Tidied(1, 0, 0, 0, new Cleaned(0, 0, 0, 0, 0, 0, 0));
+        static final Tidied NEVER = new Tidied(1, 0, 0, 0, new Cleaned(0, 0, 0, 0, 0, 0, 0, 0));
     }
 
     /**
      * The last time that files were rewritten from the first on, to drop messages.
      *
+     * @param seenEnd the topic's {@code end} then
      * @param seenBytes the topic's {@code copiedBytes} when that last got through all files
      * @param floorsHash it tells whether a floor has risen since
      * @param cleanTo below this position no key repeats
@@ -54,6 +55,7 @@ public record KeptTopic(
     @Sized
     public record Cleaned(
             long wallMs,
+            long seenEnd,
             long seenBytes,
             long floorsHash,
             long cleanTo,

@@ -64,7 +64,10 @@ final class TidyJob {
                     .forEach(removed::add);
             CompletableFuture<?> done = !removed.isEmpty()
                     ? completedFuture(true)
-                    : rules.isCleaningDue() ? clean(first) : list(smallFrom).thenCompose(this::join);
+                    : rules.isCleaningDue()
+                            ? clean(first)
+                            : list(Math.max(smallFrom, rules.lags() ? cleaned.seenEnd() : 0))
+                                    .thenCompose(this::join);
             return done.thenApply(any -> result(first));
         });
     }
@@ -77,6 +80,7 @@ final class TidyJob {
         boolean compact = topic.settings().compact();
         List<FileEntry> inputs = first.stream()
                 .filter(file -> compact || file.info().from() < topic.highestFloor())
+                .filter(file -> !rules.lags() || file.info().to() <= cleaned.seenEnd())
                 .toList();
         if (compact
                 && first.size() == MOST_FILES
@@ -91,11 +95,12 @@ final class TidyJob {
         return merge(inputs, cleaned.cleanTo(), tombstonesBelow).thenAccept(result -> {
             long nowMs = input.wallMs() + TimeUnit.NANOSECONDS.toMillis(job.loop.nowNs() - begunNs);
             long cleanTo = compact ? result.cleanTo() : cleaned.cleanTo();
-            boolean isUnfinished =
-                    cleanTo > cleaned.cleanTo() && (first.size() == MOST_FILES || cleanTo < endOf(first));
+            boolean isUnfinished = (cleanTo > cleaned.cleanTo() || rules.lags())
+                    && (first.size() == MOST_FILES || cleanTo < endOf(first));
             boolean isAging = tombstonesBelow == 0 && cleaned.agingTo() > 0;
             cleaned = new KeptTopic.Cleaned(
                     nowMs,
+                    kept.end(),
                     isUnfinished ? cleaned.seenBytes() : kept.copiedBytes(),
                     rules.floorsHash(),
                     cleanTo,

@@ -26,7 +26,13 @@ record TidyRules(Topic topic, KeptTopic kept, long wallMs) {
         long newBytes = kept.copiedBytes() - last.seenBytes();
         boolean mayGain = (topic.settings().compact() && newBytes > 0) || floorsHash() != last.floorsHash();
         boolean hasRested = wallMs - last.wallMs() >= LEAST_REST_MS + kept.bytes() / BYTES_FOR_A_REST_MS;
-        return tombstonesBelow() > 0 || (mayGain && (3 * newBytes >= kept.bytes() || hasRested));
+        return (!lags() || wallMs - last.wallMs() >= topic.settings().compactionLagMs())
+                && (tombstonesBelow() > 0 || (mayGain && (3 * newBytes >= kept.bytes() || hasRested)));
+    }
+
+    /** Whether recent messages must stay. Cleanings are then that far apart, and each takes only the files that the last one saw. */
+    boolean lags() {
+        return topic.settings().compact() && topic.settings().compactionLagMs() > 0;
     }
 
     /**

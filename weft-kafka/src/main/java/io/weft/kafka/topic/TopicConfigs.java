@@ -32,6 +32,7 @@ final class TopicConfigs {
 
     private static final String RETENTION_MS = "retention.ms";
     private static final String IN_SYNC = "min.insync.replicas";
+    private static final String COMPACTION_LAG = "min.compaction.lag.ms";
     private static final String NO_LIMIT = "" + Long.MAX_VALUE;
     private static final String NUMBER = "-?\\d{1,19}";
     private static final String FLAG = "(?i)true|false";
@@ -67,7 +68,6 @@ final class TopicConfigs {
         Stream.of(
                         "flush.messages",
                         "flush.ms",
-                        "min.compaction.lag.ms",
                         "max.compaction.lag.ms",
                         "compression.gzip.level",
                         "compression.lz4.level",
@@ -125,6 +125,7 @@ final class TopicConfigs {
                 || List.of(
                                 CLEANUP_POLICY,
                                 TopicSettings.DELETE_RETENTION,
+                                COMPACTION_LAG,
                                 RETENTION_MS,
                                 RETENTION_BYTES,
                                 MAX_BATCH_BYTES,
@@ -141,7 +142,7 @@ final class TopicConfigs {
         return switch (key) {
             case CLEANUP_POLICY ->
                 value.matches("(delete|compact)(\\s*,\\s*(delete|compact))*") ? null : "give delete or compact";
-            case TopicSettings.DELETE_RETENTION -> value.matches("\\d{1,19}") ? null : "give a number";
+            case TopicSettings.DELETE_RETENTION, COMPACTION_LAG -> value.matches("\\d{1,19}") ? null : "give a number";
             case RETENTION_MS, RETENTION_BYTES -> value.matches("-1|\\d{1,19}") ? null : "give a number, or -1";
             case MAX_BATCH_BYTES ->
                 isWithin(value, largest(cluster)) ? null : "give a number from 1 to " + largest(cluster);

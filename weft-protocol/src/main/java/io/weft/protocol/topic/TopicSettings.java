@@ -27,7 +27,7 @@ public record TopicSettings(List<SettingText> values) {
     /** The largest batch that a Kafka client may send. */
     public static final String MAX_BATCH_BYTES = "max.message.bytes";
 
-    /** Begins the keys of Kafka's settings that change nothing here. They are kept, so that Kafka's tools see what they have set. */
+    /** Begins the keys of Kafka's settings that Weft has no name for. Most change nothing, and are kept so that Kafka's tools see what they have set. */
     public static final String KAFKA_PREFIX = "kafka.";
 
     /** For how long a compacted topic keeps a tombstone. */
@@ -79,6 +79,12 @@ public record TopicSettings(List<SettingText> values) {
 
     private boolean saysWhatIsKept() {
         return compact() || find(RETENTION_TIME) != null || retentionBytes() != UNLIMITED;
+    }
+
+    /** For so long a message is not compacted away. Only Kafka's clients set that. */
+    public long compactionLagMs() {
+        String text = find(KAFKA_PREFIX + "min.compaction.lag.ms");
+        return text == null || !text.matches("\\d+") ? 0 : (long) Double.parseDouble(text);
     }
 
     public long deleteRetentionMs() {

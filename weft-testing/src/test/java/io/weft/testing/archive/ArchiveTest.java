@@ -136,6 +136,20 @@ class ArchiveTest {
     }
 
     @Test
+    void nothingIsCompactedWithinKafkasLeastLag() {
+        KeptLog log = new KeptLog(KeptLog.clusterOf(1, false));
+        log.create("table", Map.of("compact", "true", "kafka.min.compaction.lag.ms", "30000"));
+        for (int round = 1; round <= 50; round++) {
+            log.publish("table", 1);
+            log.trimAll();
+            log.world.run(Duration.ofSeconds(2));
+            assertThat(log.read("table"))
+                    .hasSizeLessThan(34)
+                    .containsAll(log.sent().subList(Math.max(0, round - 12), round));
+        }
+    }
+
+    @Test
     void moreKeysThanFitInMemoryTakeSeveralPasses() {
         SimCluster cluster = KeptLog.clusterOf(1, false);
         cluster.machines().forEach(machine -> machine.limitMemory(MemoryUse.COMPACTION_KEYS, 16 << 10));
