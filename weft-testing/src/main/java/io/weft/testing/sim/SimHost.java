@@ -11,6 +11,7 @@ import io.weft.core.host.RetryingStore;
 import io.weft.core.host.Settings;
 import io.weft.core.segment.StoreSettings;
 import io.weft.protocol.memory.MemoryBudget;
+import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.HistoryGate;
 import io.weft.protocol.net.Loop;
@@ -37,7 +38,9 @@ public final class SimHost implements Host {
     private final Set<SimConnection> connections = new LinkedHashSet<>();
     private final HistoryGate historyGate = new HistoryGate();
     private final BackgroundBudget background = new BackgroundBudget();
-    private final MemoryBudget memory = MemoryBudget.unlimited();
+    /** A tail cache takes all that it may, and many machines share this heap. */
+    private final MemoryBudget memory = MemoryBudget.unlimited().with(MemoryUse.TAIL_CACHE, 16 << 20);
+
     private final NodeConnectionLimit nodeLimit = new NodeConnectionLimit();
     private boolean alive = true;
     private boolean paused;
