@@ -29,3 +29,5 @@ So with several disks every blocking call runs on another thread, and fails afte
 
 Five nodes with f = 1 and 8,000 messages a second, on a busy machine. One node's second disk, XFS on a loop device, was frozen for 4 s and later shut down. Status named it,
 no segment stayed short of copies, the slowest acknowledgement took 110 ms, and all 256,064 messages were read back. The node also started with that disk dead.
+
+With three nodes and 5,000 a second, a disk was frozen for 31 s. It counted as failed after about 25 s, and as working just after the thaw. Nothing was lost. The ack p99 of that run was 210 ms, which was not traced.

@@ -1,5 +1,9 @@
 package io.weft.testing.store;
 
+import static java.time.Duration.ofMillis;
+import org.junit.jupiter.params.provider.MethodSource;
+import java.util.stream.LongStream;
+import java.util.Random;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -127,6 +131,40 @@ class SeveralDisksTest {
         filled.run(30);
         assertThat(filled.settle().unfitBrokers().failedDisks()).containsExactly(new FailedDisk(4, "second"));
         assertTheBrokerHasEverything();
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void disksThatComeAndGoAmidRepairsEndUpWithEverything(long seed) {
+        Random random = new Random(seed);
+        for (int step = 0; step < 12; step++) {
+            SimDisk victim = random.nextBoolean() ? first : second;
+            boolean onlyWrites = random.nextBoolean();
+            victim.garbleSomeTornBlocks();
+            filled.publish(20);
+            victim.failWhere((operation, path) -> !onlyWrites || operation == Operation.WRITE);
+            filled.cluster.world().run(ofMillis(random.nextInt(15_000)));
+            if (random.nextBoolean()) {
+                broker.cutPower();
+                if (random.nextInt(3) == 0) {
+                    victim.wipe();
+                }
+                filled.cluster.start(4);
+                filled.cluster.world().run(ofMillis(random.nextInt(5_000)));
+            }
+            filled.publish(random.nextInt(2) * 20);
+            victim.failWhere((operation, path) -> false);
+            if (random.nextBoolean() || !filled.settle().unfitBrokers().failedDisks().isEmpty()) {
+                broker.kill();
+                filled.cluster.start(4);
+            }
+        }
+        filled.settle().settle();
+        assertTheBrokerHasEverything();
+    }
+
+    static LongStream seeds() {
+        return LongStream.range(0, Long.getLong("weft.seeds", 3));
     }
 
     private void restart(Consumer<SimMachine> meanwhile) {
