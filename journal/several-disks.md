@@ -25,6 +25,9 @@ a lack of file handles, would otherwise need a restart of each.
 The first version left a disk that hangs as a fault of the whole broker, since its disks share the loops that seal and repair. Loops for each disk would not do: the keeper takes one step at a time.
 So with several disks every blocking call runs on another thread, and fails after 20 s. That costs a hand-off for each such call and a copy of what it reads or writes. Commits do not pass there.
 
+Tests found two more faults. A disk that filled under an open segment had the broker say that it was full, and publishes were refused though its other disk had room. It now only ends that segment.
+And an empty disk that could not take the cluster's mark kept the broker from starting. It is now left out.
+
 ## On real file systems
 
 Five nodes with f = 1 and 8,000 messages a second, on a busy machine. One node's second disk, XFS on a loop device, was frozen for 4 s and later shut down. Status named it,

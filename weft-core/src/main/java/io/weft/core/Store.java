@@ -101,7 +101,7 @@ public final class Store {
 
     private void checkFolders(Cluster cluster, Iterator<DiskStore> disks) {
         if (disks.hasNext()) {
-            new FolderCheck(host, cluster, disks.next(), () -> checkFolders(cluster, disks)).start();
+            new FolderCheck(host, cluster, copies, disks.next(), () -> checkFolders(cluster, disks)).start();
         } else {
             startSystem(cluster);
         }

@@ -7,6 +7,7 @@ import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.membership.MemberMessages.AcceptRollback;
 import io.weft.core.segment.StoreSettings;
 import io.weft.core.store.DiskLoops;
+import io.weft.core.store.DiskSet;
 import io.weft.core.store.DiskStore;
 import io.weft.core.timeline.Lineage;
 import io.weft.core.timeline.Origin;
@@ -38,12 +39,14 @@ public final class FolderCheck {
     private final Host host;
     private final Cluster cluster;
     private final Disk folder;
+    private final DiskSet disks;
     private final DiskStore store;
     private final Runnable onPassed;
     private boolean waiting;
 
     /** The cluster's loop serves nobody yet, so it may block. */
-    public FolderCheck(Host host, Cluster cluster, DiskStore store, Runnable onPassed) {
+    public FolderCheck(Host host, Cluster cluster, DiskSet disks, DiskStore store, Runnable onPassed) {
+        this.disks = disks;
         this.host = host;
         this.cluster = cluster;
         this.folder = store.folder();
@@ -51,7 +54,7 @@ public final class FolderCheck {
         this.onPassed = onPassed;
     }
 
-    /** Runs {@code onPassed}, or stops the node. */
+    /** Runs {@code onPassed} once the disk has passed or has been left out, or stops the node. */
     public void start() {
         Origin origin = Objects.requireNonNull(Origin.of(cluster.view()));
         onDisk(() -> {
@@ -95,7 +98,11 @@ public final class FolderCheck {
         try {
             work.run();
         } catch (IOException e) {
-            host.halt("cannot check the folder of segments: " + e.getMessage());
+            if (disks.leaveOut(store, e)) {
+                onPassed.run();
+            } else {
+                host.halt("cannot check the folder of segments: " + e.getMessage());
+            }
         }
     }
 
@@ -160,7 +167,11 @@ public final class FolderCheck {
         } catch (IOException e) {
             LOG.warn("Cannot mark the folder of segments as this cluster's: {}", e.getMessage());
             if (store.size() == 0) {
-                cluster.loop().schedule(MARK_AGAIN_NS, this::start);
+                if (disks.leaveOut(store, e)) {
+                    onPassed.run();
+                } else {
+                    cluster.loop().schedule(MARK_AGAIN_NS, this::start);
+                }
                 return;
             }
         }

@@ -191,7 +191,7 @@ public final class AppendLane {
         @Override
         public void onFailure(IOException cause) {
             LOG.warn("Refusing appends to segment {}: {}", segment, cause.getMessage());
-            end(failure(cause));
+            end(store.hasBetterDiskThan(segment) ? CLOSED : failure(cause));
         }
 
         private void setPaused(boolean pause) {

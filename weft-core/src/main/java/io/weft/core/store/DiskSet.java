@@ -7,9 +7,9 @@ import io.weft.core.host.Host;
 import io.weft.core.store.DiskHealth.State;
 import io.weft.protocol.net.Loop;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,12 +24,13 @@ import org.slf4j.LoggerFactory;
  */
 public final class DiskSet implements SegmentStore {
     private static final Logger LOG = LoggerFactory.getLogger(DiskSet.class);
+    private static final String LEFT_OUT = "Cannot use {}, so its copies count as lost until the next start: {}";
 
     private final Host host;
-    private final List<DiskStore> disks = new ArrayList<>();
+    private final List<DiskStore> disks = new CopyOnWriteArrayList<>();
 
-    /** The names of those that could not be read at the start. They stay out until the next. */
-    private final List<String> unread = new ArrayList<>();
+    /** The names of those that could not be used at the start. They stay out until the next. */
+    private final List<String> unread = new CopyOnWriteArrayList<>();
 
     /** Reads the folders, and fails only if none can be read. */
     public DiskSet(Host host) throws IOException {
@@ -46,12 +47,19 @@ public final class DiskSet implements SegmentStore {
                         || unread.size() == host.disks().size()) {
                     throw e;
                 }
-                LOG.error(
-                        "Cannot read {}, so its copies count as lost until the next start: {}",
-                        disk.name(),
-                        e.getMessage());
+                LOG.error(LEFT_OUT, disk.name(), e.getMessage());
             }
         }
+    }
+
+    /** Does without a disk until the next start, unless it is the last. It comes before {@link #start}. */
+    public boolean leaveOut(DiskStore disk, IOException cause) {
+        if (disks.size() == 1) {
+            return false;
+        }
+        LOG.error(LEFT_OUT, disk.name(), cause.getMessage());
+        unread.add(disk.name());
+        return disks.remove(disk);
     }
 
     public List<DiskStore> disks() {
@@ -91,6 +99,12 @@ public final class DiskSet implements SegmentStore {
     /** Such a copy is still served if it can be read, and does not count. */
     public boolean isOnFailedDisk(long segment) {
         return holder(segment).health().state() == State.FAILED;
+    }
+
+    /** Whether a new copy would go to another disk than this one did, and find room. */
+    public boolean hasBetterDiskThan(long segment) {
+        DiskStore next = choose();
+        return next != holder(segment) && next.isSound() && next.roomForANewCopy() > 0;
     }
 
     /** Throws unless the disk of a copy works. */

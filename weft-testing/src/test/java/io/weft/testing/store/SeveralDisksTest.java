@@ -1,9 +1,6 @@
 package io.weft.testing.store;
 
 import static java.time.Duration.ofMillis;
-import org.junit.jupiter.params.provider.MethodSource;
-import java.util.stream.LongStream;
-import java.util.Random;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,9 +10,12 @@ import io.weft.testing.sim.SimDisk;
 import io.weft.testing.sim.SimDisk.Operation;
 import io.weft.testing.sim.SimMachine;
 import java.util.List;
+import java.util.Random;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** There are two brokers and f = 1, so node 4 must have every segment on one of its two disks. */
@@ -154,7 +154,8 @@ class SeveralDisksTest {
             }
             filled.publish(random.nextInt(2) * 20);
             victim.failWhere((operation, path) -> false);
-            if (random.nextBoolean() || !filled.settle().unfitBrokers().failedDisks().isEmpty()) {
+            if (random.nextBoolean()
+                    || !filled.settle().unfitBrokers().failedDisks().isEmpty()) {
                 broker.kill();
                 filled.cluster.start(4);
             }
