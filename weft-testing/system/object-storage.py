@@ -35,7 +35,7 @@ class ObjectStorageTest(unittest.TestCase):
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
         self.cluster = f"--dir={self.folder / 'cluster'}"
         self.start_store()
-        self.addCleanup(weft, "cluster", "down", self.cluster)
+        self.addCleanup(weft, ENV, "cluster", "down", self.cluster)
         weft(ENV, "cluster", "up", self.cluster, f"--nodes={NODES}", "--faults=1", f"--port={PORT}", f"--set=kafka.port={KAFKA_PORT}",
              f"--set=retention.bytes={DISK_BYTES}", "--set=archive.url=s3://bucket/some/prefix", f"--set=archive.endpoint=http://127.0.0.1:{STORE_PORT}")
         weft(ENV, "topics", "create", "events", "--partitions=1")
