@@ -52,6 +52,8 @@ public final class ArchiveSource implements ChunkSource {
         this.affinity = wanted.filter().firstTopic().hashCode() + (int) (from >>> NEIGHBOUR_BITS);
         this.listener = listener;
         this.onEnd = onEnd;
+        // One key's messages are too few to make its requests grow, and each takes a block.
+        this.takenBytes = wanted.key() == null ? 0 : ArchiveMessages.MAX_READ_BYTES;
         readOn();
     }
 
