@@ -1,0 +1,61 @@
+# How are archived messages stored and read?
+
+## The problem
+
+Three readers want different layouts. One of the whole log wants positions in order, at 500 MB/s from a store that takes 50 ms for a request.
+One of a small topic must not fetch the others. One of a key wants 20 messages out of 100 million. And Kafka's offsets, lag and size limits rest on
+the topic index, whose samples go with each trim.
+
+All figures are from a machine of 32 cores at a load of 50 to 65, on JDK 17. Times are hints, and bytes are exact. None has been repeated on a quiet machine.
+
+## The layout
+
+| Option | Why not |
+| --- | --- |
+| Sort a whole file by topic and partition | A merge needs a block of every partition at once, which is most of the file. Not built |
+| A block for each partition | 3,200 partitions in 8 MiB give blocks of 2.5 KB, and a footer of 3%. Not built |
+| **Sort within sections of 8 MiB, with a topic's partitions sharing blocks** | Chosen. A small topic costs a request for each section |
+
+A topic with 1.00% of the bytes fetched 1.02 to 1.06% in five runs, and 2.11% in two with a longer log (`bench/archive-replay`). The cause of the second figure is not known.
+
+One `FileWriter` takes 234 to 295 MB for a second of CPU with random values of 1 KiB, and its file is 3.7% larger than the values. With JSON it takes 314 to 414 MB, and the file is 19%.
+That is with 64 topics of 16 partitions.
+
+## The read
+
+A standing pull would need state, credit and heartbeats on the server. Requests that stand alone need none, and any server can take over. The server reads
+ahead, since half of a reader's buffer does not cover 50 ms at that rate.
+
+| Version | First pass, MB/s | Second pass |
+| --- | --- | --- |
+| Answers of 4 MiB, one buffer for a section, the next request after the check | 306 to 395 | 310 to 512 |
+| Answers of 2 MiB, pooled pieces, the next request first | 599, 364, 275 | 726, 442, 438 |
+
+The three changes were not timed apart, and the ranges overlap, so their gain is not shown. In the first version's profile, the server's loop spent three quarters of its time in three copies:
+rows to items, items to the frame, and the frame to the socket. Next would be to write items into the frame, and to keep two requests open.
+
+## Keys
+
+The first format had a Bloom filter for each block, of 12 bits a key. Working it out for 100 million messages ended that: all 150 MB of filters must be read,
+and one block in 300 passes wrongly, which is 34 MB more. Pages of plain CRCs cost 4 bytes a key, and a search reads one page of each file.
+
+With 5 million keys of 20 tiny messages each, in segments, a search read 3.1 MB. It took 73 to 108 ms with a request for each block, and 53 to 99 ms with the blocks side by side.
+A new client's first took 300 ms. The aim was 50 ms.
+
+## Counts
+
+Kafka's listener, lag and size limits all ask the index. So files carry counts, and the index asks them, which gave all three at once. It also made every
+fetch depend on the store, for the partition's start. Hence `Lookup.startIfKnown`.
+
+Counts by slot would cost an archiver 256 lookups for each topic and range. They were left out, so some lags are bounds.
+
+## Wrong guesses
+
+- That a failed job can simply be done again. A job makes dozens of requests, and with one in ten throttled, `ArchiveReadTest` saw nothing archived at all. `RetryingStore` repeats single requests.
+- That a Kafka consumer within 64 records of the end may as well read the log. A small topic then never looked compacted. Now a consumer stays in the files until it has passed them.
+
+## Left open
+
+- Losses below the log's start are judged at a member's lowest slot, and for all slots. So a member can be told of a loss that was another's. And one that has a slot at
+  a compacted topic's very start is not told of tombstones that its other slots have missed.
+- After a forced trim, Kafka's earliest offset and lag begin at the loss, although Weft's readers still get the files below it.
