@@ -56,6 +56,5 @@ Counts by slot would cost an archiver 256 lookups for each topic and range. They
 
 ## Left open
 
-- Losses below the log's start are judged at a member's lowest slot, and for all slots. So a member can be told of a loss that was another's. And one that has a slot at
-  a compacted topic's very start is not told of tombstones that its other slots have missed.
+- Losses below the log's start are judged at a member's lowest slot, and for all slots. So a member can be told of a loss that was another's.
 - After a forced trim, Kafka's earliest offset and lag begin at the loss, although Weft's readers still get the files below it.

@@ -3,6 +3,7 @@ package io.weft.client.read;
 import io.weft.protocol.archive.ArchiveMessages;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.group.GroupMessages;
+import io.weft.protocol.group.PassedFloors;
 import io.weft.protocol.net.Backoff;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.wire.Failure;
@@ -10,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +53,9 @@ public final class Subscription implements ChunkSource.Listener {
     /** Below this position it reads from the archive. */
     private long archiveEnd;
 
+    /** Where the slot begins that is furthest on. */
+    private long highestSlot;
+
     private AtomicReference<@Nullable List<GroupMessages.Offset>> passed = new AtomicReference<>();
 
     private @Nullable ArchiveSource archived;
@@ -86,6 +91,7 @@ public final class Subscription implements ChunkSource.Listener {
     /** The same for a reader's slots, some of which may begin further on. A trim that takes none of their messages does not end it. */
     public void open(boolean check, Share share, Floors topicFloors) {
         hidden = topicFloors;
+        highestSlot = share.highest();
         passed = topicFloors.passedMarks();
         // Files know where a key is, so they are used even where the brokers have the log.
         archiveEnd = options.key() != null && topicFloors.hasArchive() ? Long.MAX_VALUE : topicFloors.archiveEnd();
@@ -258,12 +264,17 @@ public final class Subscription implements ChunkSource.Listener {
     }
 
     private void readArchive(Floors topicFloors) {
+        List<GroupMessages.Offset> marks = passed.get();
+        if (marks != null && highestSlot > nextPosition) {
+            marks = Stream.concat(marks.stream(), Stream.of(PassedFloors.UNDER_WAY))
+                    .toList();
+        }
         ArchiveMessages.Wanted wanted = new ArchiveMessages.Wanted(
                         wish.filter(),
                         wish.readScope(),
                         topicFloors.topics().isEmpty(),
                         ArchiveMessages.ALL_PARTITIONS,
-                        passed.get())
+                        marks)
                 .withKey(options.key());
         Runnable onEnd = () -> {
             archived = null;

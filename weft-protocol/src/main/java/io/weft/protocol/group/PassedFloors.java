@@ -23,6 +23,9 @@ public final class PassedFloors {
     /** For a group that names no topics yet. Its first reader puts the marks in its place. */
     public static final Offset PENDING = new Offset(PREFIX + "*", 0, "");
 
+    /** Sent to the archive by a reader with slots that are further on than the position that it reads from. */
+    public static final Offset UNDER_WAY = new Offset(PREFIX + "+", 0, "");
+
     /** The group is told of what further floors hide. */
     private static final int MOST_MARKS = 2048;
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.client.GroupInfo;
 import io.weft.client.Lag;
+import io.weft.client.Message;
 import io.weft.client.Reader;
 import io.weft.client.TrimmedException;
 import io.weft.client.Weft;
@@ -18,6 +19,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -208,6 +210,24 @@ class ArchiveReadTest {
                         .toList());
         assertThat(log.world.objectStore().bytesRead() - before)
                 .isBetween(1L, log.world.objectStore().storedBytes() / 50);
+    }
+
+    @Test
+    void aSlotAtTheStartDoesNotHideTheTombstonesThatOthersHaveMissed() {
+        KeptLog log = start(1, false);
+        log.create("table", Map.of("compact", "true", "delete.retention.ms", "1000"));
+        log.publish("table", 10);
+        log.send("table", "key-3", 0);
+        log.flush();
+        log.trimAll();
+        log.world.run(Duration.ofSeconds(60));
+        Reader reader =
+                log.cluster.await(log.weft.reader().topics("table").from(0).openAsync());
+        take(log, reader, 9);
+
+        reader.seek(0);
+        reader.seek(Set.of(Message.slotOf("key-3".getBytes(UTF_8))), 5);
+        assertThatThrownBy(() -> take(log, reader, 1)).hasMessageContaining("tombstones");
     }
 
     private static KeptLog start(long seed, boolean hasObjectStore) {

@@ -70,7 +70,9 @@ final class Gone {
         List<Offset> given = request.wanted().passed();
         return given == null
                 ? marks()
-                : request.from() <= start() ? PassedFloors.joined(List.of(given, tombstoneMarks()), 0) : given;
+                : request.from() <= start() && !given.contains(PassedFloors.UNDER_WAY)
+                        ? PassedFloors.joined(List.of(given, tombstoneMarks()), 0)
+                        : given;
     }
 
     private List<Offset> tombstoneMarks() {
