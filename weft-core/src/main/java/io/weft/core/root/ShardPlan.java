@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** Works out the next step from the shards as they are towards the shards as they should be. */
 final class ShardPlan {
     /** In bytes of slices a second, and about 10,000 batches. A node with less to do is not worth a stall. */
-    static final long LEAST_LOAD = 256 << 10;
+    static final long LEAST_LOAD = 160 << 10;
 
     private final ClusterView view;
     private final SlowNodes slow;
