@@ -20,9 +20,9 @@ import io.weft.kafka.common.Software;
 import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.batch.Batches;
 import io.weft.protocol.net.FrameType;
-import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Principal.Right;
+import io.weft.protocol.publish.BrokerOutcomes;
 import io.weft.protocol.record.Records;
 import io.weft.protocol.topicindex.AskPlaces;
 import io.weft.protocol.topicindex.AskPlaces.Question;
@@ -40,13 +40,12 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -363,33 +362,32 @@ class KafkaOffsetsTest {
         int node = cluster.addNode("relay");
         Duration roundTrip = ofMillis(2);
         create(cluster.start()).world().network().setDelay(roundTrip.dividedBy(2));
-        Loop loop = cluster.machine(node).host().newLoop("publisher");
-        Publisher publisher =
-                cluster.await(Weft.inNode(List.of(loop), cluster.machine(node).address())
-                        .publisher()
-                        .openAsync());
         SimListener.Connection producer = new SimListener(cluster, node).connect(Software.JAVA);
+        // A publisher waits from when its batch leaves until half a round trip after its outcome has.
+        List<Long> publishingNs = new ArrayList<>();
+        cluster.world().network().intercept(frame -> {
+            int bytes = frame.body().readableBytes();
+            if ((frame.type() == FrameType.BATCHES && bytes > 0)
+                    || (frame.type() == FrameType.OUTCOMES && bytes > BrokerOutcomes.HEADER_BYTES)) {
+                publishingNs.add(cluster.world().nowNs());
+            }
+            return Verdict.DELIVER;
+        });
 
-        long publishNs = medianNs(cluster, pauseMs, i -> publisher.publish("single", new byte[1]));
-        long produceNs = medianNs(
-                cluster,
-                pauseMs,
-                i -> producer.appendAsync("orders", 1, OnThreeListeners.batch(7, 0, 2 * i))
-                        .thenAccept(offset -> assertThat(offset).isEqualTo(2L * i)));
-
-        assertThat(produceNs - publishNs).isLessThanOrEqualTo(roundTrip.toNanos());
-    }
-
-    private static long medianNs(SimCluster cluster, int pauseMs, IntFunction<CompletableFuture<?>> send) {
-        long[] waits = new long[21];
-        for (int i = 0; i < waits.length; i++) {
+        long[] moreNs = new long[21];
+        for (int i = 0; i < moreNs.length; i++) {
             cluster.world().run(ofMillis(pauseMs));
+            publishingNs.clear();
             long startNs = cluster.world().nowNs();
-            cluster.await(send.apply(i));
-            waits[i] = cluster.world().nowNs() - startNs;
+            assertThat(cluster.await(producer.appendAsync("orders", 1, OnThreeListeners.batch(7, 0, 2 * i))))
+                    .isEqualTo(2L * i);
+            long publishNs = Collections.max(publishingNs) - Collections.min(publishingNs) + roundTrip.toNanos() / 2;
+            moreNs[i] = cluster.world().nowNs() - startNs - publishNs;
         }
-        Arrays.sort(waits);
-        return waits[waits.length / 2];
+
+        Arrays.sort(moreNs);
+        // The network's jitter moves the median by about a tenth of a round trip.
+        assertThat(moreNs[moreNs.length / 2]).isLessThan(roundTrip.toNanos() * 5 / 4);
     }
 
     private record ReaderOf(String topic) implements Principal {
