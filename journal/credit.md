@@ -117,6 +117,8 @@ the time on the way when that is long to two brokers. Simulated, behind 500 kB/s
 With three uploads for each client, each took so long that it was given up on its way. After a stall, every client sent its whole backlog within its first window, took the queue for silence, and sent it again.
 
 - Sharing the window from 150 ms on held one client with batches of 1 MB to 4 MB/s of 12, where the thin links were the brokers'. Hence the second.
+- **Still open:** one client with ten connections and batches of 500 kB carries 0.78 to 0.93 over five seeds. Links that are called after their place in the window has lapsed all send at once.
+  [Making them wait again](alternatives/late-calls.patch) gave 0.91 to 0.93, but left some publishers under half of their share.
 - Delaying a resend while the link is congested gave 0.87. It would also delay the failover after a stall, and a form that did not gave 0.75.
 - Shrinking only the silent broker's window gave 0.88 to 0.90.
 

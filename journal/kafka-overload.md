@@ -51,6 +51,16 @@ and every listener read all of a topic, though it serves a third. One run each, 
 
 The replicas then still copied each batch for each listener, to look at its rows: in a profile, that was two thirds of what the listeners' own loops took. So the index now leaves such batches out, by their digests.
 
+Where links are no limit, `bench/point --systems weft-kafka,kafka-48-synced --rates 0 --prime 8 --seconds 5` gave these peaks on 32 cores, in thousands a second. The aim of three times Kafka is missed.
+
+| Step | Weft | Synced Kafka |
+| --- | --- | --- |
+| Before | 350, 446, 516 | 225, 275, 233 |
+| Its own node's broker, on the same host | 328, 589, 535 | |
+| All three, and the new store, on a host that was short of processors in two runs | 342, 566, 343 | 163, 251, 144 |
+
+The consumers now keep up: their median wait fell from about 2 s to 0.6 to 0.9 s. The listeners' own loops take most of the time that is left, and the compilers were still busy in these short runs.
+
 ## A wrong guess
 
 The first peak was measured with no rate. Such a run waits for its reader, and Kafka's one consumer was the limit, at 9 to 13 MB/s. So "150%" was no overload at all, and every release passed.
