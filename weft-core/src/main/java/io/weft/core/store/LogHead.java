@@ -143,9 +143,7 @@ final class LogHead implements SegmentStore.Lane {
     private void tick() {
         long nowNs = loop.nowNs();
         OpenExtent extent = open;
-        if (extent != null
-                && nowNs - extent.beganNs >= TICK_NS
-                && (!extent.isWorthKeeping(nowNs) || (inFlight.isEmpty() && nowNs - extent.lastCommitNs >= TICK_NS))) {
+        if (extent != null && nowNs - extent.beganNs >= TICK_NS && !extent.isWorthKeeping(nowNs)) {
             end(extent, false);
         } else if (extent == null
                 && inFlight.isEmpty()
@@ -223,7 +221,7 @@ final class LogHead implements SegmentStore.Lane {
             out.writeZero(Disk.restOfBlock(out.writerIndex()));
             int position = into.position;
             cache.advance(out.writerIndex());
-            into.onCommit(out.writerIndex(), newBytes, startedNs);
+            into.onCommit(out.writerIndex(), newBytes);
             inFlight.add(this);
             health.onWriteBegun();
             try {
@@ -283,6 +281,7 @@ final class LogHead implements SegmentStore.Lane {
             if (cause != null && !into.ended) {
                 end(into, false);
             }
+            into.lastAnswerNs = nowNs;
             into.commitsInFlight--;
             finishIfDone(into);
         }

@@ -20,7 +20,7 @@ final class OpenExtent {
     /** Where the next commit begins. */
     int position;
 
-    long lastCommitNs;
+    long lastAnswerNs;
     int commitsInFlight;
     boolean ended;
     boolean kept;
@@ -55,11 +55,10 @@ final class OpenExtent {
         return Math.max(position, capacity - footerBytes);
     }
 
-    void onCommit(int bytes, int newBytes, long nowNs) {
+    void onCommit(int bytes, int newBytes) {
         firstCommitBytes = position == 0 ? bytes : firstCommitBytes;
         position += bytes;
         payloadBytes += newBytes;
-        lastCommitNs = nowNs;
         commits++;
         commitsInFlight++;
     }
@@ -71,8 +70,9 @@ final class OpenExtent {
 
     /** Whether the load is heavy, and no more than an eighth of the extent is padding. */
     boolean isWorthKeeping(long nowNs) {
+        boolean busy = commitsInFlight > 0 || nowNs - lastAnswerNs < LogHead.TICK_NS;
         boolean heavy = payloadBytes >= (nowNs - beganNs) / 1e9 * HEAVY_BYTES_PER_S
-                || payloadBytes >= (long) commits * HEAVY_COMMIT_BYTES;
+                || (busy && payloadBytes >= (long) commits * HEAVY_COMMIT_BYTES);
         return heavy && payloadBytes >= position - position / 8;
     }
 }

@@ -103,6 +103,18 @@ class DiskStoreTest {
     }
 
     @Test
+    void burstsThatAreHeavyOnAverageAreWrittenOnceToo() {
+        LoneStore large = new LoneStore(1, "32MiB");
+        large.start();
+        for (long segment = 1; segment <= 3; segment++) {
+            large.append(20, 1 << 20, segment);
+            large.seal(segment);
+            large.idle(1100);
+        }
+        assertThat(large.evacuatedBytes()).isZero();
+    }
+
+    @Test
     void aLightLoadEndsInFilesOfItsOwnSizeWhateverItsPadding() {
         lone.start();
         long most = 0;
