@@ -81,7 +81,7 @@ Three settings were switched within each of the "after" clusters below, for 3 s 
 | --- | --- | --- | --- |
 | 500,000/s, rounds 2 ms apart, and a writer sends once it has 128 KiB | 6.5/18, 7.3/25, 7.5/232 | 6.2, 5.7, 5.9 | 9,500 |
 | Rounds 1 ms apart | 6.8/27, 6.7/85, 5.6/24 | 5.4, 5.4, 5.0 | 9,900 |
-| A writer gathers up to 512 KiB | 6.6/14, 6.3/19, 5.6/14 | 4.7, 4.4, 4.4 | 5,600 |
+| **A writer gathers up to 512 KiB**, which it now does | 6.6/14, 6.3/19, 5.6/14 | 4.7, 4.4, 4.4 | 5,600 |
 | 6,400/s, and loops spin for 1.5 ms after work | 6.4/14, 6.1/22, 5.5/23 | 3.7, 3.7, 3.5 | 800 |
 
 Spinning doubled the median. We think that the kernel wakes a thread on its waker's processor, where it then waits for the spin. That was not traced.

@@ -51,7 +51,6 @@ import org.slf4j.LoggerFactory;
 public final class SegmentWriter {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentWriter.class);
     private static final int MAX_CHUNK_BYTES = 512 << 10;
-    private static final int MOST_GATHERED_BYTES = 128 << 10;
     private static final int MAX_IDLE_CHUNKS = 256;
     private static final long UNREPORTED = Long.MIN_VALUE;
     /** A hedge that lost is paid for this many times more. Hedges lose where everything queues, and there they do harm. */
@@ -265,8 +264,7 @@ public final class SegmentWriter {
         if (late) {
             hedge(backlog.getFirst(), nowNs);
         }
-        if (!unsent.isEmpty()
-                && (late || gatheredBytes >= MOST_GATHERED_BYTES || (awaited == null && pacer.tryStart()))) {
+        if (!unsent.isEmpty() && (late || gatheredBytes >= MAX_CHUNK_BYTES || (awaited == null && pacer.tryStart()))) {
             send(nowNs);
         }
         retireFinished();
