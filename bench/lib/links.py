@@ -1,5 +1,6 @@
 """A local cluster whose nodes have thin links: each runs in a network namespace of its own, behind a token bucket."""
 import argparse
+import contextlib
 import os
 import subprocess
 import sys
@@ -10,17 +11,62 @@ from pathlib import Path
 from . import cluster
 
 SUBNET = "10.78.0"
+HUB = 254
 KAFKA_PORT = 9092
 QUEUE = "50ms"
+# A delay costs processor time for each packet.
+DELAYED_MTU = 32_000
+
+
+def address(host: int) -> str:
+    return f"{SUBNET}.{host}"
 
 
 def enter_own_network() -> None:
     """Runs this script again in a new network namespace, so that it changes nothing of the machine's. It needs root."""
+    if os.geteuid():
+        sys.exit("network namespaces need root")
     if os.environ.get("WEFT_OUTER_NETWORK") in (None, os.readlink("/proc/self/ns/net")):
         os.environ["WEFT_OUTER_NETWORK"] = os.readlink("/proc/self/ns/net")
         os.execvp("unshare", ["unshare", "--net", sys.executable, *sys.argv])
-    for command in ("link set lo up", "link add hub type bridge", f"address add {SUBNET}.254/24 dev hub", "link set hub up"):
+    for command in ("link set lo up", "link add hub type bridge", f"address add {address(HUB)}/24 dev hub", "link set hub up"):
         subprocess.run(["ip", *command.split()], check=True)
+
+
+class Network(contextlib.ExitStack):
+    """Hosts around the hub, which last until it is closed."""
+
+    def __init__(self, round_trip_s: float = 0) -> None:
+        super().__init__()
+        self.round_trip_s = round_trip_s
+
+    def add_host(self, host: int, mbit: float) -> list[str]:
+        """Returns the words that run a command there. A link of 0 has no limit."""
+        holder = self.start("unshare", "--net", "sh", "-c", "echo; exec cat")
+        inside = ["nsenter", "--target", str(holder), "--net"]
+        near, far = f"v{host}", f"eth{host}"
+        if self.round_trip_s:
+            self.start(sys.executable, str(Path(__file__).with_name("delay.py")), near, far, str(self.round_trip_s / 4))
+        else:
+            subprocess.run(f"ip link add {near} type veth peer name {far}".split(), check=True)
+        mtu = f"mtu {DELAYED_MTU}" if self.round_trip_s else ""
+        bucket = f"root tbf rate {mbit}mbit burst 128kb latency {QUEUE}"
+        limits = [([], f"tc qdisc add dev {near} {bucket}"), (inside, f"tc qdisc add dev {far} {bucket}")] if mbit else []
+        for where, command in (([], f"ip link set {far} netns {holder}"),
+                               ([], f"ip link set {near} {mtu} master hub up"),
+                               (inside, "ip link set lo up"),
+                               (inside, f"ip address add {address(host)}/24 dev {far}"),
+                               (inside, f"ip link set {far} {mtu} up"),
+                               *limits):
+            subprocess.run([*where, *command.split()], check=True)
+        return inside
+
+    def start(self, *command: str) -> int:
+        """Starts a process that prints a line when it is ready and ends with its input, and returns its id."""
+        process = self.enter_context(subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+        if not process.stdout.readline():
+            raise RuntimeError(f"{' '.join(command)} failed")
+        return process.pid
 
 
 class ThinCluster(cluster.Cluster):
@@ -30,12 +76,13 @@ class ThinCluster(cluster.Cluster):
         super().__init__(options, folder)
         self.ids = range(1, len(options.links) + 1)
         self.server = ",".join(self.address(node) for node in self.ids)
-        self.kafka = ",".join(f"{SUBNET}.{node}:{KAFKA_PORT}" for node in self.ids)
+        self.kafka = ",".join(f"{address(node)}:{KAFKA_PORT}" for node in self.ids)
+        self.network = Network()
         self.namespaces: dict[int, list[str]] = {}
         self.running: dict[int, subprocess.Popen[bytes]] = {}
 
     def address(self, node: int) -> str:
-        return f"{SUBNET}.{node}:{self.options.port}"
+        return f"{address(node)}:{self.options.port}"
 
     def up(self) -> None:
         self.home.mkdir()
@@ -44,7 +91,7 @@ class ThinCluster(cluster.Cluster):
                   "seeds=" + ",".join(map(self.address, voters)), f"kafka.port={KAFKA_PORT}",
                   f"retention.bytes={self.options.retention}", *self.options.set]
         for node, mbit in zip(self.ids, self.options.links):
-            self.connect(node, mbit)
+            self.namespaces[node] = self.network.add_host(node, mbit)
             own = [f"node.id={node}", f"listen={self.address(node)}", f"data.dir=data-{node}"]
             (self.home / f"node-{node}.conf").write_text("\n".join([*own, *shared, ""]))
         for init in [self.spawn("init", "--config", self.home / f"node-{node}.conf") for node in voters]:
@@ -54,22 +101,6 @@ class ThinCluster(cluster.Cluster):
         while self.run("status", check=False, stderr=subprocess.DEVNULL).returncode or not self.status()["ready"]:
             if time.monotonic() > deadline:
                 raise TimeoutError("the cluster did not become ready: see the nodes' logs, with --logs")
-
-    def connect(self, node: int, mbit: int) -> None:
-        holder = subprocess.Popen(["unshare", "--net", "sh", "-c", "echo; exec cat"],
-                                  stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-        self.processes.append(holder)
-        holder.stdout.readline()
-        inside = self.namespaces[node] = ["nsenter", "--target", str(holder.pid), "--net"]
-        bucket = f"root tbf rate {mbit}mbit burst 128kb latency {QUEUE}"
-        for where, command in (([], f"ip link add v{node} type veth peer name eth0 netns {holder.pid}"),
-                               ([], f"ip link set v{node} master hub up"),
-                               ([], f"tc qdisc add dev v{node} {bucket}"),
-                               (inside, "ip link set lo up"),
-                               (inside, f"ip address add {SUBNET}.{node}/24 dev eth0"),
-                               (inside, "ip link set eth0 up"),
-                               (inside, f"tc qdisc add dev eth0 {bucket}")):
-            subprocess.run([*where, *command.split()], check=True)
 
     def start(self) -> None:
         for node in self.ids:
@@ -83,6 +114,10 @@ class ThinCluster(cluster.Cluster):
         for process in self.running.values():
             process.kill()
             process.wait()
+
+    def remove(self) -> None:
+        super().remove()
+        self.network.close()
 
     def inbound_bytes(self) -> int:
         """What has entered all nodes so far, with headers."""

@@ -54,6 +54,8 @@ def parse(description):
         help="during the last rate. A killed node stays down")
     add("--pause", type=float, default=5, help="how many seconds a pause lasts (5)")
     add("--probe", type=int, default=4, help="seconds for which the links are measured. 0 also skips the disks (4)")
+    add("--links", type=float, default=0, help="the MB/s of all brokers' links together, if that is known without measuring")
+    add("--bound", type=float, default=60, help="the ack p99, in ms, within which the highest rate is reported (60)")
     add("--listen", default="0.0.0.0")
     add("--kafka-heap", default="4g")
     cluster.add_arguments(parser, nodes=None, roles=None, secure=None, logs=None, retention="2GiB", port=7400)

@@ -27,6 +27,7 @@ class Reporter:
         self.lead_s = 1 + len(plan.everyone) / 250
         self.present = plan.everyone
         self.histories = []
+        self.probed, self.results = {}, []
         self.failed = False
 
     def say(self, *lines):
@@ -69,6 +70,7 @@ class Reporter:
             self.board.post("end", True)
         self.collect()
         self.check()
+        self.say(*summary.within_bound(self.plan, self.probed, self.results))
         self.say(f"{self.plan.name} ended after {time.time() - began:.0f} s, {'WITH PROBLEMS' if self.failed else 'all well'}")
         return int(self.failed)
 
@@ -76,7 +78,7 @@ class Reporter:
         plan = self.plan
         cores = self.gather("hello", plan.everyone, "machines that did not come", LONG_WAIT / 2)
         self.board.post("probe", time.time() + self.lead_s * bool(plan.probe))
-        probed = self.keep("machines", self.gather("probe", plan.everyone, "machines that were not measured"))
+        probed = self.probed = self.keep("machines", self.gather("probe", plan.everyone, "machines that were not measured"))
         self.say(*summary.machines(plan, cores, probed))
         self.board.post("links", [probed.get(place, {}).get("link_mb_s", 0) for place in plan.clients])
         start = self.board.post("start", time.time())
@@ -102,6 +104,7 @@ class Reporter:
             return False
         files = [self.board.folder / f"{place}.result-{number}" for place in results]
         result = self.keep(f"result-{number}", self.weft("bench", "merge", "--json", *files))
+        self.results.append(result)
         usage = self.keep(f"usage-{number}", self.board.values(f"usage-{number}", self.present, SHORT_WAIT))
         histories = self.board.files(f"history-{number}", results, LONG_WAIT)
         self.histories += [histories[place] for place in results if place in histories]

@@ -25,9 +25,27 @@ def machines(plan, cores, probed):
             line += (": link {link_mb_s:.0f} MB/s ({0:.0f} to {1:.0f}), round trip {round_trip_ms:.2f} ms, sync {sync_4k_ms:.2f} ms,"
                      " append {append_mb_s:.0f} and overwrite {overwrite_mb_s:.0f} MB/s").format(min(links), max(links), **usual)
         yield line
-    if plan.probe:
-        total = sum(probed[place]["link_mb_s"] for place in plan.brokers if place in probed) * 1e6
-        yield f"The brokers' links allow {total / (plan.faults + 1) / 1024:,.0f} messages/s of 1 KiB"
+    if most := links_allow(plan, probed):
+        yield f"The brokers' links allow {most / 1024:,.0f} messages/s of 1 KiB"
+
+
+def links_allow(plan, probed):
+    """The bytes a second that could be published if every broker's link were full, or 0 if that is not known."""
+    return (plan.links or sum(probed.get(place, {}).get("link_mb_s", 0) for place in plan.brokers)) * 1e6 / (plan.faults + 1)
+
+
+def within_bound(plan, probed, results):
+    """A step counts only if all its messages were acknowledged and delivered."""
+    if most := links_allow(plan, probed):
+        best = max((each["acked_bytes_per_s"] for each in results if each["ack_ms"]["p99"] <= plan.bound and not left_over(each)),
+                   default=0)
+        yield "Share of the links, and ack and delivery p99 in ms: " + "; ".join(
+            f"{each['acked_bytes_per_s'] / most:.0%} {each['ack_ms']['p99']:.0f} {each['delivery_ms']['p99']:.0f}" for each in results)
+        yield f"Within {plan.bound:g} ms: {best / most:.1%} of the links"
+
+
+def left_over(result):
+    return {key: count for key in ("lost", "unknown", "unsent", "undelivered") if (count := result["messages"][key])}
 
 
 def rate(plan, result):
@@ -38,7 +56,7 @@ def rate(plan, result):
 
 def step(plan, step, result, usage):
     published = max(result["acked_bytes_per_s"], 1) / 1e6
-    left = {key: count for key in ("lost", "unknown", "unsent", "undelivered") if (count := result["messages"][key])}
+    left = left_over(result)
     ack, delivery = ("{p50:.1f} / {p99:.1f}".format(**result[key]) for key in ("ack_ms", "delivery_ms"))
     yield (f"= {plan.name} {step.rate:,}: acked {result['acked_per_s']:,.0f}/s, delivered {result['delivered_per_s']:,.0f}/s"
            f" ({result['delivered_bytes_per_s'] / 1e6:,.0f} MB/s), ack {ack} ms, delivery {delivery} ms, stalls"
