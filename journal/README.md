@@ -41,6 +41,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [How should a broker write its copies?](disk-writes.md) | A file for each segment, with one copy in the page cache. Small appends share a journal |
 | [How does a loop make a write durable without waiting?](asynchronous-writes.md) | With io_uring through JNA, and with threads where that is forbidden |
 | [What should the loss of one of a broker's disks cost?](several-disks.md) | Its copies and one incarnation |
+| [How are brokers with uneven links used to the full?](placement.md) | Writers divide their chunks among a few copy sets, by weights that they and the publishers learn from delays |
 | [How are copies tracked, checked and repaired?](catalog-and-repair.md) | The root's catalog orders repairs and deletions, and a scrub reads the disk past the cache |
 | [How fast may repair, the scrub and replays go?](background-work.md) | As fast as they can without delaying appends and commits, under one budget |
 | [What must still work on a full disk?](full-disks.md) | Voting, starting, reading and trimming, in space that a node owns beforehand |

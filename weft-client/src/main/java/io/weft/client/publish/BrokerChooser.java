@@ -1,7 +1,7 @@
 package io.weft.client.publish;
 
-import io.weft.client.publish.BrokerHealth.State;
 import io.weft.protocol.front.Buckets;
+import io.weft.protocol.net.PeerHealth.State;
 import io.weft.protocol.publish.BrokerOutcomes;
 import org.jspecify.annotations.Nullable;
 
@@ -86,7 +86,7 @@ final class BrokerChooser {
             if (!waiting.isAt(link)
                     && (asksAny || link.hasSpare(nowNs))
                     && !link.isDown()
-                    && link.health().state(nowNs).compareTo(State.STUCK) < 0) {
+                    && link.health().state(nowNs).compareTo(State.LATE) < 0) {
                 return link.isUp() ? link : null;
             } else if (!asksAny) {
                 link.refreshDelay(nowNs);
@@ -182,7 +182,7 @@ final class BrokerChooser {
         long delayNs = Math.max(link.health().delayNs(nowNs), state == State.HEALTHY ? 0 : 2 * latency.queuedNs());
         long waitNs =
                 link.isFree(batch, nowNs) ? 0 : latency.queuedNs() + link.waitNs(delayNs + latency.usualRoundTripNs());
-        long lastResort = avoided ? 1L << 62 : state.compareTo(State.STUCK) >= 0 ? 1L << 61 : 0;
+        long lastResort = avoided ? 1L << 62 : state.compareTo(State.LATE) >= 0 ? 1L << 61 : 0;
         return link.weigh(delayNs) + waitNs + lastResort;
     }
 

@@ -5,6 +5,7 @@ import io.weft.protocol.front.Describe.Server;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.HedgeBudget;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.PeerHealth;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.publish.BrokerOutcomes;
 import io.weft.protocol.wire.Failure;
@@ -90,7 +91,7 @@ final class Brokers {
         return known.computeIfAbsent(address, unused -> {
             BrokerHealth health = new BrokerHealth(latency, (from, to) -> {
                 LOG.debug("Broker {} was {} and is {}", address, from, to);
-                if (from == BrokerHealth.State.HEALTHY) {
+                if (from == PeerHealth.State.HEALTHY) {
                     counts.onBrokerLeft();
                 }
             });

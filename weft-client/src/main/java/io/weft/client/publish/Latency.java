@@ -1,6 +1,7 @@
 package io.weft.client.publish;
 
 import io.weft.protocol.net.Backoff;
+import io.weft.protocol.net.PeerGroup;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,8 @@ final class Latency {
     private static final long MOST_CONGESTION_NS = 15_000 * MS;
     private static final int MOST_FALSE_ALARMS = 4;
     private static final long FALSE_ALARM_MEMORY_NS = 2_000 * MS;
+
+    final PeerGroup brokers = new PeerGroup(500 * MS, 16_000 * MS);
 
     /** Follows the quicker samples, so that one slow broker does not set the standard that it is judged by. */
     private long usualDelayNs = 10 * MS;

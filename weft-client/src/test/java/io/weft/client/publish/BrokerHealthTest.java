@@ -2,7 +2,7 @@ package io.weft.client.publish;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weft.client.publish.BrokerHealth.State;
+import io.weft.protocol.net.PeerHealth.State;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,21 +20,21 @@ class BrokerHealthTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             late but not slow          | delay:40 others:500                                     |
-            slow alone                 | delay:60 others:50                                      | SLOW
+            slow alone                 | delay:60 others:50                                      | AVOIDED
             slow along with all        | delay:60 wait:500                                       |
             slow for a moment          | delay:60 others:20 delay:10 others:500                  |
-            an unanswered ping         | ping others:100                                         | SLOW
-            quarantine outlasts it     | delay:60 others:50 delay:10 others:400                  | SLOW
-            and then ends              | delay:60 others:50 delay:10 others:500                  | SLOW HEALTHY
-            a second one is longer     | missed wait:510 missed outcome wait:900                 | STUCK HEALTHY STUCK SLOW
-            unless it comes much later | missed wait:1010 missed outcome wait:510                | STUCK HEALTHY STUCK SLOW HEALTHY
+            an unanswered ping         | ping others:100                                         | AVOIDED
+            quarantine outlasts it     | delay:60 others:50 delay:10 others:400                  | AVOIDED
+            and then ends              | delay:60 others:50 delay:10 others:500                  | AVOIDED HEALTHY
+            a second one is longer     | missed wait:510 missed outcome wait:900                 | LATE HEALTHY LATE AVOIDED
+            unless it comes much later | missed wait:1010 missed outcome wait:510                | LATE HEALTHY LATE AVOIDED HEALTHY
             owing in a general stall   | sent wait:5000                                          |
-            overtaken                  | sent others:150                                         | STUCK
-            until it answers           | sent others:150 outcome                                 | STUCK HEALTHY
-            or owes nothing            | sent others:150 settled                                 | STUCK HEALTHY
+            overtaken                  | sent others:150                                         | LATE
+            until it answers           | sent others:150 outcome                                 | LATE HEALTHY
+            or owes nothing            | sent others:150 settled                                 | LATE HEALTHY
             down                       | down others:5000                                        | DOWN
             back                       | ping down others:100 delay:10                           | DOWN HEALTHY
-            back during a quarantine   | delay:60 others:50 down delay:10                        | SLOW DOWN SLOW
+            back during a quarantine   | delay:60 others:50 down delay:10                        | AVOIDED DOWN AVOIDED
             """)
     void follows(String name, String script, String expected) {
         for (String step : script.split(" +")) {

@@ -6,6 +6,8 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -15,8 +17,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses replicas. The brokers stand in a ring that alternates racks and machines, and a writer takes itself and its
- * successors. So the groups are few and fixed, each broker has 2f peers, and all carry the same load. The first f stand-ins
+ * Chooses replicas. In each permutation the brokers stand in a ring that alternates racks and machines, and a writer's copy set is itself and its
+ * successors. So copy sets are few, and every broker is in as many. The first f stand-ins
  * are the next successors, so the ring closes over a lost broker and stays even. Further ones come from a far part of the
  * ring, another for each start, so that load can leave a neighbourhood.
  *
@@ -34,12 +36,21 @@ public final class ReplicaPlacement {
     private long racksReached;
 
     public ReplicaPlacement(Collection<Member> members, int copies) {
+        this(members, copies, 0);
+    }
+
+    /** Permutation 0 goes by the names of racks and machines. */
+    public ReplicaPlacement(Collection<Member> members, int copies, int permutation) {
         List<Member> brokers = members.stream()
                 .filter(member -> member.has(Role.BROKER) && (!member.draining() || member.departing()))
                 .toList();
-        List<Member> taking =
-                brokers.stream().filter(member -> !member.draining()).toList();
-        this.ring = alternate(alternate(taking, Member::machine), Member::rack);
+        List<Member> taking = brokers.stream()
+                .filter(member -> !member.draining())
+                .sorted(Comparator.comparingLong(member -> permutation == 0
+                        ? 0
+                        : HashCommon.murmurHash3((long) permutation << Integer.SIZE | member.id())))
+                .toList();
+        this.ring = alternate(alternate(taking, Member::machine, permutation == 0), Member::rack, permutation == 0);
         this.copies = copies;
         this.machinesNeeded = Math.min(copies, machines(brokers));
     }
@@ -177,8 +188,8 @@ public final class ReplicaPlacement {
     }
 
     /** Takes one member of each group in turn. */
-    private static List<Member> alternate(List<Member> members, Function<Member, String> group) {
-        Map<String, List<Member>> groups = new TreeMap<>();
+    private static List<Member> alternate(List<Member> members, Function<Member, String> group, boolean byName) {
+        Map<String, List<Member>> groups = byName ? new TreeMap<>() : new LinkedHashMap<>();
         for (Member member : members) {
             groups.computeIfAbsent(group.apply(member), key -> new ArrayList<>())
                     .add(member);

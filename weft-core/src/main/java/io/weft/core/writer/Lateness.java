@@ -1,13 +1,15 @@
 package io.weft.core.writer;
 
 import io.weft.core.segment.SegmentInfo.Replica;
-import io.weft.core.writer.ReplicaHealth.State;
 import io.weft.protocol.net.Backoff;
+import io.weft.protocol.net.DelayEstimator;
+import io.weft.protocol.net.PeerHealth;
+import io.weft.protocol.net.PeerHealth.State;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Turns one signal, the time from an append to its sync, into a writer's {@link HedgeDelay} and its replicas' health. */
+/** Turns one signal, the time from an append to its sync, into a writer's {@link DelayEstimator} and its replicas' health. */
 final class Lateness {
     /** With nowhere else to go, a new connection may still get through where the old one hangs. */
     private static final long HUNG_NS = 10_000_000_000L;
@@ -22,16 +24,18 @@ final class Lateness {
     /** A longer ping is taken for the link's own after about so many of the owner's ticks. */
     private static final int CALM_TICKS = 4096;
 
-    private final HedgeDelay patience = new HedgeDelay(5 * PROBE_AFTER_NS);
-    private final HedgeDelay probes = new HedgeDelay(0);
+    private final DelayEstimator patience = new DelayEstimator(5 * PROBE_AFTER_NS);
+    private final DelayEstimator probes = new DelayEstimator(0);
     private final List<OpenSegment> segments;
     private final Peers peers;
+    private final Congestion congestion = new Congestion();
     /** The peers that were late when last judged. Their segments may have been given up since. */
     private final List<Peer> late = new ArrayList<>();
 
     /** The quickest replica is usually the local one, so this is a disk's time alone. */
     private long quickestNs;
 
+    private boolean spreading;
     private boolean saturated;
     /** A ping that meets no queue. Otherwise a lane whose uploads fill its own link would take that for distance, and starve the others' copies. */
     private long calmPingNs = Long.MAX_VALUE;
@@ -42,7 +46,7 @@ final class Lateness {
     }
 
     /**
-     * Among many brokers a move evens out the load, so saturation changes nothing there. The rush with which an overload begins makes
+     * Among many brokers the copy sets even out the load, so saturation changes nothing there. The rush with which an overload begins makes
      * any replica look slow, so those that are avoided get another trial.
      */
     void setSaturated(boolean ownerIsSaturated) {
@@ -51,10 +55,20 @@ final class Lateness {
             calmPingNs = pingNs < calmPingNs ? pingNs : calmPingNs + (pingNs - calmPingNs) / CALM_TICKS;
         }
         boolean was = saturated;
-        saturated = ownerIsSaturated && peers.areFew();
+        saturated = ownerIsSaturated && (peers.areFew() || spreading);
         if (saturated && !was) {
             peers.pardonAll();
         }
+    }
+
+    /** Returns whether the writer should use several copy sets. */
+    boolean spreads(long nowNs) {
+        boolean was = spreading;
+        spreading = congestion.lasts(nowNs) && peers.canSpread();
+        if (spreading && !was) {
+            peers.pardonAll();
+        }
+        return spreading;
     }
 
     boolean isSaturated() {
@@ -63,13 +77,17 @@ final class Lateness {
 
     /** A record also waits for the sync that is under way, on average for half of it. */
     long unqueuedNs() {
-        return quickestNs * 3 / 2 + (saturated ? Math.min(calmPingNs, probes.usualNs()) : probes.usualNs());
+        long pingNs = spreading ? Math.min(probes.usualNs(), peers.group.unqueuedNs()) : probes.usualNs();
+        return quickestNs * 3 / 2 + (saturated || spreading ? Math.min(calmPingNs, pingNs) : pingNs);
     }
 
     void onSynced(OpenSegment segment, int replica, int end, boolean detour, long nowNs) {
         long tookNs = nowNs - segment.timedSinceNs();
         int copies = segment.peers.length;
         int answers = segment.onSynced(replica, end);
+        if (answers > 0 && !peers.isLocal(segment.peers[replica])) {
+            segment.peers[replica].health.onAnswer(tookNs, nowNs);
+        }
         if (answers == 1) {
             quickestNs += (tookNs - quickestNs) / 2;
         }
@@ -81,10 +99,11 @@ final class Lateness {
         if (answers < copies) {
             return;
         }
+        congestion.onAppend(tookNs, tookNs - quickestNs > peers.group.queuedNs(), nowNs);
         long toleranceNs = toleranceNs(patience.lateNs(nowNs));
         for (int i = 0; i < copies; i++) {
             long rivalNs = i == replica ? least(least(tookNs, segment.othersNs), segment.detourNs) : tookNs;
-            if (segment.peers[i].health.onSynced(tookNs, handicapped(rivalNs), toleranceNs)) {
+            if (segment.peers[i].health.addDebt(tookNs, handicapped(rivalNs), toleranceNs)) {
                 avoid(segment.peers[i], false, nowNs);
             }
         }
@@ -116,9 +135,7 @@ final class Lateness {
                 if (peer.is(State.LATE) && !late.contains(peer)) {
                     late.add(peer);
                 }
-                if (peer.health.isUsable()
-                        ? waitNs > HUNG_NS
-                        : segments.get(i).writable || isOverdue(peer, waitNs, nowNs)) {
+                if (peer.isUsable() ? waitNs > HUNG_NS : segments.get(i).writable || isOverdue(peer, waitNs, nowNs)) {
                     return peer;
                 }
             }
@@ -132,7 +149,7 @@ final class Lateness {
     }
 
     private boolean isOverdue(Peer peer, long waitNs, long nowNs) {
-        return peer.silent || waitNs > HedgeDelay.overdueNs(patience.lateNs(nowNs));
+        return peer.silent || waitNs > DelayEstimator.overdueNs(patience.lateNs(nowNs));
     }
 
     /** How soon to judge again, or 0 if no append is under way. */
@@ -152,7 +169,7 @@ final class Lateness {
     /** Whether a chunk has waited so long since it was last sent that it may be hedged again. That doubles each time. */
     boolean isOverdue(Chunk chunk, long nowNs) {
         boolean silent = chunk.segment != null && chunk.segment.hasSilentReplica();
-        long overdueNs = silent ? HedgeDelay.silentNs(0) : HedgeDelay.overdueNs(patience.lateNs(nowNs));
+        long overdueNs = silent ? DelayEstimator.silentNs(0) : DelayEstimator.overdueNs(patience.lateNs(nowNs));
         return nowNs - chunk.sentNs > Backoff.pauseNs(overdueNs, HUNG_NS, Math.max(0, chunk.hedges - 1));
     }
 
@@ -172,8 +189,8 @@ final class Lateness {
             OpenSegment segment = segments.get(i);
             long waitNs = segment.waitNs(peer, nowNs);
             long unansweredNs = waitNs > PROBE_AFTER_NS ? peer.probe.ask(probes) : 0;
-            peer.silent |= unansweredNs > HedgeDelay.silentNs(probes.lateNs(nowNs));
-            if (peer.silent || waitNs > (segment.answers() > 0 ? lateNs : HedgeDelay.overdueNs(lateNs))) {
+            peer.silent |= unansweredNs > DelayEstimator.silentNs(probes.lateNs(nowNs));
+            if (peer.silent || waitNs > (segment.answers() > 0 ? lateNs : DelayEstimator.overdueNs(lateNs))) {
                 longestNs = Math.max(longestNs, waitNs);
                 if (waitNs > 0
                         && segment.detourNs > 0
@@ -184,23 +201,23 @@ final class Lateness {
                 }
             }
         }
-        peer.health.onLate(longestNs > 0);
+        peer.health.setLate(longestNs > 0 && peer.isUsable());
         return longestNs;
     }
 
     /** When all links are full, a detour is quicker only for having no backlog of its own, and a move would leave a link idle. */
     private long handicapped(long rivalNs) {
-        return saturated ? SATURATED_HANDICAP * rivalNs : rivalNs;
+        return saturated || spreading ? SATURATED_HANDICAP * rivalNs : rivalNs;
     }
 
     private long stalledNs(long nowNs) {
-        return 4 * HedgeDelay.overdueNs(patience.lateNs(nowNs));
+        return 4 * DelayEstimator.overdueNs(patience.lateNs(nowNs));
     }
 
     /** The noisier the cluster and the more replicas are avoided already, the more it takes. So a writer cannot storm. */
     private long toleranceNs(long lateNs) {
-        int steps = peers.avoided() + (saturated ? 2 : 0);
-        return Backoff.pauseNs(ReplicaHealth.TOLERANCE_NS + 2 * lateNs, HUNG_NS, 2 * steps);
+        int steps = peers.avoided() + (saturated && !spreading ? 2 : 0);
+        return Backoff.pauseNs(PeerHealth.TOLERANCE_NS + 2 * lateNs, HUNG_NS, 2 * steps);
     }
 
     private static long least(long tookNs, long otherOrZeroNs) {
@@ -210,7 +227,7 @@ final class Lateness {
     private void avoid(Peer peer, boolean stalled, long nowNs) {
         List<Replica> others = peers.choose(List.of(peer.replica));
         if (others != null && (stalled || peers.keepsRacks(others))) {
-            peer.health.avoid(nowNs);
+            peer.avoid(nowNs);
         }
     }
 }

@@ -4,7 +4,9 @@ import io.netty.buffer.ByteBuf;
 import io.weft.core.segment.SegmentInfo;
 import io.weft.core.segment.StoreMessages;
 import io.weft.protocol.net.Connection;
+import io.weft.protocol.net.DelayEstimator;
 import io.weft.protocol.net.FrameType;
+import io.weft.protocol.net.PeerHealth;
 import io.weft.protocol.net.Session;
 import io.weft.protocol.wire.MalformedException;
 import java.util.Arrays;
@@ -29,6 +31,8 @@ final class OpenSegment {
     long detourNs;
     /** When the first of those was sent. */
     long detourSinceNs;
+    /** How far it is behind its share, for the {@link SegmentBalancer}. */
+    double dueBytes;
 
     private final Session[] sessions;
     private final int[] synced;
@@ -98,9 +102,21 @@ final class OpenSegment {
         return replica >= 0 && synced[replica] < timedEnd ? nowNs - timedSinceNs : 0;
     }
 
+    /** The weights of its replicas are slow to change. Its present delay counts too, which damps them. */
+    double weight(long nowNs) {
+        long delayNs = answers() < peers.length ? nowNs - timedSinceNs : 0;
+        double weight = 1;
+        for (Peer peer : peers) {
+            delayNs = Math.max(delayNs, peer.health.delayNs());
+            weight *= peer.health.weight();
+        }
+        double dampedNs = delayNs + DelayEstimator.MARGIN_NS / 2.0;
+        return weight / (dampedNs * dampedNs);
+    }
+
     boolean hasLateReplica() {
         for (Peer peer : peers) {
-            if (peer.is(ReplicaHealth.State.LATE)) {
+            if (peer.is(PeerHealth.State.LATE)) {
                 return true;
             }
         }

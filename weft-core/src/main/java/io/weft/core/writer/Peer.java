@@ -3,6 +3,7 @@ package io.weft.core.writer;
 import io.weft.core.segment.SegmentInfo.Replica;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.PeerHealth;
 import io.weft.protocol.net.Session;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class Peer {
     final Replica replica;
     final Endpoint endpoint;
-    final ReplicaHealth health;
+    final PeerHealth health;
     final Probe probe;
 
     @Nullable
@@ -21,16 +22,30 @@ final class Peer {
 
     /** Whether it has been asked if it has room, and has not answered. */
     boolean asking;
+    /** Whether it is down because its disk is full. */
+    boolean full;
 
-    Peer(Loop loop, Replica replica, Endpoint endpoint, ReplicaHealth health) {
+    Peer(Loop loop, Replica replica, Endpoint endpoint, PeerHealth health) {
         this.replica = replica;
         this.endpoint = endpoint;
         this.health = health;
         this.probe = new Probe(loop, endpoint);
     }
 
-    boolean is(ReplicaHealth.State state) {
+    boolean is(PeerHealth.State state) {
         return health.state() == state;
+    }
+
+    boolean isUsable() {
+        return is(PeerHealth.State.HEALTHY) || is(PeerHealth.State.LATE);
+    }
+
+    /** It is in no new segment for a while, if there are enough others. */
+    void avoid(long nowNs) {
+        if (isUsable()) {
+            health.avoid(nowNs);
+            health.setLate(false);
+        }
     }
 
     /** Closing the session also frees whatever waits to be sent on it. */

@@ -8,19 +8,25 @@ import io.weft.core.segment.SegmentInfo;
 import io.weft.core.segment.SegmentInfo.Replica;
 import io.weft.core.segment.StoreMessages;
 import io.weft.core.view.Member;
-import io.weft.core.writer.ReplicaHealth.State;
 import io.weft.protocol.net.Endpoint;
+import io.weft.protocol.net.PeerGroup;
+import io.weft.protocol.net.PeerHealth;
+import io.weft.protocol.net.PeerHealth.State;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
 import io.weft.protocol.wire.Failure;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +37,12 @@ final class Peers {
     private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
     private static final long LOSS_COUNTS_NS = 5_000_000_000L;
     private static final long ASK_TIMEOUT_NS = 2_000_000_000L;
+
+    private static final long FIRST_PAUSE_NS = 100 * PeerHealth.TOLERANCE_NS;
+    /** With fewer, some brokers' links stay partly idle. Each costs an open segment, and is one more set whose loss would lose data. */
+    private static final int COPY_SETS = 9;
+
+    final PeerGroup group = new PeerGroup(FIRST_PAUSE_NS, 12 * FIRST_PAUSE_NS);
 
     private final Cluster cluster;
     private final MeterRegistry metrics;
@@ -43,6 +55,10 @@ final class Peers {
     /** Where on the ring the search for replicas starts. */
     private int from;
 
+    /** One for each copy set, once they are needed. */
+    private List<ReplicaPlacement> alternatives = List.of();
+
+    private boolean canSpread;
     private int avoided;
     private long lossCountsUntilNs = Long.MIN_VALUE;
     private long racks;
@@ -78,6 +94,12 @@ final class Peers {
                 lossCountsUntilNs = cluster.loop().nowNs() + LOSS_COUNTS_NS;
             }
             placement = new ReplicaPlacement(members.values(), copies);
+            alternatives = List.of();
+            List<String> addresses = members.values().stream()
+                    .filter(member -> member.has(Role.BROKER))
+                    .map(Member::address)
+                    .toList();
+            canSpread = copies > 1 && addresses.size() > 2 * copies && !Endpoint.areOnOneHost(addresses.stream());
             brokers = members.values().stream()
                     .filter(member -> member.takes(Role.BROKER))
                     .count();
@@ -112,6 +134,14 @@ final class Peers {
         return brokers <= 2L * copies;
     }
 
+    /**
+     * Whether more copy sets could help. Brokers on one host share no links, and a few already keep each other's copies. Those that are down
+     * count, since a loss is no time to give up balance.
+     */
+    boolean canSpread() {
+        return canSpread;
+    }
+
     void pardonAll() {
         peers.values().forEach(peer -> peer.health.pardon());
     }
@@ -120,7 +150,7 @@ final class Peers {
     void review(long nowNs, Predicate<Replica> wanted) {
         for (Peer peer : peers.values()) {
             peer.health.onTick(nowNs);
-            if (!peer.is(State.REFUSING) && !peer.is(State.FULL)) {
+            if (!peer.is(State.DOWN)) {
                 if (peer.session != null && !wanted.test(peer.replica)) {
                     peer.disconnect();
                 }
@@ -132,7 +162,8 @@ final class Peers {
                                 ASK_TIMEOUT_NS,
                                 done -> {
                                     peer.asking = false;
-                                    peer.health.onRoom(cluster.loop().nowNs());
+                                    peer.full = false;
+                                    peer.health.setDown(false);
                                 },
                                 failure -> {
                                     peer.asking = false;
@@ -145,10 +176,14 @@ final class Peers {
     /** Stops using a replica that refused an append or lost its connection. */
     void onRefusal(Peer peer, Failure failure) {
         boolean full = failure.code() == Failure.Code.FULL;
-        peer.health.onRefusal(full, cluster.loop().nowNs());
+        changed |= full != peer.full;
+        peer.full = full;
         if (!full) {
+            peer.avoid(cluster.loop().nowNs());
             peer.disconnect();
         }
+        peer.health.setDown(true);
+        peer.health.setLate(false);
     }
 
     /** The best replicas that leave out the given ones, or null if there are not enough. */
@@ -157,9 +192,31 @@ final class Peers {
         return place(replica -> isUsable(replica) && !without.contains(replica));
     }
 
+    /** The best set and some others, in as many racks. */
+    List<List<Replica>> copySets() {
+        if (alternatives.isEmpty()) {
+            alternatives = IntStream.range(0, COPY_SETS)
+                    .mapToObj(permutation -> new ReplicaPlacement(members.values(), copies, permutation))
+                    .toList();
+        }
+        Set<Set<Replica>> seen = new HashSet<>();
+        return alternatives.stream()
+                .flatMap(alternative -> Stream.ofNullable(place(alternative, this::isUsable)))
+                .filter(replicas -> keepsRacks(replicas) && seen.add(Set.copyOf(replicas)))
+                .toList();
+    }
+
+    boolean isAnyFull() {
+        return peers.values().stream().anyMatch(peer -> peer.full);
+    }
+
+    boolean isLocal(Peer peer) {
+        return peer.replica.node() == cluster.self().id();
+    }
+
     boolean isUsable(Replica replica) {
         Peer peer = peers.get(replica);
-        return isUp(replica) && (peer == null || peer.health.isUsable());
+        return isUp(replica) && (peer == null || peer.isUsable());
     }
 
     boolean is(Replica replica, State state) {
@@ -205,7 +262,11 @@ final class Peers {
     }
 
     private @Nullable List<Replica> place(Predicate<Replica> usable) {
-        List<Member> chosen = placement.complete(List.of(), from, member -> usable.test(replica(member)));
+        return place(placement, usable);
+    }
+
+    private @Nullable List<Replica> place(ReplicaPlacement by, Predicate<Replica> usable) {
+        List<Member> chosen = by.complete(List.of(), from, member -> usable.test(replica(member)));
         return chosen == null ? null : chosen.stream().map(Peers::replica).toList();
     }
 
@@ -233,7 +294,7 @@ final class Peers {
                         cluster.loop(),
                         key,
                         new Endpoint(address, Service.STORE, lane),
-                        new ReplicaHealth(cluster.loop().nowNs(), (last, next) -> onChange(key, last, next))));
+                        new PeerHealth(group, (last, next) -> onChange(key, last, next))));
     }
 
     private void onChange(Replica replica, State last, State next) {

@@ -1,6 +1,7 @@
 package io.weft.core.writer;
 
 import io.weft.core.segment.StoreMessages;
+import io.weft.protocol.net.DelayEstimator;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Routes;
@@ -26,7 +27,7 @@ final class Probe {
     }
 
     /** Asks unless a question is open, and returns for how long that has been. An answer after a false alarm delays the next. */
-    long ask(HedgeDelay answers) {
+    long ask(DelayEstimator answers) {
         if (!asking) {
             asking = true;
             askedNs = loop.nowNs();
@@ -37,7 +38,7 @@ final class Probe {
                     TIMEOUT_NS,
                     done -> {
                         long nowNs = loop.nowNs();
-                        if (nowNs - askedNs > HedgeDelay.silentNs(answers.lateNs(nowNs))) {
+                        if (nowNs - askedNs > DelayEstimator.silentNs(answers.lateNs(nowNs))) {
                             answers.onUnavoidable((nowNs - askedNs) / 2, nowNs);
                         }
                         answers.onUsual(nowNs - askedNs);

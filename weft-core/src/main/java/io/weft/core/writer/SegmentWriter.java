@@ -13,6 +13,7 @@ import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.segment.StoreMessages;
 import io.weft.core.segment.StoreSettings;
 import io.weft.core.view.ClusterView;
+import io.weft.protocol.net.DelayEstimator;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.HedgeBudget;
 import io.weft.protocol.net.Loop;
@@ -46,7 +47,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>While the replicas sync, new records gather here, and go out together when that is done or when they are many. They
  * would have waited for the next sync anyway, and this way the replicas stay in step and their disks see fewer, larger
- * writes.
+ * writes. A writer whose appends queue on the links does not wait, and divides its chunks among copy sets: see {@link SegmentBalancer}.
+ * Only a writer of batches does that. It then reports out of order, or one slow broker would hold up all of its many writers. Shards restore the order.
  */
 public final class SegmentWriter {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentWriter.class);
@@ -92,6 +94,7 @@ public final class SegmentWriter {
     private long gatheredBytes;
     private int usualBytes;
     private long viewVersion = -1;
+    private boolean spreading;
     private boolean started;
     private boolean checking;
     private boolean closed;
@@ -255,6 +258,8 @@ public final class SegmentWriter {
         long nowNs = loop.nowNs();
         followView();
         leaveFailing(nowNs);
+        spreading = batches && lateness.spreads(nowNs);
+        segments.setSpreading(spreading);
         if (peers.refresh()) {
             segments.onPeersChange();
         }
@@ -264,7 +269,9 @@ public final class SegmentWriter {
         if (late) {
             hedge(backlog.getFirst(), nowNs);
         }
-        if (!unsent.isEmpty() && (late || gatheredBytes >= MAX_CHUNK_BYTES || (awaited == null && pacer.tryStart()))) {
+        // Smaller chunks divide more evenly among copy sets.
+        boolean many = gatheredBytes >= (spreading ? MAX_CHUNK_BYTES / 4 : MAX_CHUNK_BYTES);
+        if (!unsent.isEmpty() && (late || many || ((awaited == null || spreading) && pacer.tryStart()))) {
             send(nowNs);
         }
         retireFinished();
@@ -276,7 +283,7 @@ public final class SegmentWriter {
         usualBytes += ((int) Math.min(gatheredBytes, chunkBytes) - usualBytes) / 4;
         gatheredBytes = 0;
         while (!unsent.isEmpty()) {
-            OpenSegment segment = segments.placeFor(unsent.getFirst(), segmentBytes);
+            OpenSegment segment = segments.placeFor(unsent.getFirst(), segmentBytes, nowNs);
             if (segment == null) {
                 break;
             }
@@ -300,7 +307,7 @@ public final class SegmentWriter {
         if ((oldest.hedges > 0 || lateness.isSaturated()) && !overdue) {
             return;
         }
-        boolean anyRacks = overdue && nowNs - oldest.sentNs > HedgeDelay.overdueNs(0);
+        boolean anyRacks = overdue && nowNs - oldest.sentNs > DelayEstimator.overdueNs(0);
         if (segments.detourFor(oldest, segmentBytes, anyRacks) == null) {
             if (overdue) {
                 segments.needDetour();
@@ -341,7 +348,7 @@ public final class SegmentWriter {
 
     /** One that is only slow may finish what it was sent, since writing that again would add to the load. */
     private void leave(Peer peer, long nowNs) {
-        if (peer.health.isUsable()) {
+        if (peer.isUsable()) {
             moveFrom(peer, new Failure(Failure.Code.UNREACHABLE, "its connection hangs"));
             return;
         }
@@ -371,21 +378,15 @@ public final class SegmentWriter {
         int replica = segment == null ? -1 : segment.indexOf(session);
         if (segment != null && replica >= 0) {
             long nowNs = loop.nowNs();
-            lateness.onSynced(
-                    segment, replica, body.readInt(), segment.writable && !segments.isCurrent(segment), nowNs);
+            lateness.onSynced(segment, replica, body.readInt(), segments.isDetour(segment), nowNs);
             report(nowNs);
             flush.request();
         }
     }
 
     private void report(long nowNs) {
-        while (!backlog.isEmpty()) {
-            Chunk chunk = backlog.getFirst();
-            OpenSegment segment = chunk.storedIn();
-            if (segment == null) {
-                break;
-            }
-            backlog.removeFirst();
+        for (Chunk chunk = takeStored(); chunk != null; chunk = takeStored()) {
+            OpenSegment segment = Objects.requireNonNull(chunk.storedIn());
             backlogBytes -= chunk.length();
             if (batches) {
                 delays.onPublished(chunk.length());
@@ -409,6 +410,19 @@ public final class SegmentWriter {
                 idleChunks.add(chunk);
             }
         }
+    }
+
+    private @Nullable Chunk takeStored() {
+        if (!spreading) {
+            return backlog.isEmpty() || backlog.getFirst().storedIn() == null ? null : backlog.removeFirst();
+        }
+        for (Chunk chunk : backlog) {
+            if (chunk.storedIn() != null) {
+                backlog.remove(chunk);
+                return chunk;
+            }
+        }
+        return null;
     }
 
     private void onRefused(Session session, StoreMessages.AppendRefused refused) {

@@ -84,11 +84,17 @@ public final class Spares {
      *
      * @param detours open segments, which serve as well as spares to avoid a replica
      * @param blocking replicas that one spare must avoid all at once
+     * @param further copy sets that need a segment too
      */
-    void replenish(@Nullable List<Replica> inUse, List<List<Replica>> detours, List<Replica> blocking) {
+    void replenish(
+            @Nullable List<Replica> inUse,
+            List<List<Replica>> detours,
+            List<Replica> blocking,
+            List<List<Replica>> further) {
         best = peers.choose(List.of());
         List<List<Replica>> missing =
                 best == null ? new ArrayList<>() : wanted(best, inUse == null ? best : inUse, detours, blocking);
+        further.stream().filter(replicas -> !missing.contains(replicas)).forEach(missing::add);
         List<SegmentInfo> unwanted = new ArrayList<>();
         for (SegmentInfo spare : ready) {
             if (!missing.remove(spare.replicas())) {

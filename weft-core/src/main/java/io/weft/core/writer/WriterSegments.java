@@ -4,10 +4,11 @@ import io.weft.core.cluster.Cluster;
 import io.weft.core.segment.SegmentInfo;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.segment.SegmentInfo.Replica;
-import io.weft.core.writer.ReplicaHealth.State;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.PeerHealth.State;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ final class WriterSegments {
     private final Loop loop;
     private final Peers peers;
     private final Spares spares;
+    private final SegmentBalancer balancer = new SegmentBalancer();
     private final LongPredicate awaitsOrder;
     /** How long a finished segment stays open, for the references to it that are still on their way to the root. */
     private final long lingerNs;
@@ -35,6 +37,7 @@ final class WriterSegments {
 
     private boolean sparesChanged;
     private boolean full;
+    private boolean spreading;
 
     WriterSegments(Cluster cluster, Peers peers, Kind kind, int lane, LongPredicate awaitsOrder, Runnable onSpare) {
         this.loop = cluster.loop();
@@ -51,8 +54,14 @@ final class WriterSegments {
         return full;
     }
 
-    boolean isCurrent(OpenSegment segment) {
-        return segment == current;
+    /** Whether it takes only what goes around a late replica. */
+    boolean isDetour(OpenSegment segment) {
+        return segment.writable && segment != current && !balancer.has(segment);
+    }
+
+    void setSpreading(boolean overCopySets) {
+        sparesChanged |= spreading != overCopySets;
+        spreading = overCopySets;
     }
 
     boolean uses(Replica replica) {
@@ -72,7 +81,15 @@ final class WriterSegments {
 
     /** The place for a chunk that has none, or null if it must wait. */
     @Nullable
-    OpenSegment placeFor(Chunk chunk, int segmentBytes) {
+    OpenSegment placeFor(Chunk chunk, int segmentBytes, long nowNs) {
+        OpenSegment next;
+        do {
+            next = balancer.next(chunk.length(), nowNs);
+        } while (next != null && !takes(next, chunk, segmentBytes));
+        return next != null ? next : currentFor(chunk, segmentBytes);
+    }
+
+    private @Nullable OpenSegment currentFor(Chunk chunk, int segmentBytes) {
         if (current == null || !takes(current, chunk, segmentBytes)) {
             current = open(spares.take(spares::isBest));
             current = current != null ? current : detourFor(chunk, segmentBytes, false);
@@ -126,12 +143,13 @@ final class WriterSegments {
             if (current != null && !peers.keepsRacks(current.info.replicas()) && spares.hasBest()) {
                 finish(current);
             }
+            List<List<Replica>> unopened = openCopySets();
             List<List<Replica>> detours = all.stream()
                     .filter(segment -> segment.writable && segment != current)
                     .map(segment -> segment.info.replicas())
                     .toList();
-            spares.replenish(current == null ? null : current.info.replicas(), detours, blocking);
-            full = !spares.hasPlace() && !peers.inState(State.FULL).isEmpty();
+            spares.replenish(current == null ? null : current.info.replicas(), detours, blocking, unopened);
+            full = !spares.hasPlace() && peers.isAnyFull();
         }
     }
 
@@ -158,6 +176,24 @@ final class WriterSegments {
         spares.close();
     }
 
+    /** Gives the balancer a segment on each copy set that is to be used, and returns the sets that have none yet. */
+    private List<List<Replica>> openCopySets() {
+        List<List<Replica>> sets = spreading ? peers.copySets() : List.of();
+        List<OpenSegment> inUse = new ArrayList<>();
+        List<List<Replica>> unopened = new ArrayList<>();
+        for (List<Replica> replicas : sets) {
+            all.stream()
+                    .filter(segment ->
+                            segment.writable && segment.info.replicas().equals(replicas))
+                    .findFirst()
+                    .or(() -> Optional.ofNullable(
+                            open(spares.take(spare -> spare.replicas().equals(replicas)))))
+                    .ifPresentOrElse(inUse::add, () -> unopened.add(replicas));
+        }
+        balancer.setSegments(inUse);
+        return unopened;
+    }
+
     private boolean isDetour(SegmentInfo segment, boolean stalled) {
         return segment.replicas().stream().noneMatch(replica -> peers.is(replica, State.LATE))
                 && (stalled || peers.keepsRacks(segment.replicas()));
@@ -171,7 +207,7 @@ final class WriterSegments {
     }
 
     private void finish(OpenSegment segment) {
-        sparesChanged |= segment.writable && segment != current;
+        sparesChanged |= segment.writable && (spreading || segment != current);
         segment.writable = false;
         current = segment == current ? null : current;
     }

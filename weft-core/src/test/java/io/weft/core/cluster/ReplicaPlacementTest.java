@@ -12,6 +12,28 @@ import org.junit.jupiter.api.Test;
 
 class ReplicaPlacementTest {
     @Test
+    void permutationsGiveAWriterManyPeersAndKeepRacksAndLoadsEven() {
+        List<Member> brokers = brokers(48, id -> "m" + id, id -> "r" + id % 3);
+        List<List<Member>> sets = IntStream.range(0, 9)
+                .mapToObj(permutation -> new ReplicaPlacement(brokers, 3, permutation))
+                .flatMap(placement ->
+                        brokers.stream().map(writer -> placement.complete(List.of(), writer.id(), member -> true)))
+                .toList();
+
+        assertThat(sets).allMatch(set -> ReplicaPlacement.racks(set) == 3);
+        assertThat(sets.stream()
+                        .flatMap(List::stream)
+                        .collect(Collectors.groupingBy(Member::id, Collectors.counting()))
+                        .values())
+                .containsOnly(27L);
+        assertThat(sets.stream()
+                        .filter(set -> set.get(0).id() == 1)
+                        .flatMap(List::stream)
+                        .distinct())
+                .hasSizeGreaterThan(10);
+    }
+
+    @Test
     void groupsHoldTheWriterSpanRacksAndLoadAllBrokersAlike() {
         ReplicaPlacement placement = new ReplicaPlacement(brokers(48, id -> "m" + id, id -> "r" + (id - 1) / 16), 3);
         int[] load = new int[49];

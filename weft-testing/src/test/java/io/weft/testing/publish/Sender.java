@@ -14,6 +14,7 @@ import io.weft.protocol.publish.Submissions;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimNetwork.Frame;
 import io.weft.testing.sim.SimWorld;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -29,10 +30,14 @@ final class Sender implements BatchCallback {
     final List<PublishException> failures = new ArrayList<>();
     final List<Long> latenciesNs = new ArrayList<>();
     int pushedBack;
+    String topic = "t";
+    /** Further batches wait here, and that counts as their latency. */
+    int mostInFlight = Integer.MAX_VALUE;
 
     private final SimWorld world;
     private final MessageBatch batch;
     private final ArrayDeque<Long> sentNs = new ArrayDeque<>();
+    private final ArrayDeque<byte[]> waiting = new ArrayDeque<>();
 
     private Sender(SimWorld world, Publisher publisher) {
         this.world = world;
@@ -113,8 +118,13 @@ final class Sender implements BatchCallback {
         send(100);
     }
 
+    /** A value begins with the time, if that fits. */
     void send(int valueBytes) {
-        if (publisher.tryPublish(batch.add("t", null, new byte[valueBytes]), this)) {
+        byte[] value = new byte[valueBytes];
+        if (valueBytes >= Long.BYTES) {
+            ByteBuffer.wrap(value).putLong(world.nowNs());
+        }
+        if (sentNs.size() < mostInFlight ? tryPublish(value) : waiting.add(value)) {
             sentNs.add(world.nowNs());
         } else {
             batch.clear();
@@ -135,6 +145,10 @@ final class Sender implements BatchCallback {
         return sentNs.size();
     }
 
+    private boolean tryPublish(byte[] value) {
+        return publisher.tryPublish(batch.add(topic, null, value), this);
+    }
+
     private void sendUntil(long endNs, double perSecond, int valueBytes) {
         world.after(Duration.ofNanos((long) (world.random().nextExponential() * 1e9 / perSecond)), () -> {
             if (world.nowNs() < endNs) {
@@ -148,6 +162,9 @@ final class Sender implements BatchCallback {
     public void onOrdered(long firstPosition, int messages) {
         positions.add(firstPosition);
         latenciesNs.add(world.nowNs() - sentNs.remove());
+        if (!waiting.isEmpty()) {
+            assertThat(tryPublish(waiting.remove())).isTrue();
+        }
     }
 
     @Override

@@ -1,19 +1,20 @@
-package io.weft.core.writer;
+package io.weft.protocol.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weft.core.writer.ReplicaHealth.State;
+import io.weft.protocol.net.PeerHealth.State;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class ReplicaHealthTest {
+class PeerHealthTest {
     private static final long MS = 1_000_000;
 
     private final List<State> entered = new ArrayList<>();
-    private final ReplicaHealth health = new ReplicaHealth(0, (from, to) -> entered.add(to));
+    private final PeerHealth health =
+            new PeerHealth(new PeerGroup(10_000 * MS, 120_000 * MS), (from, to) -> entered.add(to));
     private long nowNs;
 
     /** A number is so many seconds passing. */
@@ -26,20 +27,18 @@ class ReplicaHealthTest {
             avoid 10 avoid 20                 | AVOIDED HEALTHY AVOIDED HEALTHY
             avoid 10 60 avoid 10              | AVOIDED HEALTHY AVOIDED HEALTHY
             avoid pardon                      | AVOIDED HEALTHY
-            refuse late avoid pardon 60       | REFUSING
-            refuse room 10                    | REFUSING AVOIDED HEALTHY
-            refuse 11 refuse room             | REFUSING HEALTHY
-            full pardon 60 room               | FULL HEALTHY
-            refuse full                       | REFUSING FULL
+            down late avoid pardon 60         | DOWN
+            down avoid up 10                  | DOWN AVOIDED HEALTHY
+            down avoid 11 down up             | DOWN HEALTHY
+            down pardon 60 up                 | DOWN HEALTHY
             """)
     void transitions(String events, String states) {
         for (String event : events.split(" ")) {
             switch (event) {
-                case "late", "prompt" -> health.onLate(event.equals("late"));
-                case "refuse", "full" -> health.onRefusal(event.equals("full"), nowNs);
+                case "late", "prompt" -> health.setLate(event.equals("late"));
+                case "down", "up" -> health.setDown(event.equals("down"));
                 case "avoid" -> health.avoid(nowNs);
                 case "pardon" -> health.pardon();
-                case "room" -> health.onRoom(nowNs);
                 default -> {
                     nowNs += Long.parseLong(event) * 1000 * MS;
                     health.onTick(nowNs);
@@ -65,17 +64,33 @@ class ReplicaHealthTest {
         int found = 0;
         for (int append = 1; append <= 1000 && found == 0; append++) {
             long tookMs = append % every == 0 ? slowMs : rivalMs;
-            found = health.onSynced(tookMs * MS, rivalMs * MS, ReplicaHealth.TOLERANCE_NS) ? append : 0;
+            found = health.addDebt(tookMs * MS, rivalMs * MS, PeerHealth.TOLERANCE_NS) ? append : 0;
         }
         assertThat(found).isEqualTo(expected);
     }
 
+    /** The load goes by the weights, and a peer's delay grows as it fills. */
+    @Test
+    void weightsSettleAtThePeersCapacitiesAndDoNotSwing() {
+        PeerGroup group = new PeerGroup(MS, MS);
+        PeerHealth slow = new PeerHealth(group, (from, to) -> {});
+        PeerHealth quick = new PeerHealth(group, (from, to) -> {});
+        for (nowNs = 0; nowNs < 20_000 * MS; nowNs += 5 * MS) {
+            double ofSlow = slow.weight() / (slow.weight() + quick.weight());
+            slow.onAnswer((long) (3 * MS / Math.max(0.05, 1 - 0.85 * ofSlow / 0.2)), nowNs);
+            quick.onAnswer((long) (3 * MS / Math.max(0.05, 1 - 0.85 * (1 - ofSlow) / 0.8)), nowNs);
+            if (nowNs > 2_000 * MS) {
+                assertThat(ofSlow).isBetween(0.19, 0.21);
+            }
+        }
+    }
+
     @Test
     void onTrialItIsOutrunAtOnce() {
-        assertThat(health.isOutrun(5 * MS, MS, ReplicaHealth.TOLERANCE_NS)).isFalse();
-        assertThat(health.isOutrun(105 * MS, MS, ReplicaHealth.TOLERANCE_NS)).isTrue();
+        assertThat(health.isOutrun(5 * MS, MS, PeerHealth.TOLERANCE_NS)).isFalse();
+        assertThat(health.isOutrun(105 * MS, MS, PeerHealth.TOLERANCE_NS)).isTrue();
         health.avoid(0);
         health.onTick(10_000 * MS);
-        assertThat(health.isOutrun(5 * MS, MS, ReplicaHealth.TOLERANCE_NS)).isTrue();
+        assertThat(health.isOutrun(5 * MS, MS, PeerHealth.TOLERANCE_NS)).isTrue();
     }
 }

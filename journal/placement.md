@@ -1,0 +1,75 @@
+# How are brokers with uneven links used to the full?
+
+## The problem
+
+The links of 48 rented brokers ranged from 129 to 502 MB/s, and release 0.3 held 100 ms only up to 46% of them. Eight held 60 ms up to 64%.
+A writer copied to its two successors, so a quick broker ran at its slowest neighbour's pace.
+
+`FleetTest` simulates such links, with a reader for every byte. It shows the same: eight brokers had a p99 of 70 to 103 ms at 64%, and carried 73% at most.
+48 had 107 to 145 ms at 60%, with the slow brokers' links full and the quick ones' half idle.
+All figures here are simulated, and from one seed. A range is the ack p99 of successive seconds, in ms. The old code's figures and the first three rows
+below had the simulator's full jitter and no ramp. Later ones have a third of that jitter, with which a light load takes 15 / 27 ms, where real machines took 14 / 29.
+
+## Options
+
+Eight brokers at 85%:
+
+| Design | p99 |
+| --- | --- |
+| The ring | Falls behind |
+| The ring, sorted by the true capacities, so that neighbours are alike. No estimate could do better | 259, rising to 1,060 |
+| Each chunk to one of six copy sets, by its present delay | 271, rising to 663 |
+| The same, with less jitter | 140 to 262 |
+| And writers learn a weight for each replica | 82 to 130 |
+| And publishers learn one for each broker | 39 to 50 |
+| Weights ignore delays under 1.5 times the least, plus 2 ms | 60 to 66 |
+| They ignore only those 2 ms, with six sets, and with nine | 47 to 77, and 40 to 47 |
+| **With the changes for overload and faults below** | 49 to 57 in one run. **`FleetTest` has 62 in its first second, and misses its 60** |
+
+We had planned that brokers measure their capacity, and that each new segment draws its replicas by it. Neither was built. A quick broker's stream alone is
+more than the slowest link, so it must be divided more finely than by segments. And a link's capacity shows only once it is full, which its users see first.
+Their weights need no new message, and take in whatever else uses the link or the disk.
+
+Single late answers at first moved the weights, and `BrokerChoiceTest` then saw resends. An answer now counts for four times the last ones at most.
+Publishers used to follow their mean delay to the fourth power. Beside the weights that did harm (112 to 160 against 77 to 137, on links half as fast), and is gone.
+
+## Overload
+
+Spreading made it worse at first. Twelve brokers of `OverloadTest` at 150%, as a share of their peak, which spreading raises from 41.8 to 46.6 MB/s:
+
+| Step | Carried |
+| --- | --- |
+| Spreading | 0.79 |
+| A lane takes no long ping for distance. Copies now go around a flooded broker, so nothing else held it back | 0.84 to 0.87 |
+| A longer target for the lane's queue, which we had guessed would do it. Not kept | 0.86 |
+| Chunks go without waiting for the last sync | 0.93 |
+| And are reported out of order | 0.95 |
+
+Three brokers gained 5% of peak and lost up to two thirds in a burst, so small clusters do not spread. That was measured before the last two steps.
+A burst of 1,500 publishers on eight brokers runs at a third of the peak, with or without spreading. It was not traced.
+
+## Faults
+
+Eight brokers at 75%, which is 86% without the victim. Publishers keep two batches in flight. The slowest ack in ms:
+
+| Step | Paused broker | Syncs of 100 ms |
+| --- | --- | --- |
+| A spreading writer bears a slow replica as a saturated one does | 608 | 1,756, and rising |
+| It has the usual tolerance, and only a higher bar | 476 | 829, and rising |
+| **Reports out of order** | 211 | 193 |
+
+With no regard for saturation, overload fell to 0.88. With its higher tolerance, the slow disk cost 602 ms. So a saturated writer that spreads only hedges less.
+With no fault, order had made no difference, so we had kept it. But a broker now serves up to 18 writers, and each of them waited for it.
+
+**A lost zone still costs 1.2 s** (twelve brokers at 40%). The root had a leader after 200 ms, but acknowledgements stayed at half of the load until 800 ms, when the last two
+nodes had been declared dead. Avoiding a silent replica at once in a rack with other losses changed nothing. Most lanes' credit was at its floor all that while, with hundreds of clients waiting. Why was not found.
+
+48 brokers at 78% had 46 to 47 ms, and at most 348 ms with a paused leader. That was before the last two small changes.
+The one run of `bench/uneven` had 2.8 s at 77%. It was of an early version, on a busy machine, at `--scale 16`.
+
+## What it costs
+
+- Under pressure there are up to nine times as many copy sets, so f+1 lost disks are more likely to lose some data, though less of it.
+- A lane then has up to nine open segments, which every node's view holds, and which `retention.bytes` does not count.
+- Quick brokers store more. Free space plays no part, so a new disk does not fill first.
+- Each process learns its own weights. One that sends a batch a second learns slowly.

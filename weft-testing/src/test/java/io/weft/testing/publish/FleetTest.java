@@ -1,0 +1,85 @@
+package io.weft.testing.publish;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.protocol.front.Status;
+import io.weft.testing.sim.SimMachine;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A {@link Fleet} near the capacity of its links. {@code -Dweft.brokers=48 -Dweft.share=0.78} needs a heap of 20 GB. Times are simulated. */
+@Execution(ExecutionMode.SAME_THREAD)
+class FleetTest {
+    private static final int BROKERS = Integer.getInteger("weft.brokers", 8);
+    private static final double SHARE = Double.parseDouble(System.getProperty("weft.share", "0.85"));
+    private static final long SEED = Long.getLong("weft.seed", 1);
+
+    @Test
+    @ExpectedToFail("placement")
+    void unevenLinksAreFilledWithin60Ms() {
+        Fleet fleet = new Fleet(SEED, BROKERS, 1);
+        start(fleet, SHARE, Integer.MAX_VALUE, 3);
+
+        for (int second = 0; second < 3; second++) {
+            Fleet.Period period = fleet.run(ofSeconds(1));
+            System.out.println(period);
+            assertThat(period.carried()).isGreaterThan(SHARE - 0.03);
+            assertThat(period.ackP99Ms()).isLessThan(60);
+            assertThat(period.deliveryP99Ms()).isBetween(1L, 150L);
+        }
+        Sender.assertAllOrdered(fleet.cluster, fleet.senders);
+    }
+
+    /** Without the victim, eight brokers' links are 86% full. */
+    @Test
+    void noFaultStallsAPublisherWithTwoBatchesInFlightFor500Ms() {
+        Fleet fleet = new Fleet(SEED, BROKERS, 1);
+        Status.Report status = fleet.cluster.status();
+        SimMachine victim = fleet.broker(BROKERS / 2);
+        SimMachine leader = fleet.cluster.machine(status.rootLeader());
+        List<SimMachine> half =
+                IntStream.range(0, BROKERS / 2).mapToObj(fleet::broker).toList();
+        start(fleet, 0.75, 2, 14);
+
+        survive(fleet, "a paused broker", victim::pause, victim::resume);
+        survive(
+                fleet,
+                "a slow disk",
+                () -> victim.disk().setSyncTime(ofMillis(100)),
+                () -> victim.disk().setSyncTime(ofMillis(1).dividedBy(3)));
+        survive(fleet, "a lossy link", () -> fleet.world.network().lose(victim, 2), fleet::heal);
+        survive(fleet, "a partial cut", () -> fleet.world.network().partition(List.of(victim), half), fleet::heal);
+        survive(
+                fleet,
+                "a lost owner",
+                fleet.cluster.machine(status.shards().get(0).node())::cutPower,
+                () -> {});
+        survive(fleet, "a paused leader", leader::pause, leader::resume);
+        survive(fleet, "a killed broker", victim::kill, () -> {});
+
+        Sender.assertAllOrdered(fleet.cluster, fleet.senders);
+        assertThat(fleet.run(ofMillis(1)).ackMaxMs()).isLessThan(500);
+        assertThat(fleet.trimmedReaders).isZero();
+    }
+
+    private static void start(Fleet fleet, double share, int inFlight, int seconds) {
+        fleet.connect(true, inFlight);
+        fleet.offer(share - 0.15, ofSeconds(1));
+        fleet.run(ofSeconds(1));
+        fleet.offer(share, ofSeconds(seconds));
+    }
+
+    private static void survive(Fleet fleet, String name, Runnable fault, Runnable end) {
+        fault.run();
+        fleet.world.after(ofSeconds(1), end);
+        Fleet.Period period = fleet.run(ofSeconds(2));
+        System.out.println(name + ": " + period);
+        assertThat(period.ackMaxMs()).as(name).isLessThan(500);
+    }
+}
