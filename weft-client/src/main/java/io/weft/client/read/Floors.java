@@ -38,7 +38,7 @@ public final class Floors {
     private volatile long dueNs;
     private volatile ReadBounds bounds = new ReadBounds(0, 0, 0, List.of(), false);
 
-    /** What it has accepted, for the archive's servers. It holds null until one has said what was gone at a seek to what is kept. */
+    /** What it has accepted, for the archive's servers. It holds null from a seek to what is kept until the bounds have been found. */
     private volatile AtomicReference<@Nullable List<Offset>> passedMarks = new AtomicReference<>(List.of());
 
     /** What a reader must do with a message. */
@@ -128,8 +128,12 @@ public final class Floors {
 
     /** Those of {@link PassedFloors}, for a group that begins at a position now. */
     public List<Offset> marks(long position) {
+        return marks(bounds, position);
+    }
+
+    List<Offset> marks(ReadBounds found, long position) {
         return PassedFloors.joined(
-                List.of(bounds.gone(), PassedFloors.marks(new TreeMap<>(latest.topics).values(), position)), position);
+                List.of(found.gone(), PassedFloors.marks(new TreeMap<>(latest.topics).values(), position)), position);
     }
 
     /** Whether nothing may be delivered until an answer has come. */

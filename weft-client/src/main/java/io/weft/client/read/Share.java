@@ -244,10 +244,19 @@ public final class Share {
 
     private List<Progress> commit(Slots of, IntToLongFunction upTo) {
         of.stream().forEach(slot -> done[slot] = Math.max(done[slot], upTo.applyAsLong(slot)));
+        return byPosition(of, done);
+    }
+
+    /** Its slots that begin above a position. */
+    List<Progress> aheadOf(long position) {
+        return byPosition(Slots.where(slot -> slots.has(slot) && floors[slot] > position), floors);
+    }
+
+    private static List<Progress> byPosition(Slots of, long[] positions) {
         return of.stream()
-                .mapToLong(slot -> done[slot])
+                .mapToLong(slot -> positions[slot])
                 .distinct()
-                .mapToObj(at -> new Progress(Slots.where(slot -> of.has(slot) && done[slot] == at), at))
+                .mapToObj(at -> new Progress(Slots.where(slot -> of.has(slot) && positions[slot] == at), at))
                 .toList();
     }
 }

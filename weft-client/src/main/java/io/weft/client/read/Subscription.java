@@ -53,9 +53,7 @@ public final class Subscription implements ChunkSource.Listener {
     /** Below this position it reads from the archive. */
     private long archiveEnd;
 
-    /** Where the slot begins that is furthest on. */
-    private long highestSlot;
-
+    private List<GroupMessages.Progress> ahead = List.of();
     private AtomicReference<@Nullable List<GroupMessages.Offset>> passed = new AtomicReference<>();
 
     private @Nullable ArchiveSource archived;
@@ -91,7 +89,7 @@ public final class Subscription implements ChunkSource.Listener {
     /** The same for a reader's slots, some of which may begin further on. A trim that takes none of their messages does not end it. */
     public void open(boolean check, Share share, Floors topicFloors) {
         hidden = topicFloors;
-        highestSlot = share.highest();
+        ahead = share.aheadOf(nextPosition);
         passed = topicFloors.passedMarks();
         // Files know where a key is, so they are used even where the brokers have the log.
         archiveEnd = options.key() != null && topicFloors.hasArchive() ? Long.MAX_VALUE : topicFloors.archiveEnd();
@@ -264,18 +262,13 @@ public final class Subscription implements ChunkSource.Listener {
     }
 
     private void readArchive(Floors topicFloors) {
-        List<GroupMessages.Offset> marks = passed.get();
-        if (marks != null && highestSlot > nextPosition) {
-            marks = Stream.concat(marks.stream(), Stream.of(PassedFloors.UNDER_WAY))
-                    .toList();
-        }
         ArchiveMessages.Wanted wanted = new ArchiveMessages.Wanted(
                         wish.filter(),
                         wish.readScope(),
                         topicFloors.topics().isEmpty(),
                         ArchiveMessages.ALL_PARTITIONS,
-                        marks)
-                .withKey(options.key());
+                        passed.get())
+.withAhead(ahead).withKey(options.key());
         Runnable onEnd = () -> {
             archived = null;
             archiveEnd = 0;
@@ -374,6 +367,9 @@ public final class Subscription implements ChunkSource.Listener {
     private void askBounds(Consumer<ReadBounds> then) {
         Consumer<ReadBounds> take = found -> {
             archiveEnd = found.archiveEnd();
+            if (hidden != null && passed.get() == null) {
+                passed.set(hidden.marks(found, 0));
+            }
             then.accept(hidden != null ? found : new ReadBounds(archiveEnd, archiveEnd, found.end(), List.of(), false));
         };
         ReadBounds.find(home, hidden == null ? List.of() : hidden.topics()).start(take, failure -> {

@@ -45,6 +45,7 @@ final class BacklogCounter {
     private final Map<Bookmark, Found> found = new LinkedHashMap<>();
     private final Map<Bookmark, Backlog> backlogs = new LinkedHashMap<>();
 
+    private boolean isForTrim;
     private long marked;
     private long start;
 
@@ -52,6 +53,13 @@ final class BacklogCounter {
     BacklogCounter(Sources sources, long below) {
         this.sources = sources;
         this.below = below;
+    }
+
+    /** Counts what a trim at a position would cost, and so leaves out the topics whose readers go on in the archive. */
+    static BacklogCounter ofTrim(Sources sources, long position) {
+        BacklogCounter counter = new BacklogCounter(sources, position);
+        counter.isForTrim = true;
+        return counter;
     }
 
     /**
@@ -73,7 +81,7 @@ final class BacklogCounter {
         for (long at : Arrays.stream(positions).filter(at -> at >= 0).distinct().toArray()) {
             Slots slots = Slots.where(slot -> positions[slot] == at);
             if (!named.isEmpty()) {
-                named.forEach(topic -> markNamed(topic, slots, at, passed, marks));
+                named.stream().filter(this::counts).forEach(topic -> markNamed(topic, slots, at, passed, marks));
             } else if (readable != null && readable.known()) {
                 readable.topics().forEach(topic -> add(inTopic(topic, slots, at, logStart), marks));
             } else if (slots.equals(Slots.ALL) && at >= givenUpEnd) {
@@ -89,7 +97,7 @@ final class BacklogCounter {
     List<Bookmark> markOffset(String name, int partition, long offset) {
         List<Bookmark> marks = new ArrayList<>();
         Topic topic = sources.topics().topic(name);
-        if (topic != null && !topic.isDeleted() && partition < topic.partitions()) {
+        if (topic != null && !topic.isDeleted() && partition < topic.partitions() && counts(name)) {
             add(new Bookmark(name, partition, Slots.ALL, offset, Kind.OFFSET, 0), marks);
         }
         return marks;
@@ -143,6 +151,11 @@ final class BacklogCounter {
                 passed.stream()
                         .mapToLong(mark -> mark.getKey().countBefore(mark.getValue()))
                         .toArray());
+    }
+
+    private boolean counts(String name) {
+        Topic topic = sources.topics().topic(name);
+        return !isForTrim || topic == null || !topic.settings().outlivesLog() || topic.settings().followsLog();
     }
 
     private void markNamed(String name, Slots slots, long at, @Nullable PassedFloors passed, List<Bookmark> marks) {

@@ -1,5 +1,7 @@
 package io.weft.protocol.archive;
 
+import io.weft.protocol.feed.Slots;
+import io.weft.protocol.group.GroupMessages.Progress;
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.group.GroupMessages.Offset;
@@ -52,6 +54,7 @@ public final class ArchiveMessages {
      * @param partition one of Kafka's, for which the answer has offsets, and dropped tombstones are no loss. Or {@link #ALL_PARTITIONS}
      * @param passed the marks of what the reader does not miss. Null stands for all that is gone now
      * @param key the only one that is wanted, or null
+     * @param ahead the slots that began further on than the others. They have lost nothing below that
      */
     @Sized
     public record Wanted(
@@ -60,9 +63,10 @@ public final class ArchiveMessages {
             boolean gapFree,
             int partition,
             @Nullable List<Offset> passed,
-            byte @Nullable [] key) {
+            byte @Nullable [] key,
+ List<Progress> ahead) {
         public Wanted(Filter filter, long readScope, boolean gapFree, int partition, @Nullable List<Offset> passed) {
-            this(filter, readScope, gapFree, partition, passed, null);
+            this(filter, readScope, gapFree, partition, passed, null, List.of());
         }
 
         public Wanted {
@@ -70,14 +74,21 @@ public final class ArchiveMessages {
             if (partition != ALL_PARTITIONS && (partition < 0 || filter.topics().size() != 1)) {
                 throw new IllegalArgumentException("a partition is 0 or more, and of one topic");
             }
+            if (ahead.size() > Slots.COUNT) {
+                throw new IllegalArgumentException("a read has at most one position for each slot");
+            }
         }
 
         public Wanted withKey(byte @Nullable [] only) {
-            return new Wanted(filter, readScope, gapFree, partition, passed, only);
+            return new Wanted(filter, readScope, gapFree, partition, passed, only, ahead);
+        }
+
+        public Wanted withAhead(List<Progress> slots) {
+            return new Wanted(filter, readScope, gapFree, partition, passed, key, slots);
         }
 
         public Wanted passing(List<Offset> marks) {
-            return new Wanted(filter, readScope, gapFree, partition, marks, key);
+            return new Wanted(filter, readScope, gapFree, partition, marks, key, ahead);
         }
 
         public boolean hasPartition(int first, int last) {

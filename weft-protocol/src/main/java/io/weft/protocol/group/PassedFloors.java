@@ -23,9 +23,6 @@ public final class PassedFloors {
     /** For a group that names no topics yet. Its first reader puts the marks in its place. */
     public static final Offset PENDING = new Offset(PREFIX + "*", 0, "");
 
-    /** Sent to the archive by a reader with slots that are further on than the position that it reads from. */
-    public static final Offset UNDER_WAY = new Offset(PREFIX + "+", 0, "");
-
     /** The group is told of what further floors hide. */
     private static final int MOST_MARKS = 2048;
 
@@ -60,9 +57,14 @@ public final class PassedFloors {
         return new Offset(PREFIX + topic + "/lost", position, "");
     }
 
-    /** The same for tombstones that compaction has dropped. */
+    /** The same for tombstones whose keys' older messages had left the topic's files. The log may still have had those. */
     public static Offset tombstoneMark(String topic, long position) {
         return new Offset(PREFIX + topic + "/tombstones", position, "");
+    }
+
+    /** A reader that stands below this position has read only topics' own files, so its marks of tombstones hold. */
+    public static Offset filesMark(long position) {
+        return new Offset(PREFIX + "/files", position, "");
     }
 
     /** The highest mark of each name, if it lies above a position. */
@@ -80,8 +82,19 @@ public final class PassedFloors {
         return marks.getOrDefault(lossMark(topic, 0).name(), 0L);
     }
 
-    public long tombstones(String topic) {
-        return marks.getOrDefault(tombstoneMark(topic, 0).name(), 0L);
+    public boolean hasReadOnlyFiles(long position) {
+        return position < marks.getOrDefault(filesMark(0).name(), 0L);
+    }
+
+    /** Below what it gives, a reader at a position needs no tombstone. */
+    public long tombstones(String topic, long position) {
+        return hasReadOnlyFiles(position) ? marks.getOrDefault(tombstoneMark(topic, 0).name(), 0L) : 0;
+    }
+
+    /** For a reader that turns to the log sooner than it was expected to. */
+    public List<Offset> leavingFiles() {
+        Offset left = filesMark(0);
+        return marks().stream().map(mark -> mark.name().equals(left.name()) ? left : mark).toList();
     }
 
     public List<Offset> marks() {

@@ -16,8 +16,8 @@ public final class LagMessages {
     private LagMessages() {}
 
     /**
-     * Groups that do not exist, have committed nothing, or that the sender may not watch are left out of the answer. Only positions
-     * under {@code below} count as unread.
+     * Groups that do not exist, have committed nothing, or that the sender may not watch are left out of the answer. Unless {@code below}
+     * is the largest long, only what a trim there would delete counts as unread.
      */
     @Tag(0x38BA331A)
     public record AskLags(List<String> groups, boolean byMember, long below) implements Request<Lags> {

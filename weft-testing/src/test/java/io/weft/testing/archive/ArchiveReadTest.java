@@ -8,6 +8,7 @@ import io.weft.client.GroupInfo;
 import io.weft.client.Lag;
 import io.weft.client.Message;
 import io.weft.client.Reader;
+import io.weft.client.ReaderBuilder;
 import io.weft.client.TrimmedException;
 import io.weft.client.Weft;
 import io.weft.protocol.wire.Failure;
@@ -228,6 +229,96 @@ class ArchiveReadTest {
         reader.seek(0);
         reader.seek(Set.of(Message.slotOf("key-3".getBytes(UTF_8))), 5);
         assertThatThrownBy(() -> take(log, reader, 1)).hasMessageContaining("tombstones");
+    }
+
+    @Test
+    void aSeekToTheStartAcceptsNoLaterLoss() {
+        KeptLog log = start(1, false);
+        fill(log, 3);
+        Reader reader = openSlow(log, "audit", "plain");
+        reader.seekToKept(0);
+        take(log, reader, 10);
+        log.trimAll();
+
+        assertThatThrownBy(() -> take(log, reader, 590)).isInstanceOf(TrimmedException.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReaderThatGotAValueFromTheLogIsToldThatItsTombstoneHasGone(boolean isGroup) {
+        KeptLog log = startWithTombstone("1000");
+        log.world.run(Duration.ofSeconds(60));
+        ReaderBuilder builder = log.weft.reader().topics("audit", "table").bufferBytes(4096);
+        Reader first = log.cluster.await((isGroup ? builder.group("g") : builder).openAsync());
+        assertThat(take(log, first, 10)).contains(3L);
+        if (isGroup) {
+            log.cluster.await(first.commitAsync());
+            log.cluster.await(first.closeAsync());
+        }
+        log.trimAll();
+        Reader reader = isGroup ? log.cluster.await(builder.openAsync()) : first;
+
+        assertThatThrownBy(() -> take(log, reader, 591)).hasMessageContaining("tombstones");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"table", "audit,table"})
+    void aReaderThatBeganAfterAValueHadGoneDoesNotMissItsTombstone(String topics) {
+        KeptLog log = startWithTombstone("90000");
+        log.trimAll();
+        log.world.run(Duration.ofSeconds(60));
+        Reader reader = openSlow(log, topics.split(","));
+        List<Long> got = take(log, reader, 10);
+        log.world.run(Duration.ofSeconds(60));
+        got.addAll(take(log, reader, 589));
+
+        assertThat(got).isEqualTo(positions(KeptLog.live(log.sent())));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSlotIsToldOnlyOfItsOwnLoss(boolean hasRead) {
+        KeptLog log = start(1, false);
+        log.publish("audit", 100);
+        log.publish("plain", 1);
+        log.trimAll();
+        Reader reader = openSlow(log, "audit", "plain");
+        reader.seek(5);
+        reader.seek(Set.of(Message.slotOf("key-0".getBytes(UTF_8))), hasRead ? 101 : 100);
+
+        if (hasRead) {
+            assertThat(take(log, reader, 1)).containsExactly(5L);
+        } else {
+            assertThatThrownBy(() -> take(log, reader, 1)).isInstanceOf(TrimmedException.class);
+        }
+    }
+
+    @Test
+    void whatATrimWouldCostLeavesOutKeptTopics() {
+        KeptLog log = start(1, false);
+        log.cluster.await(log.weft.reader().topics("audit", "plain").group("named").openAsync());
+        log.cluster.await(log.weft.reader().group("whole").openAsync());
+        fill(log, 2);
+        List<GroupInfo> groups = Stream.of("named", "whole")
+                .map(name -> log.cluster.await(log.weft.groups().describeAsync(name)))
+                .toList();
+
+        assertThat(log.cluster.await(log.weft.groups().lagsAsync(groups, false, 300)).values())
+                .extracting(Lag::messages)
+                .containsExactly(100L, 300L);
+    }
+
+    private static KeptLog startWithTombstone(String retentionMs) {
+        KeptLog log = start(1, false);
+        log.create("table", Map.of("compact", "true", "delete.retention.ms", retentionMs));
+        log.publish("table", 600);
+        log.send("table", "key-3", 0);
+        log.flush();
+        return log;
+    }
+
+    private static Reader openSlow(KeptLog log, String... topics) {
+        return log.cluster.await(log.weft.reader().topics(topics).bufferBytes(4096).openAsync());
     }
 
     private static KeptLog start(long seed, boolean hasObjectStore) {

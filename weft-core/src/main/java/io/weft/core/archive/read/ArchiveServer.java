@@ -239,18 +239,7 @@ public final class ArchiveServer implements ArchivedCounts {
     private static CompletableFuture<Kept> kept(Sources sources, List<String> topics) {
         return sources.manifest()
                 .bounds(topics)
-                .thenCompose(listing -> sources.gone(topics, listing).thenApply(gone -> {
-                    long[] ends = listing.kept().stream()
-                            .filter(KeptTopic::compact)
-                            .mapToLong(KeptTopic::end)
-                            .toArray();
-                    return new Kept(
-                            gone.start(),
-                            ends.length < topics.size()
-                                    ? 0
-                                    : Arrays.stream(ends).min().orElse(0),
-                            gone.marks());
-                }));
+                .thenCompose(listing -> sources.gone(topics, listing).thenApply(gone -> new Kept(gone.start(), gone.compactedEnd(), gone.marks())));
     }
 
     /** Topics' own files have only their own messages' times, so they count only if the log begins too late. */

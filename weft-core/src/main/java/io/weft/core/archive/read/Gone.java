@@ -2,6 +2,11 @@ package io.weft.core.archive.read;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.stream.Stream;
+import io.weft.protocol.feed.Slots;
+import io.weft.protocol.group.GroupMessages.Progress;
 import io.weft.core.archive.KeptTopic;
 import io.weft.core.archive.Listing;
 import io.weft.core.host.Steps;
@@ -33,13 +38,28 @@ import java.util.stream.IntStream;
  */
 final class Gone {
     private final Listing listing;
+    private final long compactedEnd;
 
     /** Each with floors below which nothing is kept. */
     private final Map<String, Topic> topics = new TreeMap<>();
 
+    /** Some slots that stand below a message which a topic has lost. */
+    private record Suspect(Topic accepted, Progress stand) {
+        boolean hasLost(Answer inSlots) {
+            return Math.max(inSlots.countedFrom(), inSlots.places().get(0).lastEnd())
+                    > Math.max(stand.position(), accepted.lowestFloor());
+        }
+
+        Optional<String> loss() {
+            return Optional.of("messages of " + accepted.name() + " have been trimmed");
+        }
+    }
+
     /** The table must be no older than the listing, since a floor rises before files go. */
     Gone(List<String> names, Listing listing, TopicFollower table) {
         this.listing = listing;
+        long[] ends = listing.kept().stream().filter(KeptTopic::compact).mapToLong(KeptTopic::end).toArray();
+        this.compactedEnd = ends.length < names.size() ? 0 : Arrays.stream(ends).min().orElse(0);
         Map<String, Long> starts = listing.kept().stream().collect(Collectors.toMap(KeptTopic::name, KeptTopic::from));
         for (String name : names) {
             Topic topic = table.topic(name);
@@ -58,6 +78,11 @@ final class Gone {
         return topics.values().stream().mapToLong(Topic::lowestFloor).reduce(listing.logStart(), Math::min);
     }
 
+    /** Up to here all the topics are read from their compacted files, even where the log has them. */
+    long compactedEnd() {
+        return compactedEnd;
+    }
+
     List<Offset> marks() {
         List<Offset> losses = listing.kept().stream()
                 .map(kept -> PassedFloors.lossMark(kept.name(), kept.lostTo()))
@@ -68,17 +93,40 @@ final class Gone {
     /** What a request passes over. A reader that has seen no value yet needs no tombstone. */
     List<Offset> passedBy(ReadArchive request) {
         List<Offset> given = request.wanted().passed();
-        return given == null
-                ? marks()
-                : request.from() <= start() && !given.contains(PassedFloors.UNDER_WAY)
-                        ? PassedFloors.joined(List.of(given, tombstoneMarks()), 0)
-                        : given;
+        if (given == null) {
+            return marks();
+        }
+        long furthest = standsOf(request).stream().mapToLong(Progress::position).reduce(request.from(), Math::max);
+        if (furthest <= start()) {
+            return PassedFloors.joined(List.of(given, tombstoneMarks()), 0);
+        }
+        return new PassedFloors(given).hasReadOnlyFiles(furthest)
+                ? PassedFloors.joined(List.of(given, List.of(filesMark())), 0)
+                : given;
     }
 
     private List<Offset> tombstoneMarks() {
         return listing.kept().stream()
-                .map(kept -> PassedFloors.tombstoneMark(kept.name(), kept.tombstonesFrom()))
+                .filter(kept -> cleanTo(kept) > 0)
+                .flatMap(kept -> Stream.of(filesMark(), PassedFloors.tombstoneMark(kept.name(), cleanTo(kept))))
                 .toList();
+    }
+
+    private static long cleanTo(KeptTopic kept) {
+        return Math.max(kept.tombstonesFrom(), kept.tidied().cleaned().cleanTo());
+    }
+
+    private Offset filesMark() {
+        return PassedFloors.filesMark(Math.max(listing.logStart(), compactedEnd) + 1);
+    }
+
+    /** Where the reader's slots stand. */
+    private static List<Progress> standsOf(ReadArchive request) {
+        List<Progress> ahead = request.wanted().ahead().stream()
+                .filter(some -> some.position() > request.from())
+                .toList();
+        Slots rest = ahead.stream().map(Progress::slots).reduce(request.wanted().filter().slots(), Slots::without);
+        return Stream.concat(Stream.of(new Progress(rest, request.from())), ahead.stream()).toList();
     }
 
     /** A message below this position is not delivered, though it is still in a file. */
@@ -90,13 +138,14 @@ final class Gone {
     /** What a reader must be told, if it has lost anything. */
     CompletableFuture<Optional<String>> loss(ReadArchive request, List<Offset> marks, TopicIndexClient index) {
         PassedFloors passed = new PassedFloors(marks);
+        List<Progress> stands = standsOf(request);
         for (KeptTopic kept : listing.kept()) {
             if (kept.lostTo() > Math.max(request.from(), passed.loss(kept.name()))) {
                 return completedFuture(
                         Optional.of("messages of " + kept.name() + " were given up before they were archived"));
             }
             if (request.wanted().partition() == ArchiveMessages.ALL_PARTITIONS
-                    && kept.tombstonesFrom() > Math.max(request.from(), passed.tombstones(kept.name()))) {
+                    && stands.stream().mapToLong(Progress::position).anyMatch(at -> kept.tombstonesFrom() > Math.max(at, passed.tombstones(kept.name(), at)))) {
                 return completedFuture(Optional.of("compaction has dropped tombstones of " + kept.name()));
             }
         }
@@ -113,20 +162,54 @@ final class Gone {
         List<Question> questions = accepted.stream()
                 .map(topic -> new Question(topic.name(), lookups(request, topic)))
                 .toList();
+        return ask(index, questions).thenCompose(answers -> {
+            List<Suspect> suspects = new ArrayList<>();
+            for (int i = 0; i < questions.size(); i++) {
+                Topic topic = accepted.get(i);
+                long end = endOfLoss(topic, questions.get(i), answers.get(i));
+                standsOf(request).stream()
+                        .filter(stand -> stand.position() < end)
+                        .forEach(stand -> suspects.add(new Suspect(topic, stand)));
+            }
+            return firstLoss(suspects, index);
+        });
+    }
+
+    /** One past the last message that has gone since the reader began. */
+    private static long endOfLoss(Topic accepted, Question question, Answer answer) {
+        long end = 0;
+        Iterator<Place> places = answer.places().iterator();
+        for (Lookup lookup : question.lookups()) {
+            long lastEnd = places.next().lastEnd();
+            end = lastEnd > accepted.floor(lookup.partition()) ? Math.max(end, lastEnd) : end;
+        }
+        return end;
+    }
+
+    /** What has gone may have been in other slots. */
+    private CompletableFuture<Optional<String>> firstLoss(List<Suspect> suspects, TopicIndexClient index) {
+        if (suspects.isEmpty()) {
+            return completedFuture(Optional.empty());
+        } else if (suspects.get(0).stand.slots().equals(Slots.ALL)) {
+            return completedFuture(suspects.get(0).loss());
+        }
+        List<Suspect> first = suspects.subList(0, Math.min(Slots.COUNT, suspects.size()));
+        return ask(index, first.stream().map(this::inSlots).toList()).thenCompose(answers -> IntStream.range(0, first.size())
+                .filter(i -> first.get(i).hasLost(answers.get(i)))
+                .mapToObj(i -> completedFuture(first.get(i).loss()))
+                .findFirst()
+                .orElseGet(() -> firstLoss(suspects.subList(first.size(), suspects.size()), index)));
+    }
+
+    private Question inSlots(Suspect suspect) {
+        Topic topic = Objects.requireNonNull(topics.get(suspect.accepted.name()));
+        return new Question(topic.name(), List.of(Lookup.inSlots(suspect.stand.slots(), topic.highestFloor())));
+    }
+
+    private static CompletableFuture<List<Answer>> ask(TopicIndexClient index, List<Question> questions) {
         CompletableFuture<List<Answer>> asked = new CompletableFuture<>();
         index.ask(AskPlaces.FRESH, questions, ArchiveServer.PATIENCE_NS, asked::complete, Steps.failing(asked));
-        return asked.thenApply(answers -> {
-            for (int i = 0; i < questions.size(); i++) {
-                Iterator<Place> places = answers.get(i).places().iterator();
-                for (Lookup lookup : questions.get(i).lookups()) {
-                    if (places.next().lastEnd()
-                            > Math.max(request.from(), accepted.get(i).floor(lookup.partition()))) {
-                        return Optional.of("messages of " + accepted.get(i).name() + " have been trimmed");
-                    }
-                }
-            }
-            return Optional.empty();
-        });
+        return asked;
     }
 
     private List<Lookup> lookups(ReadArchive request, Topic accepted) {

@@ -3,6 +3,7 @@ package io.weft.core.archive.read;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.weft.protocol.group.PassedFloors;
 import io.netty.buffer.Unpooled;
 import io.weft.core.archive.Listing;
 import io.weft.core.archive.file.ArchiveFile;
@@ -99,6 +100,7 @@ final class RangeRead {
                 .thenCompose(loss -> loss.isPresent() ? trimmed(loss.get()) : read(listing))
                 .exceptionallyCompose(thrown -> {
                     gone = null;
+                    passed = new PassedFloors(marks).leavingFiles();
                     // The log still has whatever these files cannot give.
                     return from >= listing.localStart()
                             ? completedFuture(nothingUpTo(from))
