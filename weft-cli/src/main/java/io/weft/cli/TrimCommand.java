@@ -55,7 +55,8 @@ final class TrimCommand implements Runnable {
         try (Weft weft = dryRun ? server.connectAsAdmin() : server.connect()) {
             Status.Report status = weft.admin().status().join();
             if (force && status.archive() != null && position > status.start()) {
-                System.err.println("Kept topics lose what the archive has not copied. The groups' losses below leave that out.");
+                System.err.println(
+                        "Kept topics lose what the archive has not copied. The groups' losses below leave that out.");
             }
             if (dryRun) {
                 if (status.rootLeader() == 0 || position > status.end()) {

@@ -3,7 +3,6 @@ package io.weft.client.read;
 import io.weft.protocol.archive.ArchiveMessages;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.group.GroupMessages;
-import io.weft.protocol.group.PassedFloors;
 import io.weft.protocol.net.Backoff;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.wire.Failure;
@@ -11,7 +10,6 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -268,7 +266,8 @@ public final class Subscription implements ChunkSource.Listener {
                         topicFloors.topics().isEmpty(),
                         ArchiveMessages.ALL_PARTITIONS,
                         passed.get())
-.withAhead(ahead).withKey(options.key());
+                .withAhead(ahead)
+                .withKey(options.key());
         Runnable onEnd = () -> {
             archived = null;
             archiveEnd = 0;

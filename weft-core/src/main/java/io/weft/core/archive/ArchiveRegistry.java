@@ -43,6 +43,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -156,6 +157,7 @@ public final class ArchiveRegistry implements RootPart {
             leases.fence(lease -> lease.task().kind().copies());
             kept.update(topic -> topic.end() < to ? topic.reaching(to).withLoss(to) : topic);
             logEnd = Math.max(logEnd, to);
+            changeBounds(ArchiveBounds::withLoss);
         }
         moveLogStart(to);
     }
@@ -245,7 +247,7 @@ public final class ArchiveRegistry implements RootPart {
             leases.fence(lease ->
                     lease.task().track().equals(next.copiedBy()) && lease.task().to() > next.end());
             if (!ArchiveBounds.in(root.view()).inUse()) {
-                root.change(ViewChange.FactSet.of(new ArchiveBounds(true, "", 0)));
+                changeBounds(bounds -> bounds.with("", 0));
             }
         }
     }
@@ -266,7 +268,7 @@ public final class ArchiveRegistry implements RootPart {
             leases.fence(lease -> true);
             manifest.garbage().clear();
             logEnd = root.view().start();
-            root.change(ViewChange.FactSet.of(new ArchiveBounds(true, next, logEnd)));
+            changeBounds(bounds -> bounds.with(next, logEnd));
         }
         return new Done();
     }
@@ -354,6 +356,7 @@ public final class ArchiveRegistry implements RootPart {
         kept.update(topic -> topic.series() < loss.firstSeries() || topic.series() > last.series()
                 ? topic
                 : topic.withLoss(topic.series() == last.series() ? last.to() : topic.end()));
+        changeBounds(ArchiveBounds::withLoss);
     }
 
     private Done revoke(RevokeLease command) {
@@ -368,8 +371,12 @@ public final class ArchiveRegistry implements RootPart {
     private void moveLogStart(long position) {
         ArchiveBounds bounds = ArchiveBounds.in(root.view());
         if (bounds.hasWholeLog() && position > bounds.start()) {
-            root.change(ViewChange.FactSet.of(new ArchiveBounds(true, bounds.url(), position)));
+            changeBounds(old -> old.with(old.url(), position));
         }
+    }
+
+    private void changeBounds(UnaryOperator<ArchiveBounds> change) {
+        root.change(ViewChange.FactSet.of(change.apply(ArchiveBounds.in(root.view()))));
     }
 
     /** A task may have been overtaken between its planning and its lease. */

@@ -12,6 +12,11 @@ record Backlog(long unread, boolean unreadIsExact, long lost, boolean lostIsExac
                 lostIsExact && other.lostIsExact);
     }
 
+    /** For one whose lost messages may in part still be there. */
+    Backlog withDoubtfulLoss() {
+        return lost == 0 ? this : new Backlog(unread + lost, false, lost, false);
+    }
+
     /** For one that may count messages that are not the reader's. */
     Backlog asBound() {
         return new Backlog(unread, unread == 0, lost, lost == 0);

@@ -155,7 +155,10 @@ final class BacklogCounter {
 
     private boolean counts(String name) {
         Topic topic = sources.topics().topic(name);
-        return !isForTrim || topic == null || !topic.settings().outlivesLog() || topic.settings().followsLog();
+        return !isForTrim
+                || topic == null
+                || !topic.settings().outlivesLog()
+                || topic.settings().followsLog();
     }
 
     private void markNamed(String name, Slots slots, long at, @Nullable PassedFloors passed, List<Bookmark> marks) {
@@ -287,7 +290,7 @@ final class BacklogCounter {
                 Backlog backlog = places == null
                         ? inWholeLog(mark.at(), noted)
                         : mark.backlog(places, before.getOrDefault(mark, mark.countBefore(places)));
-                backlogs.put(mark, backlog);
+                backlogs.put(mark, places != null && isBelowHole(mark, places) ? backlog.withDoubtfulLoss() : backlog);
             }
             then.run();
         };
@@ -297,6 +300,17 @@ final class BacklogCounter {
                                 forgotten.stream().mapToLong(Bookmark::key).toArray()),
                         take,
                         onFailure);
+    }
+
+    /** Counts begin after the last messages that the archive has lost of a topic, but Weft's readers get the earlier files too. */
+    private boolean isBelowHole(Bookmark mark, Found places) {
+        Topic topic = sources.topics().topic(mark.topic());
+        return mark.kind() == Kind.POSITION
+                && topic != null
+                && topic.settings().outlivesLog()
+                && Math.max(mark.at(), Math.max(mark.floor(), topic.lowestFloor()))
+                        < places.answer().keptFrom()
+                && ArchiveBounds.in(sources.cluster().view()).losses() > 0;
     }
 
     private Backlog inWholeLog(long at, Noted log) {

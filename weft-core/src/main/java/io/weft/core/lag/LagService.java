@@ -113,7 +113,9 @@ public final class LagService {
                             .filter(loss -> loss.messages() > 0)
                             .toList()));
         };
-        BacklogCounter counter = request.below() == Long.MAX_VALUE ? new BacklogCounter(sources(), Long.MAX_VALUE) : BacklogCounter.ofTrim(sources(), request.below());
+        BacklogCounter counter = request.below() == Long.MAX_VALUE
+                ? new BacklogCounter(sources(), Long.MAX_VALUE)
+                : BacklogCounter.ofTrim(sources(), request.below());
         new GroupCounter(sources(), counter, names, request.byMember(), answer, reply::fail).start();
     }
 

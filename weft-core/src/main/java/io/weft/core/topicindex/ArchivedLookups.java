@@ -60,7 +60,12 @@ final class ArchivedLookups {
             Function<Question, CompletableFuture<Answer>> index) {
         if (cluster.view().facts() != facts) {
             facts = cluster.view().facts();
+            long losses = bounds.losses();
             bounds = ArchiveBounds.in(cluster.view());
+            if (bounds.losses() != losses) {
+                starts.clear();
+                places.clear();
+            }
         }
         long logStart = bounds.hasWholeLog() ? Math.min(localStart, bounds.start()) : localStart;
         if (topic == null

@@ -1,10 +1,10 @@
 package io.weft.protocol.archive;
 
-import io.weft.protocol.feed.Slots;
-import io.weft.protocol.group.GroupMessages.Progress;
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.feed.Filter;
+import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages.Offset;
+import io.weft.protocol.group.GroupMessages.Progress;
 import io.weft.protocol.index.IndexMessages;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Sized;
@@ -64,7 +64,7 @@ public final class ArchiveMessages {
             int partition,
             @Nullable List<Offset> passed,
             byte @Nullable [] key,
- List<Progress> ahead) {
+            List<Progress> ahead) {
         public Wanted(Filter filter, long readScope, boolean gapFree, int partition, @Nullable List<Offset> passed) {
             this(filter, readScope, gapFree, partition, passed, null, List.of());
         }

@@ -88,13 +88,17 @@ public final class PassedFloors {
 
     /** Below what it gives, a reader at a position needs no tombstone. */
     public long tombstones(String topic, long position) {
-        return hasReadOnlyFiles(position) ? marks.getOrDefault(tombstoneMark(topic, 0).name(), 0L) : 0;
+        return hasReadOnlyFiles(position)
+                ? marks.getOrDefault(tombstoneMark(topic, 0).name(), 0L)
+                : 0;
     }
 
     /** For a reader that turns to the log sooner than it was expected to. */
     public List<Offset> leavingFiles() {
         Offset left = filesMark(0);
-        return marks().stream().map(mark -> mark.name().equals(left.name()) ? left : mark).toList();
+        return marks().stream()
+                .map(mark -> mark.name().equals(left.name()) ? left : mark)
+                .toList();
     }
 
     public List<Offset> marks() {

@@ -68,19 +68,20 @@ class ArchiveReadTest {
         List<Long> got = readShared(log, 40);
         fillAndAwaitTrim(log);
 
-        Lag lag = lag(log);
+        Lag lag = log.lag("g");
         assertThat(List.of(lag.messages(), lag.exact(), lag.lost()))
                 .containsExactly((long) log.sent("audit").size() - got.size(), true, 0L);
         got.addAll(readShared(log, 500));
-        assertThat(lag(log).messages()).isGreaterThanOrEqualTo(log.sent("audit").size() - got.size());
-        assertThat(lag(log).lost()).isZero();
+        assertThat(log.lag("g").messages())
+                .isGreaterThanOrEqualTo(log.sent("audit").size() - got.size());
+        assertThat(log.lag("g").lost()).isZero();
         got.addAll(readShared(log, log.sent("audit").size() - got.size()));
         assertThat(got.stream().sorted()).isEqualTo(positions(log.sent("audit")));
-        assertThat(lag(log).messages()).isZero();
+        assertThat(log.lag("g").messages()).isZero();
 
         log.cluster.await(
                 log.weft.groups().resetAsync("g", log.sent("audit").get(777).position()));
-        assertThat(List.of(lag(log).messages(), lag(log).exact()))
+        assertThat(List.of(log.lag("g").messages(), log.lag("g").exact()))
                 .containsExactly(log.sent("audit").size() - 777L, true);
     }
 
@@ -296,14 +297,17 @@ class ArchiveReadTest {
     @Test
     void whatATrimWouldCostLeavesOutKeptTopics() {
         KeptLog log = start(1, false);
-        log.cluster.await(log.weft.reader().topics("audit", "plain").group("named").openAsync());
+        log.cluster.await(
+                log.weft.reader().topics("audit", "plain").group("named").openAsync());
         log.cluster.await(log.weft.reader().group("whole").openAsync());
         fill(log, 2);
         List<GroupInfo> groups = Stream.of("named", "whole")
                 .map(name -> log.cluster.await(log.weft.groups().describeAsync(name)))
                 .toList();
 
-        assertThat(log.cluster.await(log.weft.groups().lagsAsync(groups, false, 300)).values())
+        assertThat(log.cluster
+                        .await(log.weft.groups().lagsAsync(groups, false, 300))
+                        .values())
                 .extracting(Lag::messages)
                 .containsExactly(100L, 300L);
     }
@@ -318,7 +322,8 @@ class ArchiveReadTest {
     }
 
     private static Reader openSlow(KeptLog log, String... topics) {
-        return log.cluster.await(log.weft.reader().topics(topics).bufferBytes(4096).openAsync());
+        return log.cluster.await(
+                log.weft.reader().topics(topics).bufferBytes(4096).openAsync());
     }
 
     private static KeptLog start(long seed, boolean hasObjectStore) {
@@ -374,13 +379,6 @@ class ArchiveReadTest {
         List<Long> got = take(log, members, count, member -> log.cluster.await(member.commitAsync()));
         members.forEach(member -> log.cluster.await(member.closeAsync()));
         return got;
-    }
-
-    private static Lag lag(KeptLog log) {
-        GroupInfo group = log.cluster.await(log.weft.groups().describeAsync("g"));
-        return log.cluster
-                .await(log.weft.groups().lagsAsync(List.of(group), false))
-                .get("g");
     }
 
     private static List<Long> positions(List<Sent> messages) {

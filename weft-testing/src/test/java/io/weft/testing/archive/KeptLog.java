@@ -3,6 +3,8 @@ package io.weft.testing.archive;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.client.GroupInfo;
+import io.weft.client.Lag;
 import io.weft.client.Publisher;
 import io.weft.client.Reader;
 import io.weft.client.ReaderBuilder;
@@ -64,7 +66,7 @@ public final class KeptLog {
                 .containsOnlyKeys(settings.keySet());
     }
 
-    void set(String topic, Map<String, String> settings) {
+    public void set(String topic, Map<String, String> settings) {
         cluster.await(weft.admin().topics().set(topic, settings));
     }
 
@@ -134,6 +136,11 @@ public final class KeptLog {
         } finally {
             reader.closeAsync();
         }
+    }
+
+    public Lag lag(String group) {
+        GroupInfo info = cluster.await(weft.groups().describeAsync(group));
+        return cluster.await(weft.groups().lagsAsync(List.of(info), false)).get(group);
     }
 
     /** Each key's last message, by position. */

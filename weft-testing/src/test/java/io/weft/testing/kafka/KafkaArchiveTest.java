@@ -3,6 +3,7 @@ package io.weft.testing.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.client.Lag;
 import io.weft.protocol.batch.Routing;
 import io.weft.protocol.topic.TopicChange;
 import io.weft.protocol.wire.Failure;
@@ -108,6 +109,49 @@ class KafkaArchiveTest {
 
         assertThat(consume(offsetAt(ListOffsetsRequest.LATEST_TIMESTAMP) - 10)).hasSize(10);
         assertThat(fetch(0).error()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    }
+
+    @Test
+    void offsetsAreCountedOnRightlyFromAPlaceInCompactedFiles() {
+        start(true, Map.of("compact", "true", "retention.time", "unlimited"));
+        IntStream.range(0, 6).forEach(round -> log.publish("t", 300 - 50 * round));
+        log.publish("other", 8000);
+        log.awaitArchive("the disks are trimmed", archive -> archive.localStart() > 1050);
+        log.world.run(Duration.ofSeconds(60));
+        List<Seen> live = consume(0);
+        log.set("t", Map.of("compact", "false"));
+
+        for (long start : List.of(0L, 10L)) {
+            log.cluster.await(log.weft.admin().trim(start));
+            for (Seen seen : live) {
+                assertThat(consume(seen.offset()).get(0)).isEqualTo(seen);
+                assertThat(consume(offsetAt(seen.timestampMs())).get(0).timestampMs())
+                        .isEqualTo(seen.timestampMs());
+            }
+        }
+    }
+
+    @Test
+    void aForcedTrimInTheStoreMovesTheEarliestOffsetAndBoundsLagAndLoss() {
+        start(true, KeptLog.FOR_EVER);
+        log.cluster.await(log.weft.reader().topics("t").group("g").openAsync());
+        log.publish("t", 100);
+        log.trimAll();
+        log.publish("t", 100);
+        int earliest = positions().size();
+        log.publish("t", 8000);
+        log.awaitArchive("the disks are trimmed", archive -> archive.localStart() > 200);
+        log.world.run(Duration.ofSeconds(15));
+        assertThat(offsetAt(ListOffsetsRequest.EARLIEST_TIMESTAMP)).isZero();
+        log.cluster.await(log.weft.admin().forceTrim(200));
+        log.world.run(Duration.ofSeconds(1));
+
+        assertThat(fetch(0).error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+        assertThat(offsetAt(ListOffsetsRequest.EARLIEST_TIMESTAMP)).isEqualTo(earliest);
+        assertThat(consume(earliest)).hasSize(positions().size() - earliest);
+        assertThat(log.read("t")).hasSize(8100);
+        Lag lag = log.lag("g");
+        assertThat(List.of(lag.messages(), lag.exact(), lag.lost())).containsExactly(8200L, false, 200L);
     }
 
     private void start(boolean hasObjectStore, Map<String, String> settings) {

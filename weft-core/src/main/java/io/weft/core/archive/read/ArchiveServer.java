@@ -3,7 +3,6 @@ package io.weft.core.archive.read;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.weft.core.archive.KeptTopic;
 import io.weft.core.archive.Manifest;
 import io.weft.core.archive.file.OrderTimes;
 import io.weft.core.cluster.Agent;
@@ -35,7 +34,6 @@ import io.weft.protocol.topic.TopicFollower;
 import io.weft.protocol.topicindex.Place;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Wire;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -239,7 +237,8 @@ public final class ArchiveServer implements ArchivedCounts {
     private static CompletableFuture<Kept> kept(Sources sources, List<String> topics) {
         return sources.manifest()
                 .bounds(topics)
-                .thenCompose(listing -> sources.gone(topics, listing).thenApply(gone -> new Kept(gone.start(), gone.compactedEnd(), gone.marks())));
+                .thenCompose(listing -> sources.gone(topics, listing)
+                        .thenApply(gone -> new Kept(gone.start(), gone.compactedEnd(), gone.marks())));
     }
 
     /** Topics' own files have only their own messages' times, so they count only if the log begins too late. */

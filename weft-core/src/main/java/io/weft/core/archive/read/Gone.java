@@ -2,17 +2,14 @@ package io.weft.core.archive.read;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.Arrays;
-import java.util.ArrayList;
-import java.util.stream.Stream;
-import io.weft.protocol.feed.Slots;
-import io.weft.protocol.group.GroupMessages.Progress;
 import io.weft.core.archive.KeptTopic;
 import io.weft.core.archive.Listing;
 import io.weft.core.host.Steps;
 import io.weft.protocol.archive.ArchiveMessages;
 import io.weft.protocol.archive.ArchiveMessages.ReadArchive;
+import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages.Offset;
+import io.weft.protocol.group.GroupMessages.Progress;
 import io.weft.protocol.group.PassedFloors;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topic.TopicFollower;
@@ -22,6 +19,8 @@ import io.weft.protocol.topicindex.AskPlaces.Question;
 import io.weft.protocol.topicindex.Lookup;
 import io.weft.protocol.topicindex.Place;
 import io.weft.protocol.topicindex.TopicIndexClient;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +30,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * What some topics' own files lack. In the log a reader meets a hidden message, and so learns of its loss. Here the message is not there
@@ -58,8 +58,12 @@ final class Gone {
     /** The table must be no older than the listing, since a floor rises before files go. */
     Gone(List<String> names, Listing listing, TopicFollower table) {
         this.listing = listing;
-        long[] ends = listing.kept().stream().filter(KeptTopic::compact).mapToLong(KeptTopic::end).toArray();
-        this.compactedEnd = ends.length < names.size() ? 0 : Arrays.stream(ends).min().orElse(0);
+        long[] ends = listing.kept().stream()
+                .filter(KeptTopic::compact)
+                .mapToLong(KeptTopic::end)
+                .toArray();
+        this.compactedEnd =
+                ends.length < names.size() ? 0 : Arrays.stream(ends).min().orElse(0);
         Map<String, Long> starts = listing.kept().stream().collect(Collectors.toMap(KeptTopic::name, KeptTopic::from));
         for (String name : names) {
             Topic topic = table.topic(name);
@@ -125,8 +129,11 @@ final class Gone {
         List<Progress> ahead = request.wanted().ahead().stream()
                 .filter(some -> some.position() > request.from())
                 .toList();
-        Slots rest = ahead.stream().map(Progress::slots).reduce(request.wanted().filter().slots(), Slots::without);
-        return Stream.concat(Stream.of(new Progress(rest, request.from())), ahead.stream()).toList();
+        Slots rest = ahead.stream()
+                .map(Progress::slots)
+                .reduce(request.wanted().filter().slots(), Slots::without);
+        return Stream.concat(Stream.of(new Progress(rest, request.from())), ahead.stream())
+                .toList();
     }
 
     /** A message below this position is not delivered, though it is still in a file. */
@@ -145,7 +152,9 @@ final class Gone {
                         Optional.of("messages of " + kept.name() + " were given up before they were archived"));
             }
             if (request.wanted().partition() == ArchiveMessages.ALL_PARTITIONS
-                    && stands.stream().mapToLong(Progress::position).anyMatch(at -> kept.tombstonesFrom() > Math.max(at, passed.tombstones(kept.name(), at)))) {
+                    && stands.stream()
+                            .mapToLong(Progress::position)
+                            .anyMatch(at -> kept.tombstonesFrom() > Math.max(at, passed.tombstones(kept.name(), at)))) {
                 return completedFuture(Optional.of("compaction has dropped tombstones of " + kept.name()));
             }
         }
@@ -194,11 +203,12 @@ final class Gone {
             return completedFuture(suspects.get(0).loss());
         }
         List<Suspect> first = suspects.subList(0, Math.min(Slots.COUNT, suspects.size()));
-        return ask(index, first.stream().map(this::inSlots).toList()).thenCompose(answers -> IntStream.range(0, first.size())
-                .filter(i -> first.get(i).hasLost(answers.get(i)))
-                .mapToObj(i -> completedFuture(first.get(i).loss()))
-                .findFirst()
-                .orElseGet(() -> firstLoss(suspects.subList(first.size(), suspects.size()), index)));
+        return ask(index, first.stream().map(this::inSlots).toList())
+                .thenCompose(answers -> IntStream.range(0, first.size())
+                        .filter(i -> first.get(i).hasLost(answers.get(i)))
+                        .mapToObj(i -> completedFuture(first.get(i).loss()))
+                        .findFirst()
+                        .orElseGet(() -> firstLoss(suspects.subList(first.size(), suspects.size()), index)));
     }
 
     private Question inSlots(Suspect suspect) {

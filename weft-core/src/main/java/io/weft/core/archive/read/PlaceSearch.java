@@ -2,6 +2,7 @@ package io.weft.core.archive.read;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.weft.core.archive.Listing;
 import io.weft.core.archive.file.ArchiveFile;
 import io.weft.core.archive.file.Footer;
 import io.weft.core.archive.file.PartitionCount;
@@ -12,6 +13,7 @@ import io.weft.core.topicindex.ArchivedCounts.Sought;
 import io.weft.protocol.batch.Body;
 import io.weft.protocol.topicindex.Numbering;
 import io.weft.protocol.topicindex.Place;
+import io.weft.protocol.wire.Failure;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +33,31 @@ final class PlaceSearch {
     }
 
     CompletableFuture<Optional<Place>> run() {
-        FileSearch.Lister lister = (from, most) -> sources.manifest().files(from, List.of(sought.topic()), most);
+        List<String> topic = List.of(sought.topic());
+        FileSearch.Lister any = (from, most) -> sources.manifest().files(from, topic, most);
+        return sought.isForPosition()
+                ? sources.manifest().bounds(topic).thenCompose(bounds -> run(needsLog(bounds) ? this::listLog : any))
+                : run(any);
+    }
+
+    /** Whoever reads the log counts on from the place, and compacted files know the count only at the messages that they still have. */
+    private boolean needsLog(Listing bounds) {
+        return sought.from() >= bounds.logStart()
+                && bounds.kept().stream()
+                        .anyMatch(kept -> kept.tidied().cleaned().cleanTo() > sought.from());
+    }
+
+    private CompletableFuture<Listing> listLog(long from, int most) {
+        return sources.manifest().logFiles(from, List.of(sought.topic()), most).thenApply(listing -> {
+            if (listing.logStart() > sought.from()) {
+                throw new Steps.Stopped(
+                        new Failure(Failure.Code.UNAVAILABLE, "a trim has overtaken the search: try again"));
+            }
+            return listing;
+        });
+    }
+
+    private CompletableFuture<Optional<Place>> run(FileSearch.Lister lister) {
         return new FileSearch<Opened>(
                         sources.loop(),
                         lister,
@@ -105,7 +131,15 @@ final class PlaceSearch {
             Place below = count.at(rows.position(row), numbering);
             count.add(rows, row, body);
             if (row == last || isBeyond.test(count.at(rows.position(row) + 1, numbering))) {
-                return below;
+                // Compaction may have dropped messages just before it.
+                return new Place(
+                        below.position(),
+                        rows.offset(row),
+                        below.messages(),
+                        below.bytes(),
+                        below.lastEnd(),
+                        below.offsetAfterLast(),
+                        below.latestMs());
             }
         }
     }

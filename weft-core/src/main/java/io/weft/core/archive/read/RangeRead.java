@@ -3,7 +3,6 @@ package io.weft.core.archive.read;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.weft.protocol.group.PassedFloors;
 import io.netty.buffer.Unpooled;
 import io.weft.core.archive.Listing;
 import io.weft.core.archive.file.ArchiveFile;
@@ -14,6 +13,7 @@ import io.weft.protocol.archive.ArchiveMessages.Archived;
 import io.weft.protocol.archive.ArchiveMessages.ReadArchive;
 import io.weft.protocol.archive.ArchiveMessages.Wanted;
 import io.weft.protocol.group.GroupMessages.Offset;
+import io.weft.protocol.group.PassedFloors;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
