@@ -36,6 +36,20 @@ The root's log uses the same call. Its thread went, and so did the rule that onl
 
 `DirectFile` stays. Evacuation still appends to files that are also read through the page cache, which is what XFS before Linux 6.6 gets wrong.
 
+## Files that grow
+
+Without retention no extent is reused, so every commit lengthened its file. These are MiB/s on a busy machine, from
+`fio --name=g --numjobs=3 --size=80m --bs=128k --iodepth=2 --ioengine=io_uring --direct=1 --sync=dsync --rw=write --fallocate=WAY`.
+
+| File system | Growing | Length set first | Allocated first | Overwritten |
+| --- | --- | --- | --- | --- |
+| ext4 without a journal | 621, 520, 466 | 781, 745, 747 | 845, 718, 722 | 1,230, 1,472, 1,025 |
+| ext4 on a loop device | 76, 93, 88 | 109, 278, 118 | 108, 221, 101 | 409, 712, 270 |
+| XFS on a loop device | 114, 262, 207 | 143, 283, 311 | 176, 304, 423 | 407, 558, 720 |
+
+So under a heavy load, and with ample room, the pool allocates one extent ahead. Setting only the length would make the count of free space wrong. On an idle machine, in the first seconds of a cluster at 250,000
+messages a second, that took the ack p50 from 6.9, 6.6 and 7.1 ms to 5.3, 5.5 and 5.4. The p99 was 52 to 70 ms either way.
+
 ## The model
 
 `spec/store.pml` holds over 24 million states, and fails without each of 13 guards. Its first version held too easily: an `else` was never taken, so no write ever failed. Only a guard whose removal found nothing showed that.

@@ -1,5 +1,7 @@
 package io.weft.node;
 
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.READ;
 
 import io.netty.buffer.ByteBuf;
@@ -58,6 +60,16 @@ public final class FileDisk implements Disk {
         }
         Route route = store.type().equals("tmpfs") ? Route.MEMORY_ONLY : Route.PAGE_CACHE;
         return translating(() -> new ThreadedBlockFile(file, route));
+    }
+
+    @Override
+    public boolean allocate(String name, long bytes) throws IOException {
+        Path file = path.resolve(name);
+        if (Libc.AVAILABLE && Libc.allocate(file, bytes)) {
+            return true;
+        }
+        FileChannel.open(file, WRITE, TRUNCATE_EXISTING).close();
+        return false;
     }
 
     @Override

@@ -14,10 +14,8 @@ import org.slf4j.LoggerFactory;
 final class RingBlockFile extends AbstractBlockFile {
     static final boolean AVAILABLE = isAvailable();
 
-    private static final int O_RDWR = 2;
     private static final int O_DSYNC = 0x1000;
     private static final int O_DIRECT = Platform.isARM() ? 0x10000 : 0x4000;
-    private static final int O_CLOEXEC = 0x80000;
     private static final int FADV_DONTNEED = 4;
     private static final int LOCK_SH = 1;
     private static final int LOCK_EX = 2;
@@ -26,7 +24,7 @@ final class RingBlockFile extends AbstractBlockFile {
     private volatile boolean closed;
 
     RingBlockFile(Path file) throws IOException {
-        descriptor = (int) Libc.check(Libc.open(file.toString(), O_RDWR | O_DSYNC | O_DIRECT | O_CLOEXEC));
+        descriptor = (int) Libc.check(Libc.open(file.toString(), Libc.O_RDWR | O_DSYNC | O_DIRECT | Libc.O_CLOEXEC));
         if (Libc.flock(descriptor, LOCK_SH) != 0) {
             close();
             throw new IOException("cannot lock " + file);
@@ -40,7 +38,7 @@ final class RingBlockFile extends AbstractBlockFile {
      * killed, but each keeps its file open, and so locked.
      */
     static void awaitEarlierWrites(Path file) {
-        int descriptor = AVAILABLE ? Libc.open(file.toString(), O_CLOEXEC) : -1;
+        int descriptor = AVAILABLE ? Libc.open(file.toString(), Libc.O_CLOEXEC) : -1;
         if (descriptor >= 0) {
             Libc.flock(descriptor, LOCK_EX);
             Libc.close(descriptor);
@@ -61,13 +59,13 @@ final class RingBlockFile extends AbstractBlockFile {
     }
 
     private static boolean isAvailable() {
-        if (!Sockets.usesEpoll() || !Platform.is64Bit() || !(Platform.isIntel() || Platform.isARM())) {
+        if (!Libc.AVAILABLE) {
             return false;
         }
         try {
             new IoRing().close();
             return true;
-        } catch (IOException | LinkageError e) {
+        } catch (IOException e) {
             LoggerFactory.getLogger(RingBlockFile.class)
                     .info("Threads write to the disk, since io_uring cannot be used: {}", e.getMessage());
             return false;

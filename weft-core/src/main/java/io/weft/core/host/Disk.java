@@ -35,6 +35,9 @@ public interface Disk {
      */
     BlockFile openBlocks(String name) throws IOException;
 
+    /** Gives an empty file its length and its blocks without writing them, which makes writes quicker. False if the system cannot. */
+    boolean allocate(String name, long bytes) throws IOException;
+
     /** An empty buffer of whole blocks for a {@link BlockFile}. The caller counts it against its share of memory, and releases it. */
     ByteBuf blockBuffer(int leastBytes);
 

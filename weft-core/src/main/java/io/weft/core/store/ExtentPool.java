@@ -22,6 +22,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Used files are kept, because overwriting one is several times faster than growing a new one, and deleting one can hold up the
  * whole disk. Nothing is written ahead of need: a log that is never trimmed would pay for that with half of its disk's speed.
+ * Such a log gets files whose blocks are only allocated.
  */
 final class ExtentPool {
     /** A file of this size is never too large for a load. */
@@ -32,6 +33,7 @@ final class ExtentPool {
     private static final int MOST_EXTENT_BYTES = 128 << 20;
     private static final int LEAST_PASSING_BYTES = 2 * Disk.BLOCK_BYTES;
     private static final int MOST_PASSING_BYTES = 3 << 20;
+    private static final int LARGE_BYTES = MOST_PASSING_BYTES + ExtentFormat.MAX_COMMIT_BYTES;
 
     /** So many are ready for light loads, which leave the large files alone. One of them is empty. */
     private static final int LEAST_SMALL_SPARES = 4;
@@ -53,13 +55,17 @@ final class ExtentPool {
     private final List<Extent> freed = new ArrayList<>();
     private volatile long fittingBytes;
     private volatile long roomBytes = Long.MAX_VALUE;
+
+    /** Whether a heavy load has taken the last large spare, or found none. */
+    private volatile boolean lacksLarge;
+
     private boolean started;
     private long heavyNs;
 
     /** @param amidLoad whether a heavy load freed it. Such files go one at a time, to spare the load that follows */
     record Spare(Extent extent, BlockFile file, long sinceNs, boolean amidLoad) {
         boolean isLarge() {
-            return extent.fileBytes > MOST_PASSING_BYTES + ExtentFormat.MAX_COMMIT_BYTES;
+            return extent.fileBytes > LARGE_BYTES;
         }
 
         boolean isUsed() {
@@ -113,6 +119,7 @@ final class ExtentPool {
         long mostBytes = Math.max(SLIGHT_BYTES, 8L * expectedBytes);
         Predicate<Spare> fits = spare -> spare.extent.fileBytes <= mostBytes && (heavy || !spare.isLarge());
         Spare spare = pollLast(fits.and(other -> other.extent.fileBytes >= expectedBytes / 2));
+        lacksLarge = heavy ? spares.stream().noneMatch(Spare::isLarge) : lacksLarge;
         loop.execute(this::tend);
         return spare != null ? spare : pollLast(fits);
     }
@@ -155,7 +162,11 @@ final class ExtentPool {
         }
         try {
             for (long missing = missingSmall(made); missing > 0; missing--) {
-                made.add(create());
+                made.add(create(0));
+            }
+            if (lacksLarge && extentBytes() > LARGE_BYTES && roomBytes / MOST_SPARES > extentBytes()) {
+                lacksLarge = false;
+                made.add(0, create(ExtentFormat.wholeBlocks(extentBytes())));
             }
             if (!made.isEmpty()) {
                 folder.syncFolder();
@@ -179,10 +190,11 @@ final class ExtentPool {
         }
     }
 
-    private Spare create() throws IOException {
+    private Spare create(int bytes) throws IOException {
         mark.keep();
         Extent extent = new Extent(loop.random().nextLong(), 0);
         folder.open(extent.name).close();
+        extent.fileBytes = bytes > 0 && folder.allocate(extent.name, bytes) ? bytes : 0;
         return open(extent);
     }
 

@@ -89,6 +89,15 @@ final class SimFolder implements Disk {
     }
 
     @Override
+    public boolean allocate(String name, long bytes) throws IOException {
+        boolean fits = bytes <= freeBytes();
+        if (fits) {
+            open(name).write(bytes - 1, Unpooled.wrappedBuffer(new byte[1]));
+        }
+        return fits;
+    }
+
+    @Override
     public ByteBuf blockBuffer(int leastBytes) {
         int capacity = leastBytes + Disk.restOfBlock(leastBytes);
         return Unpooled.buffer(capacity, capacity);

@@ -92,6 +92,20 @@ class DiskStoreTest {
     }
 
     @Test
+    void aHeavyLoadThatIsNeverTrimmedHasOneExtentAllocatedAhead() throws IOException {
+        LoneStore large = new LoneStore(1, "2MiB");
+        large.start();
+        large.append(20, 1 << 20, 1);
+        assertThat(large.disk.usedBytes()).isEqualTo(4 * (8L << 20));
+
+        large.seal(1);
+        large.idle(10_000);
+        assertThat(usedExtents(large)).hasSize(2);
+        large.restart();
+        large.assertConfirmedBytesAreThere();
+    }
+
+    @Test
     void aHeavyLoadIsWrittenOnceAndIsNotReadThroughAtAStart() {
         fillHeavily();
         assertThat(lone.evacuatedBytes()).as("of 12 MB").isLessThan(1 << 20);
@@ -188,7 +202,7 @@ class DiskStoreTest {
         fillHeavily();
         lone.machine.kill();
         SimDisk.Backup whole = lone.disk.backUp();
-        List<String> extents = usedExtents();
+        List<String> extents = usedExtents(lone);
         assertThat(extents).hasSizeGreaterThan(10);
         for (String extent : extents) {
             lone.disk.restore(whole);
@@ -203,7 +217,7 @@ class DiskStoreTest {
     @ValueSource(ints = {8, (1 << 20) - 8})
     void aFooterAndTheEntriesStandInForEachOther(int damagedAt) throws IOException {
         fillHeavily();
-        usedExtents().forEach(name -> lone.disk.flipBit("data/segments/" + name, damagedAt));
+        usedExtents(lone).forEach(name -> lone.disk.flipBit("data/segments/" + name, damagedAt));
 
         lone.restart();
         lone.assertConfirmedBytesAreThere();
@@ -213,7 +227,7 @@ class DiskStoreTest {
     void aCheckSeesDamageToAnEntryThatAStartWouldNeed() throws IOException {
         lone.start();
         lone.append(3, 100, 1);
-        lone.disk.flipBitUnderCache("data/segments/" + usedExtents().get(0), Disk.BLOCK_BYTES + 8);
+        lone.disk.flipBitUnderCache("data/segments/" + usedExtents(lone).get(0), Disk.BLOCK_BYTES + 8);
 
         lone.run(() -> assertThat(lone.store.readMedium(1).read(0, Unpooled.buffer(300), 300))
                 .isEqualTo(100));
@@ -224,7 +238,7 @@ class DiskStoreTest {
         lone.start();
         lone.append(1, 100, 1);
         lone.append(1, 100, 2);
-        lone.disk.spoilBlock("data/segments/" + usedExtents().get(0), 0);
+        lone.disk.spoilBlock("data/segments/" + usedExtents(lone).get(0), 0);
 
         lone.restart();
         assertThat(lone.store.segments()).containsExactly(2);
@@ -317,10 +331,10 @@ class DiskStoreTest {
         lone.run(lone.folder()::syncFolder);
     }
 
-    private List<String> usedExtents() throws IOException {
+    private static List<String> usedExtents(LoneStore one) throws IOException {
         List<String> used = new ArrayList<>();
-        for (String name : lone.files(".extent")) {
-            try (Disk.File file = lone.folder().open(name)) {
+        for (String name : one.files(".extent")) {
+            try (Disk.File file = one.folder().open(name)) {
                 if (file.size() > 0) {
                     used.add(name);
                 }
