@@ -39,6 +39,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | Question | Answer |
 | --- | --- |
 | [How should a broker write its copies?](disk-writes.md) | A file for each segment, with one copy in the page cache. Small appends share a journal |
+| [A file for each segment, or one log for each disk?](segment-files-or-log.md) | The log. Files are nearly as quick, but would need a second path for light loads |
 | [How does a loop make a write durable without waiting?](asynchronous-writes.md) | With io_uring through JNA, and with threads where that is forbidden |
 | [What should the loss of one of a broker's disks cost?](several-disks.md) | Its copies and one incarnation |
 | [How are brokers with uneven links used to the full?](placement.md) | Writers divide their chunks among a few copy sets, by weights that they and the publishers learn from delays |

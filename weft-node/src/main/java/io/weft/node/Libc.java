@@ -1,11 +1,11 @@
 package io.weft.node;
 
-import io.weft.protocol.net.netty.Sockets;
-import org.slf4j.LoggerFactory;
-import java.nio.file.Path;
 import com.sun.jna.Native;
 import com.sun.jna.Platform;
+import io.weft.protocol.net.netty.Sockets;
 import java.io.IOException;
+import java.nio.file.Path;
+import org.slf4j.LoggerFactory;
 
 /** The calls of 64-bit Linux that Java lacks. Each returns -1 if it fails. */
 final class Libc {
@@ -58,7 +58,8 @@ final class Libc {
             Native.register(Libc.class, Platform.C_LIBRARY_NAME);
             return true;
         } catch (LinkageError e) {
-            LoggerFactory.getLogger(Libc.class).info("Threads write to the disk, since JNA cannot be loaded: {}", e.getMessage());
+            LoggerFactory.getLogger(Libc.class)
+                    .info("Threads write to the disk, since JNA cannot be loaded: {}", e.getMessage());
             return false;
         }
     }

@@ -4,7 +4,6 @@ import com.sun.jna.Platform;
 import io.weft.core.host.Disk;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.netty.NettyLoop;
-import io.weft.protocol.net.netty.Sockets;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
