@@ -153,7 +153,6 @@ public final class Store {
         Loop loop = cluster.loop();
         DiskLoops managerDisk = new DiskLoops(host, loop, "store-keeper", 1);
         DiskLoops bulkDisk = new DiskLoops(host, loop, "store-repair", 1);
-        copies.start(loop, managerDisk, new DiskWatch(cluster, copies)::onHealthChange);
         SettingsInForce.follow(
                 cluster, host.settings(), inForce -> copies.disks().forEach(disk -> disk.follow(inForce)));
         CopyChecker checker = new CopyChecker(copies, loop.allocator());
@@ -163,6 +162,8 @@ public final class Store {
         new PublishersRoom(cluster, copies, manager, managerDisk).start(host.settings());
         new CopyOfferer(host, cluster, manager, checker, managerDisk, bulkDisk).start();
         Scrubber scrubber = new Scrubber(host, loop, copies, manager, checker, bulkDisk);
+        LongConsumer onSuspect = segment -> loop.execute(() -> scrubber.suspect(segment));
+        copies.start(loop, managerDisk, new DiskWatch(cluster, copies)::onHealthChange, onSuspect);
         Repairer repairer = new Repairer(host, cluster, copies, manager, checker, managerDisk, bulkDisk);
         Routes routes = new AppendLane(host, cluster, copies, Use.SYSTEM, "store-system")
                 .routes()
@@ -196,7 +197,7 @@ public final class Store {
         if (!replayed) {
             replayLater(loop, managerDisk);
         }
-        serveFetches(segment -> loop.execute(() -> scrubber.suspect(segment)));
+        serveFetches(onSuspect);
         for (int i = 0; i < lanes; i++) {
             startAppendLane(i, new Host.Lane(loop, routes));
         }

@@ -19,6 +19,9 @@ final class Copy implements SegmentStore.CopyState {
     /** Whether it was written here, and no damage has been found in it since. */
     volatile boolean trusted;
 
+    /** Whether its file was added to after it had lost bytes. */
+    volatile boolean mayHaveHoles;
+
     /** Null while it has no file. It changes under this object's lock, which is also held while the file is opened. */
     volatile @Nullable String fileName;
 

@@ -52,7 +52,7 @@ final class CopyFiles {
             return false;
         }
         if (copy.sealed || copy.trusted) {
-            return true;
+            return !copy.mayHaveHoles;
         }
         return spans.stream().allMatch(span -> span.extent().hasFooter)
                 && (fileEnd == 0 || sealedName(copy, length).equals(name));

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -70,11 +71,12 @@ public final class DiskSet implements SegmentStore {
      * Begins to tend and to watch the disks, once their folders are known to be this cluster's. Call it on the loop that owns {@code keeper}.
      *
      * @param onHealthChange runs there whenever a disk is found to work or not to work
+     * @param onSuspect hears, on any loop, of a copy that should be checked at once
      */
-    public void start(Loop loop, DiskLoops keeper, Runnable onHealthChange) {
+    public void start(Loop loop, DiskLoops keeper, Runnable onHealthChange, LongConsumer onSuspect) {
         DiskLoops testers = new DiskLoops(host, loop, "store-probe", disks.size());
         for (DiskStore disk : disks) {
-            disk.start(loop, keeper);
+            disk.start(loop, keeper, onSuspect);
             disk.health().watch(loop, testers, onHealthChange);
         }
     }

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -72,9 +73,16 @@ public final class DiskStore implements SegmentStore {
     }
 
     /** Begins to recycle and evacuate extents, once the folder is known to be this cluster's. Call it on the loop that owns {@code keeper}. */
-    void start(Loop loop, DiskLoops keeper) {
+    void start(Loop loop, DiskLoops keeper, LongConsumer onSuspect) {
         evacuator = new Evacuator(
-                loop, keeper, this, table, files, space, host.metrics().counter("weft.store.evacuated.bytes"));
+                loop,
+                keeper,
+                this,
+                table,
+                files,
+                space,
+                host.metrics().counter("weft.store.evacuated.bytes"),
+                onSuspect);
         loop.every(Evacuator.TICK_NS, space::forgetMeasure);
         pool.start();
     }

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,6 +53,7 @@ final class Evacuator {
     private final CopyFiles files;
     private final DiskSpace space;
     private final Counter movedBytes;
+    private final LongConsumer onSuspect;
 
     /** Since when each sparse extent has been as it is. */
     private Map<Usage, Long> sinceNs = Map.of();
@@ -66,7 +68,8 @@ final class Evacuator {
             CopyTable table,
             CopyFiles files,
             DiskSpace space,
-            Counter movedBytes) {
+            Counter movedBytes,
+            LongConsumer onSuspect) {
         this.loop = loop;
         this.keeper = keeper;
         this.store = store;
@@ -74,6 +77,7 @@ final class Evacuator {
         this.files = files;
         this.space = space;
         this.movedBytes = movedBytes;
+        this.onSuspect = onSuspect;
         this.nextWarningNs = loop.nowNs();
         loop.every(TICK_NS, this::look);
     }
@@ -174,8 +178,9 @@ final class Evacuator {
         try (Disk.File file = files.openToWrite(copy);
                 Disk.Reader log = store.read(copy.segment)) {
             if (file.size() < copy.fileBytes) {
-                // Somebody has deleted it.
-                copy.trusted = false;
+                // Somebody has deleted or shortened it, which its length will no longer show.
+                copy.mayHaveHoles = true;
+                onSuspect.accept(copy.segment);
             }
             int unsyncedBytes = 0;
             for (Move move : moves) {

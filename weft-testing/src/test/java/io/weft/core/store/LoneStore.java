@@ -62,7 +62,7 @@ final class LoneStore {
         return run(() -> {
             store = new DiskStore(host, "data", folder());
             store.replayOldJournals();
-            store.start(loop, new DiskLoops(host, loop, "keeper", 1));
+            store.start(loop, new DiskLoops(host, loop, "keeper", 1), segment -> {});
             lane = store.lane(loop, Use.BATCHES);
         });
     }

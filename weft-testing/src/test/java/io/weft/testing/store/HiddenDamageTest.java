@@ -105,6 +105,33 @@ class HiddenDamageTest {
         rig.verify();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aGrowingCopyWhoseFileIsDeletedOrShortenedIsRepairedAtOnce(boolean deleted) throws IOException {
+        StoreRig rig = new StoreRig(2, 1, 2, "segment.bytes", "128MiB");
+        StoreRig.Load load = rig.new Load(1);
+        rig.run(1000);
+        Disk folder = rig.machine(1).disk().folder("data/segments");
+        String name = folder.list().stream()
+                .filter(file -> file.endsWith(".part"))
+                .findFirst()
+                .orElseThrow();
+        if (deleted) {
+            folder.delete(name);
+        } else {
+            try (Disk.File file = folder.open(name)) {
+                file.truncate(IN_FIRST_RECORD);
+            }
+        }
+        rig.run(2000);
+        assertThat(rig.counter("weft.store.damaged")).isEqualTo(1);
+
+        load.finish();
+        rig.awaitWhole();
+        rig.destroy(2);
+        rig.verify();
+    }
+
     /** With segments of the usual size, all the batches, checkpoints and epochs are in open ones. */
     @ParameterizedTest
     @MethodSource(CASES)
