@@ -54,7 +54,29 @@ Counts by slot would cost an archiver 256 lookups for each topic and range. They
 - That a failed job can simply be done again. A job makes dozens of requests, and with one in ten throttled, `ArchiveReadTest` saw nothing archived at all. `RetryingStore` repeats single requests.
 - That a Kafka consumer within 64 records of the end may as well read the log. A small topic then never looked compacted. Now a consumer stays in the files until it has passed them.
 
+## An independent test
+
+It ran three real nodes, with MinIO and without, from about ec093505: 136,000 acknowledged records in five kinds of topic through kills, pauses and a killed store, checked by
+Weft's readers, a group that shares keys, reads by key, Kafka's consumers and searches by time. Then damaged and missing objects, a forced trim, re-created topics, wiped nodes, a restore and a recovery.
+Those runs found the first three faults. Reading the code found the others.
+
+| Fault | Cause | Now |
+| --- | --- | --- |
+| With a store, 7 of 60 searches by time in a compacted topic gave an unexpected offset. Fetches failed once compaction was turned off | A place in compacted files had the count of the last survivor before it, and scans of the log counted on from that | A place has its message's own offset. Positions in the log are counted in the log's files |
+| After a forced trim Kafka's consumers stalled, and a group's loss was "exactly" 0, until a restart | Indexers remembered where the topic began | The view counts the archive's losses |
+| A trim said that a group loses 5,990 messages of a kept topic | It counted all below the position | Kept topics are left out |
+| After a seek to what is kept, a reader that a trim overtook was not told | It took its marks at its first visit to the archive | It takes them at the seek |
+| A reader got a value from the log, and silently missed its dropped tombstone | Its marks assumed that it read only files | A mark says how far that holds |
+| A new reader was told of tombstones whose values it never saw | It passed only those already dropped | It passes all that were their keys' only messages |
+| Slots were told of each other's losses | All were judged at the lowest position | Each is judged at its own |
+
+Tombstones could instead age only once the log has been trimmed past them. That needs no mark, but a log with no retention would keep them for ever.
+
+On 8ad436f3 the run with faults and a store, and that with damage, found nothing. Nor did rights, one node's damaged segments, or disks that filled with a kept topic or behind a hung store.
+
 ## Left open
 
-- Losses below the log's start are judged at a member's lowest slot, and for all slots. So a member can be told of a loss that was another's.
-- After a forced trim, Kafka's earliest offset and lag begin at the loss, although Weft's readers still get the files below it.
+- Files do not count slots. So when a kept topic's floor passes unread messages, a member can be told of a loss that was another's.
+- After a forced trim or a recovery, Kafka's partitions begin at the last loss, since nothing else would tell its consumers. One recovery left Weft's readers 11,379 messages, and Kafka's 611.
+- A group stores only the marks with which it began. If a compacted topic's files fail and its reader turns to the log, a later reader of the group does not know that, and may miss a dropped tombstone untold.
+- A store that hangs shows in the status only after about a minute. If the disks fill sooner, the advice is to trim.
