@@ -20,8 +20,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +39,10 @@ public record Configuration(Settings settings, Path folder) {
             .distinct()
             .toList();
 
+    /** Keys of earlier releases, which a node's file may still have. */
+    private static final Set<String> RETIRED = Set.of("relay.ring.size", "relay.stripe.positions");
+
+    private static final Logger LOG = LoggerFactory.getLogger(Configuration.class);
     private static final int MOST_TYPOS = 3;
 
     public Configuration {
@@ -78,6 +85,10 @@ public record Configuration(Settings settings, Path folder) {
     public static void checkEach(Map<String, String> values) {
         Settings settings = new Settings(values);
         for (String key : values.keySet()) {
+            if (RETIRED.contains(key)) {
+                LOG.warn("{} has no effect in this release, and can be removed", key);
+                continue;
+            }
             Setting<?> nearest = ALL.stream()
                     .min(Comparator.comparingInt(setting -> distance(setting.key(), key)))
                     .orElseThrow();

@@ -62,6 +62,12 @@ class ConfigurationTest {
     }
 
     @Test
+    void aFileMayStillHaveTheKeysOfAnEarlierRelease() throws IOException {
+        Configuration old = load((PLAIN + "relay.ring.size = 16\nrelay.stripe.positions = 4096").getBytes(UTF_8));
+        assertThat(old.settings().get(NodeSettings.NODE_ID)).isEqualTo(7);
+    }
+
+    @Test
     void listeningBeyondLoopbackTakesSecurityOrAnExplicitWaiver() throws IOException {
         String open = "listen = 0.0.0.0:7400\nadvertise = 127.0.0.1:7400\n";
         assertRefused(open, "insecure=true");
