@@ -9,8 +9,8 @@ import java.util.Set;
 
 /**
  * The bytes a second that a node spends on work that can wait. They halve when appends take longer than they do without that
- * work, and grow while they do not. There is a floor, so all such work ends. With no appends there is no limit. Any loop may
- * call it.
+ * work, and grow while they do not. There is a floor, so all such work ends. With no appends there is no limit, except
+ * for readers while the log grows elsewhere. Any loop may call it.
  */
 public final class BackgroundBudget {
     /** The floor is this, and a share of what is appended. */
@@ -42,6 +42,9 @@ public final class BackgroundBudget {
 
     /** When every signal will have been silent for twice as long as its last report took. After that there is a lull. */
     private long lullNs;
+
+    /** Until when the log counts as growing. */
+    private long growingNs;
 
     /** Each kind starts from the floor, since a disk that bears the scrub says nothing of a link that repair needs. */
     public enum Work {
@@ -87,6 +90,12 @@ public final class BackgroundBudget {
         return (long) (account(work).bytesPerS * Math.max(STEP_NS, Math.min(lastStepNs, INTERVAL_NS)) / 1e9);
     }
 
+    /** Messages have been ordered. Their writers may turn to this node at any moment, so its own silence is no lull. */
+    public synchronized void onLogGrew(long nowNs) {
+        advance(nowNs);
+        growingNs = nowNs + 2 * INTERVAL_NS;
+    }
+
     /** A new source of delays, for one loop. */
     public Signal signal() {
         return new Signal();
@@ -123,6 +132,7 @@ public final class BackgroundBudget {
             intervalNs = nowNs;
             appendedNs = nowNs - QUIET_NS;
             lullNs = nowNs;
+            growingNs = nowNs;
         }
         if (nowNs - paidNs > 0) {
             for (Account account : accounts.values()) {
@@ -135,7 +145,8 @@ public final class BackgroundBudget {
             appendedBytesPerS += (appendedBytes * 1e9 / elapsedNs - appendedBytesPerS) / 4;
             publishedBytesPerS += (publishedBytes * 1e9 / elapsedNs - publishedBytesPerS) / 4;
             for (Account account : accounts.values()) {
-                account.steer(elapsedNs, nowNs - lullNs > 0, nowNs - appendedNs >= QUIET_NS);
+                boolean mayHurry = account.work != Work.CATCHING_UP || nowNs - growingNs > 0;
+                account.steer(elapsedNs, mayHurry && nowNs - lullNs > 0, mayHurry && nowNs - appendedNs >= QUIET_NS);
             }
             intervalNs = nowNs;
             appendedBytes = 0;

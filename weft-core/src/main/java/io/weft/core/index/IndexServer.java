@@ -3,6 +3,7 @@ package io.weft.core.index;
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.epoch.Epoch;
+import io.weft.core.host.BackgroundBudget;
 import io.weft.core.host.Host;
 import io.weft.core.index.EpochMessages.NewEpochs;
 import io.weft.core.view.Tree;
@@ -53,6 +54,7 @@ public final class IndexServer {
     private final Upstream upstream;
     private final TagScan filteredReaders;
     private final MemoryShare filters;
+    private final BackgroundBudget background;
 
     private boolean resting;
 
@@ -66,6 +68,7 @@ public final class IndexServer {
         this.filteredReaders =
                 new TagScan(cluster.loop(), epochs, host.metrics().counter("weft.index.scanned"));
         this.filters = host.memory().share(MemoryUse.FILTERS);
+        this.background = host.background();
         this.questions = new BoundsQueries(cluster, epochs, readerRoutes);
         this.pump = new OncePerTurn(cluster.loop(), this::pump);
         this.upstream = new Upstream(cluster, window, this::demand, this::needsHistory, this::onEpochs);
@@ -149,10 +152,14 @@ public final class IndexServer {
             readers.values().forEach(EntryFollower::heartbeat);
             filteredReaders.onHeartbeat();
         } else {
+            long end = epochs.endPosition();
             boolean generationBegan = false;
             for (Epoch epoch : news.epochs()) {
                 children.add(epoch);
                 generationBegan |= epoch.slices() == 0;
+            }
+            if (epochs.endPosition() > end) {
+                background.onLogGrew(cluster.loop().nowNs());
             }
             if (generationBegan) {
                 pumpShards();

@@ -75,6 +75,18 @@ class BackgroundBudgetTest {
     }
 
     @Test
+    void appendsThatHaveMovedToOtherNodesAreNoLull() {
+        appendAloneForAWhile();
+        for (int i = 0; i < 30; i++) {
+            budget.onLogGrew(nowNs);
+            workWithoutAppendsFor(50);
+        }
+        assertThat(budget.stepBytes(Work.CATCHING_UP, 0)).isLessThan(128 << 10);
+        workWithoutAppendsFor(200);
+        assertThat(budget.stepBytes(Work.CATCHING_UP, 0)).isGreaterThan(128 << 20);
+    }
+
+    @Test
     void theGapsBetweenRareAppendsAreNoLull() {
         for (int i = 0; i < 20; i++) {
             signal.onDelay(MS, 0, nowNs);
