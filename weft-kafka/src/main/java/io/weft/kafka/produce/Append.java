@@ -9,6 +9,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.utils.Utils;
@@ -21,6 +22,7 @@ final class Append {
     final int partition;
     final int partitions;
     final DefaultRecordBatch batch;
+    final CompressionType codec;
     /** The records after the batch's header, on the heap. */
     final ByteBuffer records;
 
@@ -51,8 +53,8 @@ final class Append {
     /** Whether the partition's batch before it, on this connection, was refused for the moment and never queued. */
     boolean followsRefusal;
 
-    /** Once it is unpacked: whether its records number themselves as a consumer needs. */
-    boolean countsFromZero;
+    /** Once it is unpacked: whether its records are framed and numbered as every consumer needs. */
+    boolean isRegular;
 
     /** Checks the header and the checksum, or throws one of Kafka's exceptions. */
     Append(
@@ -73,6 +75,11 @@ final class Append {
                 .orElseThrow(
                         () -> new InvalidRecordException("a partition takes exactly one record batch, of format 2"));
         batch.ensureValid();
+        try {
+            codec = batch.compressionType();
+        } catch (IllegalArgumentException e) {
+            throw new InvalidRecordException("the batch's codec is none of gzip, snappy, lz4 and zstd", e);
+        }
         sequence = batch.baseSequence();
         records = ((MemoryRecords) data.records()).buffer().slice().position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
         if (batch.isTransactional() || batch.isControlBatch()) {
@@ -104,8 +111,8 @@ final class Append {
     /** A copy of its records, if they are compressed and consumers can be given them as they are. */
     @Nullable
     CompressedRecords compressed() {
-        return countsFromZero && batch.isCompressed() && batch.baseTimestamp() >= 0
-                ? new CompressedRecords(batch.compressionType(), count(), batch.baseTimestamp(), Utils.toArray(records))
+        return isRegular && batch.isCompressed() && batch.baseTimestamp() >= 0
+                ? new CompressedRecords(codec, count(), batch.baseTimestamp(), Utils.toArray(records))
                 : null;
     }
 

@@ -32,6 +32,7 @@ public final class Unpacker {
     /** Starts the framing that Java's clients put around Snappy's blocks. Others send one bare block. */
     private static final long SNAPPY_MAGIC = 0x82534E4150505900L;
 
+    private static final long SNAPPY_VERSIONS = 0x0000000100000001L;
     private static final int SNAPPY_HEADER_BYTES = 16;
 
     private final BufferSupplier buffers = BufferSupplier.create();
@@ -39,6 +40,9 @@ public final class Unpacker {
     private byte[] plain = new byte[0];
     private Pins pins = new Pins(1);
     private int keylessHash;
+
+    /** Of the batch that was last expanded. See {@link Framing}. */
+    private boolean wasOneFrame;
 
     /** {@code format} gives the newest that the cluster may use. */
     public Unpacker(IntSupplier format) {
@@ -78,15 +82,15 @@ public final class Unpacker {
         pins = pins.partitions == append.partitions ? pins : new Pins(append.partitions);
         keylessHash += 0x9E3779B9;
         try {
-            append.countsFromZero = true;
+            append.isRegular = wasOneFrame;
             for (int i = 0; i < append.count(); i++) {
                 KafkaRecord record = KafkaRecord.read(records);
-                append.countsFromZero &= record.offsetDelta() == i;
+                append.isRegular &= record.offsetDelta() == i;
                 add(batch, append, record);
             }
             // What its producer could not shrink by a sixteenth is not worth a second try.
             if (append.records.remaining() < plainBytes - plainBytes / 16) {
-                KafkaPartitions.setCodec(batch, append.batch.compressionType().id);
+                KafkaPartitions.setCodec(batch, append.codec.id);
             }
             if (records.hasRemaining()) {
                 throw new InvalidRecordException("the batch has more records than it says");
@@ -147,7 +151,7 @@ public final class Unpacker {
 
     private ByteBuffer expand(Append append) {
         try {
-            CompressionType type = append.batch.compressionType();
+            CompressionType type = append.codec;
             if (type == CompressionType.NONE) {
                 return append.records.duplicate();
             }
@@ -163,11 +167,16 @@ public final class Unpacker {
     }
 
     private int expandStream(CompressionType type, ByteBuffer packed) throws IOException {
-        try (InputStream in = Compression.of(type).build().wrapForInput(packed, RecordBatch.MAGIC_VALUE_V2, buffers)) {
+        try (InputStream in = type == CompressionType.GZIP ? new Framing.Gunzip(packed) : Compression.of(type).build().wrapForInput(packed.duplicate(), RecordBatch.MAGIC_VALUE_V2, buffers)) {
             int length = 0;
             for (int read = 0; read >= 0; read = in.read(plain, length, plain.length - length)) {
                 length += read;
                 reserve(length + 1L);
+            }
+            if (in instanceof Framing.Gunzip gzip) {
+                wasOneFrame = gzip.wasOneFrame();
+            } else {
+                wasOneFrame = type == CompressionType.LZ4 ? Framing.isOneLz4Frame(packed) : Framing.isOneZstdFrame(packed);
             }
             return length;
         }
@@ -176,6 +185,7 @@ public final class Unpacker {
     /** Snappy's own stream would allocate whatever size a block claims to have. */
     private int expandSnappy(ByteBuffer packed) throws IOException {
         boolean framed = packed.remaining() >= SNAPPY_HEADER_BYTES && packed.getLong(packed.position()) == SNAPPY_MAGIC;
+        wasOneFrame = !framed || packed.getLong(packed.position() + Long.BYTES) == SNAPPY_VERSIONS;
         packed.position(packed.position() + (framed ? SNAPPY_HEADER_BYTES : 0));
         int length = 0;
         while (packed.hasRemaining()) {

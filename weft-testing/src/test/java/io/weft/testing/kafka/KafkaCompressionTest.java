@@ -3,7 +3,12 @@ package io.weft.testing.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.util.zip.CRC32C;
+import org.apache.kafka.common.record.internal.Records;
+import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -100,6 +105,57 @@ class KafkaCompressionTest extends OnThreeListeners {
             assertThat(line.append(topic, bomb)).isEqualTo(Errors.MESSAGE_TOO_LARGE);
             assertThat(line.append(topic, batchIn(codec))).isEqualTo((long) COUNT);
         }
+    }
+
+    /** The listener can expand each of these, but some clients lose records or stop at it. */
+    @ParameterizedTest
+    @EnumSource(mode = Mode.EXCLUDE, names = "NONE")
+    void anOddlyFramedBatchIsCompressedAnewForConsumers(CompressionType codec) throws Exception {
+        String topic = "odd-" + codec;
+        cluster.create(topic, 1);
+        ByteBuffer frame = afterHeader(batchIn(codec));
+        MemoryRecords odd = switch (codec) {
+            case GZIP -> withPayload(codec.id, emptyFrame(codec), frame);
+            case SNAPPY -> withPayload(codec.id, frame.putLong(frame.position() + Long.BYTES, 0));
+            default -> withPayload(codec.id, frame, emptyFrame(codec));
+        };
+
+        try (Line line = toLeader(topic)) {
+            appendSurely(line, topic, odd);
+            MemoryRecords fetched = fetch(line, topic, 0, 11);
+            assertThat(afterHeader(fetched)).isNotEqualTo(afterHeader(odd));
+            assertHas(fetched, 0, codec);
+        }
+    }
+
+    @Test
+    void anUnknownCodecIsRefusedAndTheConnectionGoesOn() throws Exception {
+        cluster.create("unknown", 1);
+        MemoryRecords good = batchIn(CompressionType.GZIP);
+
+        try (Line line = toLeader("unknown")) {
+            appendSurely(line, "unknown", good);
+            assertThat(line.append("unknown", withPayload(7, afterHeader(good)))).isEqualTo(Errors.INVALID_RECORD);
+            assertThat(line.append("unknown", good)).isEqualTo((long) COUNT);
+        }
+    }
+
+    /** The usual batch's header, with this codec, before other bytes. */
+    private static MemoryRecords withPayload(int codec, ByteBuffer... parts) {
+        ByteBuf batch = Unpooled.buffer()
+                .writeBytes(batchIn(CompressionType.NONE).buffer().slice(0, DefaultRecordBatch.RECORD_BATCH_OVERHEAD))
+                .writeBytes(Unpooled.wrappedBuffer(parts));
+        int attributesAt = DefaultRecordBatch.CRC_OFFSET + Integer.BYTES;
+        batch.setInt(Records.SIZE_OFFSET, batch.writerIndex() - Records.LOG_OVERHEAD).setShort(attributesAt, codec);
+        CRC32C crc = new CRC32C();
+        crc.update(batch.nioBuffer().position(attributesAt));
+        return MemoryRecords.readableRecords(batch.setInt(DefaultRecordBatch.CRC_OFFSET, (int) crc.getValue()).nioBuffer());
+    }
+
+    private static ByteBuffer emptyFrame(CompressionType codec) throws IOException {
+        ByteBufferOutputStream out = new ByteBufferOutputStream(64);
+        Compression.of(codec).build().wrapForOutput(out, RecordBatch.MAGIC_VALUE_V2).close();
+        return out.buffer().flip();
     }
 
     private static MemoryRecords batchIn(CompressionType codec) {
