@@ -41,3 +41,15 @@ That run had zstd's level 3. In blocks of 16 and 256 KiB, `zstd -b` compresses s
 - A replay compresses again, and so does a fetch that overtakes the producer's acknowledgement.
 - A fetch from the middle of a batch gets the rest of that batch uncompressed.
 - The cache holds a batch in both forms, so it reaches no further back than before.
+
+## Odd framings
+
+Hand-made batches were read with librdkafka three ways: as their producer sent them, expanded, and after a restart. At ec093505 these went wrong.
+
+| Batch | What happened |
+| --- | --- |
+| gzip in two members | Acknowledged. The consumer got the first member's 25 records of 50, and no error |
+| LZ4 with bytes after its frame | Acknowledged. The consumer stopped there for as long as the batch was cached |
+| Codec 7 | It and the partition's next batch timed out |
+
+Refusing the first two would have broken producers that worked, so the listener compresses them anew, as in a replay. That includes LZ4 frames with a size or a checksum of their content, which Kafka's decoder does not check.

@@ -85,8 +85,17 @@ In `BackgroundWorkTest.tenReplays`, this is the ack p99 over its usual, for six 
 | A paced reader fetches 256 KiB at a time, not 2 MiB | 1.06 to 1.39, and one of 1.59 |
 | The last two, which are kept | 1.13 to 1.42, and **one of 3.5** |
 
-**Open.** The outlier is seed 2 (`-Dweft.seeds=3`), which passed without the changes. Twice in its first second the brokers served five to ten times their usual rate, which the budget's
-growth cannot explain. The likely cause is a broker with no appends just then: it has no limit, though it votes and may be given copies at any moment. The budget also counts only bytes,
+The outlier was seed 2. A trace of each broker's rate showed that the writers had left one for 400 ms. It took that for a lull, doubled its readers' rate from 9 to 1,097 MB/s,
+and had a full link when they came back. Now a node's index server tells the budget that the log grows, and readers get no lull meanwhile. A node beyond the first 16 that follows no epochs is not told.
+
+| Change | Seeds | Over 1.5 |
+| --- | --- | --- |
+| None | 12 | 3.45 and 2.46 |
+| No lull while the log grows, which is kept | 30 | 1.91. The median is 1.28, and replays take no longer |
+| That, and steps of 1 ms for readers in place of 5 | 30 | 1.87, 1.52 and 1.51 |
+
+**Open.** Seed 5 (`-Dweft.seeds=6`) passed before and now fails, with no lull: one broker's rate grew by its usual 4% to two thirds of the link before its appends' mean delay told it to yield.
+The budget also counts only bytes,
 though a filtered fetch of single messages takes a disk read for each, and every late reader scans the whole index.
 
 ## Zones

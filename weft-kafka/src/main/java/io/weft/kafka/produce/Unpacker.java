@@ -167,7 +167,9 @@ public final class Unpacker {
     }
 
     private int expandStream(CompressionType type, ByteBuffer packed) throws IOException {
-        try (InputStream in = type == CompressionType.GZIP ? new Framing.Gunzip(packed) : Compression.of(type).build().wrapForInput(packed.duplicate(), RecordBatch.MAGIC_VALUE_V2, buffers)) {
+        try (InputStream in = type == CompressionType.GZIP
+                ? new Framing.Gunzip(packed)
+                : Compression.of(type).build().wrapForInput(packed.duplicate(), RecordBatch.MAGIC_VALUE_V2, buffers)) {
             int length = 0;
             for (int read = 0; read >= 0; read = in.read(plain, length, plain.length - length)) {
                 length += read;
@@ -176,7 +178,8 @@ public final class Unpacker {
             if (in instanceof Framing.Gunzip gzip) {
                 wasOneFrame = gzip.wasOneFrame();
             } else {
-                wasOneFrame = type == CompressionType.LZ4 ? Framing.isOneLz4Frame(packed) : Framing.isOneZstdFrame(packed);
+                wasOneFrame =
+                        type == CompressionType.LZ4 ? Framing.isOneLz4Frame(packed) : Framing.isOneZstdFrame(packed);
             }
             return length;
         }

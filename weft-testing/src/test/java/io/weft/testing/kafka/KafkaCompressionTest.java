@@ -6,14 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
-import java.util.zip.CRC32C;
-import org.apache.kafka.common.record.internal.Records;
-import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.compress.Compression;
@@ -26,7 +24,9 @@ import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -135,7 +135,8 @@ class KafkaCompressionTest extends OnThreeListeners {
 
         try (Line line = toLeader("unknown")) {
             appendSurely(line, "unknown", good);
-            assertThat(line.append("unknown", withPayload(7, afterHeader(good)))).isEqualTo(Errors.INVALID_RECORD);
+            assertThat(line.append("unknown", withPayload(7, afterHeader(good))))
+                    .isEqualTo(Errors.INVALID_RECORD);
             assertThat(line.append("unknown", good)).isEqualTo((long) COUNT);
         }
     }
@@ -146,15 +147,20 @@ class KafkaCompressionTest extends OnThreeListeners {
                 .writeBytes(batchIn(CompressionType.NONE).buffer().slice(0, DefaultRecordBatch.RECORD_BATCH_OVERHEAD))
                 .writeBytes(Unpooled.wrappedBuffer(parts));
         int attributesAt = DefaultRecordBatch.CRC_OFFSET + Integer.BYTES;
-        batch.setInt(Records.SIZE_OFFSET, batch.writerIndex() - Records.LOG_OVERHEAD).setShort(attributesAt, codec);
+        batch.setInt(Records.SIZE_OFFSET, batch.writerIndex() - Records.LOG_OVERHEAD)
+                .setShort(attributesAt, codec);
         CRC32C crc = new CRC32C();
         crc.update(batch.nioBuffer().position(attributesAt));
-        return MemoryRecords.readableRecords(batch.setInt(DefaultRecordBatch.CRC_OFFSET, (int) crc.getValue()).nioBuffer());
+        return MemoryRecords.readableRecords(batch.setInt(DefaultRecordBatch.CRC_OFFSET, (int) crc.getValue())
+                .nioBuffer());
     }
 
     private static ByteBuffer emptyFrame(CompressionType codec) throws IOException {
         ByteBufferOutputStream out = new ByteBufferOutputStream(64);
-        Compression.of(codec).build().wrapForOutput(out, RecordBatch.MAGIC_VALUE_V2).close();
+        Compression.of(codec)
+                .build()
+                .wrapForOutput(out, RecordBatch.MAGIC_VALUE_V2)
+                .close();
         return out.buffer().flip();
     }
 
