@@ -42,6 +42,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [A file for each segment, or one log for each disk?](segment-files-or-log.md) | The log. Files are nearly as quick, but would need a second path for light loads |
 | [How does a loop make a write durable without waiting?](asynchronous-writes.md) | With io_uring through JNA, and with threads where that is forbidden |
 | [What should the loss of one of a broker's disks cost?](several-disks.md) | Its copies and one incarnation |
+| [Does the store keep its promises on real file systems?](store-on-real-disks.md) | One loss, fixed: a growing copy whose file was deleted went on counting |
 | [How are brokers with uneven links used to the full?](placement.md) | Writers divide their chunks among a few copy sets, by weights that they and the publishers learn from delays |
 | [How are copies tracked, checked and repaired?](catalog-and-repair.md) | The root's catalog orders repairs and deletions, and a scrub reads the disk past the cache |
 | [How fast may repair, the scrub and replays go?](background-work.md) | As fast as they can without delaying appends and commits, under one budget |
