@@ -24,7 +24,7 @@ Eight brokers at 85%:
 | And publishers learn one for each broker | 39 to 50 |
 | Weights ignore delays under 1.5 times the least, plus 2 ms | 60 to 66 |
 | They ignore only those 2 ms, with six sets, and with nine | 47 to 77, and 40 to 47 |
-| **With the changes for overload and faults below** | 49 to 57 in one run. **`FleetTest` has 62 in its first second, and misses its 60** |
+| **With the changes for overload and faults below** | 49 to 57 in one run. `FleetTest` had 62 in its first second, and has 54 to 58 since later changes elsewhere |
 
 We had planned that brokers measure their capacity, and that each new segment draws its replicas by it. Neither was built. A quick broker's stream alone is
 more than the slowest link, so it must be divided more finely than by segments. And a link's capacity shows only once it is full, which its users see first.
@@ -70,6 +70,7 @@ The one run of `bench/uneven` had 2.8 s at 77%. It was of an early version, on a
 ## What it costs
 
 - Under pressure there are up to nine times as many copy sets, so f+1 lost disks are more likely to lose some data, though less of it.
-- A lane then has up to nine open segments, which every node's view holds, and which `retention.bytes` does not count.
+- A lane then has up to nine open segments, which every node's view holds, and which `retention.bytes` does not count. At their usual size they could take 56% of it,
+  where a fifth is promised, and `FleetTest` saw 30%. So where the retention sets their size they are a third as large, and the view changes three times as often.
 - Quick brokers store more. Free space plays no part, so a new disk does not fill first.
 - Each process learns its own weights. One that sends a batch a second learns slowly.

@@ -103,4 +103,9 @@ public final class StoreSettings {
                 .reduce(settings.get(RETENTION_BYTES), Math::min);
         return leastBytes / 16 / ((settings.get(NodeSettings.FAULTS) + 1L) * settings.get(NodeSettings.LANES));
     }
+
+    /** What one lane's open segments may hold together. */
+    public static long mostOpenBytes(Settings settings) {
+        return 3 * mostSegmentBytes(settings);
+    }
 }

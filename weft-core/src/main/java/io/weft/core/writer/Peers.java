@@ -40,7 +40,7 @@ final class Peers {
 
     private static final long FIRST_PAUSE_NS = 100 * PeerHealth.TOLERANCE_NS;
     /** With fewer, some brokers' links stay partly idle. Each costs an open segment, and is one more set whose loss would lose data. */
-    private static final int COPY_SETS = 9;
+    static final int COPY_SETS = 9;
 
     final PeerGroup group = new PeerGroup(FIRST_PAUSE_NS, 12 * FIRST_PAUSE_NS);
 

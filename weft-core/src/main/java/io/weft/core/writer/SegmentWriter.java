@@ -80,7 +80,6 @@ public final class SegmentWriter {
     private final BackgroundBudget.Signal delays;
     private final Records records = new Records();
     private final SettingsInForce.Follower retention;
-    private int segmentBytes;
     private int chunkBytes;
 
     /** Every chunk that has not been reported, oldest first. */
@@ -122,12 +121,6 @@ public final class SegmentWriter {
         this.loop = cluster.loop();
         this.listener = listener;
         this.lifetime = new SegmentLifetime(loop.nowNs());
-        this.retention = new SettingsInForce.Follower(settings, inForce -> {
-            segmentBytes = segmentBytes(inForce, kind);
-            chunkBytes = Math.min(MAX_CHUNK_BYTES, segmentBytes / 2);
-            lifetime.follow(segmentBytes, inForce.get(StoreSettings.RETENTION_TIME));
-        });
-        retention.onView(cluster.view());
         String label = kind.name().toLowerCase(Locale.ROOT);
         this.moves = host.metrics().counter("weft.store.moves", "kind", label);
         this.hedgedBytes = host.metrics().counter("weft.store.hedged.bytes", "kind", label);
@@ -144,6 +137,13 @@ public final class SegmentWriter {
         this.peers =
                 new Peers(cluster, host.metrics(), routes, batches ? segmentLane : StoreMessages.SYSTEM_LANE, copies);
         this.segments = new WriterSegments(cluster, peers, kind, segmentLane, listener::awaitsOrder, flush::request);
+        this.retention = new SettingsInForce.Follower(settings, inForce -> {
+            int segmentBytes = segmentBytes(inForce, kind);
+            segments.setLimits(segmentBytes, StoreSettings.mostOpenBytes(inForce));
+            chunkBytes = Math.min(MAX_CHUNK_BYTES, segmentBytes / 2);
+            lifetime.follow(segmentBytes, inForce.get(StoreSettings.RETENTION_TIME));
+        });
+        retention.onView(cluster.view());
         this.lateness = new Lateness(segments.all, peers);
         this.check = () -> {
             checking = false;
@@ -283,7 +283,7 @@ public final class SegmentWriter {
         usualBytes += ((int) Math.min(gatheredBytes, chunkBytes) - usualBytes) / 4;
         gatheredBytes = 0;
         while (!unsent.isEmpty()) {
-            OpenSegment segment = segments.placeFor(unsent.getFirst(), segmentBytes, nowNs);
+            OpenSegment segment = segments.placeFor(unsent.getFirst(), nowNs);
             if (segment == null) {
                 break;
             }
@@ -308,7 +308,7 @@ public final class SegmentWriter {
             return;
         }
         boolean anyRacks = overdue && nowNs - oldest.sentNs > DelayEstimator.overdueNs(0);
-        if (segments.detourFor(oldest, segmentBytes, anyRacks) == null) {
+        if (segments.detourFor(oldest, anyRacks) == null) {
             if (overdue) {
                 segments.needDetour();
             }
@@ -322,7 +322,7 @@ public final class SegmentWriter {
             return;
         }
         for (Chunk chunk : held) {
-            OpenSegment detour = segments.detourFor(chunk, segmentBytes, anyRacks);
+            OpenSegment detour = segments.detourFor(chunk, anyRacks);
             if (detour != null) {
                 chunk.hedge(Objects.requireNonNull(chunk.segment), loop.allocator());
                 hedgedBytes.increment(chunk.length());

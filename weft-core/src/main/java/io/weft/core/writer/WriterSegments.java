@@ -35,6 +35,8 @@ final class WriterSegments {
     /** Replicas that hold up a chunk for which no spare would do. */
     private List<Replica> blocking = List.of();
 
+    private int usualBytes;
+    private long spreadBytes;
     private boolean sparesChanged;
     private boolean full;
     private boolean spreading;
@@ -59,6 +61,12 @@ final class WriterSegments {
         return segment.writable && segment != current && !balancer.has(segment);
     }
 
+    /** The most for one segment, and for those of all copy sets together. */
+    void setLimits(int segmentBytes, long openBytes) {
+        usualBytes = segmentBytes;
+        spreadBytes = Math.min(segmentBytes, openBytes / Peers.COPY_SETS);
+    }
+
     void setSpreading(boolean overCopySets) {
         sparesChanged |= spreading != overCopySets;
         spreading = overCopySets;
@@ -81,33 +89,33 @@ final class WriterSegments {
 
     /** The place for a chunk that has none, or null if it must wait. */
     @Nullable
-    OpenSegment placeFor(Chunk chunk, int segmentBytes, long nowNs) {
+    OpenSegment placeFor(Chunk chunk, long nowNs) {
         OpenSegment next;
         do {
             next = balancer.next(chunk.length(), nowNs);
-        } while (next != null && !takes(next, chunk, segmentBytes));
-        return next != null ? next : currentFor(chunk, segmentBytes);
+        } while (next != null && !takes(next, chunk));
+        return next != null ? next : currentFor(chunk);
     }
 
-    private @Nullable OpenSegment currentFor(Chunk chunk, int segmentBytes) {
-        if (current == null || !takes(current, chunk, segmentBytes)) {
+    private @Nullable OpenSegment currentFor(Chunk chunk) {
+        if (current == null || !takes(current, chunk)) {
             current = open(spares.take(spares::isBest));
-            current = current != null ? current : detourFor(chunk, segmentBytes, false);
+            current = current != null ? current : detourFor(chunk, false);
             current = current != null ? current : open(spares.take(spare -> true));
             sparesChanged |= current != null;
             if (current != null) {
                 peers.wander();
             }
         }
-        OpenSegment detour = current != null && current.hasLateReplica() ? detourFor(chunk, segmentBytes, false) : null;
+        OpenSegment detour = current != null && current.hasLateReplica() ? detourFor(chunk, false) : null;
         return detour != null ? detour : current;
     }
 
     /** A segment with no late replica that does not have the chunk yet, or null. Only a stall justifies fewer racks. */
     @Nullable
-    OpenSegment detourFor(Chunk chunk, int segmentBytes, boolean stalled) {
+    OpenSegment detourFor(Chunk chunk, boolean stalled) {
         for (OpenSegment segment : all) {
-            if (!chunk.isIn(segment) && takes(segment, chunk, segmentBytes) && isDetour(segment.info, stalled)) {
+            if (!chunk.isIn(segment) && takes(segment, chunk) && isDetour(segment.info, stalled)) {
                 return segment;
             }
         }
@@ -199,7 +207,8 @@ final class WriterSegments {
                 && (stalled || peers.keepsRacks(segment.replicas()));
     }
 
-    private boolean takes(OpenSegment segment, Chunk chunk, int segmentBytes) {
+    private boolean takes(OpenSegment segment, Chunk chunk) {
+        long segmentBytes = spreading ? spreadBytes : usualBytes;
         if (segment.writable && segment.length > 0 && chunk.length() > segmentBytes - segment.length) {
             finish(segment);
         }

@@ -54,9 +54,13 @@ final class Fleet {
 
     /** Node {@code n} is in zone {@code n % zones}. */
     Fleet(long seed, int brokerCount, int zones) {
+        this(seed, brokerCount, zones, "retention.time", "2s");
+    }
+
+    Fleet(long seed, int brokerCount, int zones, String retentionKey, String retention) {
         cluster = new SimCluster(seed, 2)
                 .set("segment.bytes", String.valueOf((40 << 20) / SCALE))
-                .set("retention.time", "2s")
+                .set(retentionKey, retention)
                 .set("ring.bytes", String.valueOf((16 << 20) / SCALE))
                 .set("index.cache.bytes", "16MiB")
                 .set("index.page.spans", "256")

@@ -4,14 +4,19 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
 import io.weft.protocol.front.Status;
+import io.weft.protocol.net.FrameType;
 import io.weft.testing.sim.SimMachine;
+import io.weft.testing.sim.SimNetwork;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A {@link Fleet} near the capacity of its links. {@code -Dweft.brokers=48 -Dweft.share=0.78} needs a heap of 20 GB. Times are simulated. */
 @Execution(ExecutionMode.SAME_THREAD)
@@ -21,7 +26,6 @@ class FleetTest {
     private static final long SEED = Long.getLong("weft.seed", 1);
 
     @Test
-    @ExpectedToFail("placement")
     void unevenLinksAreFilledWithin60Ms() {
         Fleet fleet = new Fleet(SEED, BROKERS, 1);
         start(fleet, SHARE, Integer.MAX_VALUE, 3);
@@ -66,6 +70,33 @@ class FleetTest {
         Sender.assertAllOrdered(fleet.cluster, fleet.senders);
         assertThat(fleet.run(ofMillis(1)).ackMaxMs()).isLessThan(500);
         assertThat(fleet.trimmedReaders).isZero();
+    }
+
+    /** A segment was open at some time if it has grown since. */
+    @Test
+    void openSegmentsOnManyCopySetsTakeAFifthOfTheRetentionAtMost() {
+        int retentionBytes = 128 << 20;
+        Fleet fleet = new Fleet(SEED, BROKERS, 1, "retention.bytes", String.valueOf(retentionBytes));
+        record Copy(SimMachine broker, long segment) {}
+        Map<Copy, Integer> lengths = new HashMap<>();
+        fleet.world.network().intercept(frame -> {
+            if (frame.type() == FrameType.APPEND) {
+                ByteBuf body = frame.body();
+                lengths.merge(
+                        new Copy(frame.to(), body.getLong(body.readerIndex())), body.readableBytes(), Integer::sum);
+            }
+            return SimNetwork.Verdict.DELIVER;
+        });
+        start(fleet, 0.75, Integer.MAX_VALUE, 3);
+
+        for (int step = 0; step < 15; step++) {
+            Map<Copy, Integer> before = Map.copyOf(lengths);
+            fleet.run(ofMillis(200));
+            Map<SimMachine, Integer> openBytes = before.keySet().stream()
+                    .filter(copy -> lengths.get(copy) > before.get(copy))
+                    .collect(Collectors.groupingBy(Copy::broker, Collectors.summingInt(before::get)));
+            assertThat(openBytes.values()).hasSize(BROKERS).allMatch(bytes -> bytes <= retentionBytes / 5);
+        }
     }
 
     private static void start(Fleet fleet, double share, int inFlight, int seconds) {
