@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Stores a job's files and pages, one at a time, and reads each back before it counts. */
 final class JobFiles {
-    private final Job job;
+    static final String WRITTEN_BYTES = "weft.archive.written.bytes";
+
+private final Job job;
     private final JobInput input;
     private final Counter writtenBytes;
     private @Nullable SegmentSink segments;
@@ -25,7 +27,7 @@ final class JobFiles {
     JobFiles(Job job, JobInput input) {
         this.job = job;
         this.input = input;
-        this.writtenBytes = job.worker.host().metrics().counter("weft.archive.written.bytes");
+        this.writtenBytes = job.worker.host().metrics().counter(WRITTEN_BYTES);
     }
 
     /** Takes over the bytes. */

@@ -1,5 +1,6 @@
 package io.weft.node.watch;
 
+import java.util.Objects;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -93,7 +94,7 @@ public final class Metrics {
                     Tags.empty(),
                     report.lateIndexers().size());
             constant(registry, "weft.log.local.start", Tags.empty(), report.localStart());
-            Optional.ofNullable(report.archive()).ifPresent(archive -> {
+            Status.Archive archive = Objects.requireNonNullElse(report.archive(), new Status.Archive("", 0, 0, 0, List.of(), ""));
                 constant(registry, "weft.archive.end", Tags.empty(), archive.end());
                 constant(registry, "weft.archive.bytes", Tags.empty(), archive.bytes());
                 constant(
@@ -101,7 +102,6 @@ public final class Metrics {
                         "weft.archive.stuck",
                         Tags.empty(),
                         archive.problem().isEmpty() ? 0 : 1);
-            });
             constant(registry, "weft.log.end", Tags.empty(), report.end());
             constant(
                     registry, "weft.cluster.under.replicated.segments", Tags.empty(), report.underReplicatedSegments());
