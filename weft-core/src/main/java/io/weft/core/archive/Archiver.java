@@ -96,7 +96,7 @@ public final class Archiver {
     /** It only watches the view on the given loop. */
     public static void start(Host host, Agent agent, LocalIndex epochs, Loop loop) {
         host.metrics().counter(JobFiles.WRITTEN_BYTES);
-agent.onJoined(loop, cluster -> {
+        agent.onJoined(loop, cluster -> {
             Archiver archiver = new Archiver(host, agent, epochs, cluster);
             cluster.onChange(archiver::onChange);
             archiver.onChange();

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class JobFiles {
     static final String WRITTEN_BYTES = "weft.archive.written.bytes";
 
-private final Job job;
+    private final Job job;
     private final JobInput input;
     private final Counter writtenBytes;
     private @Nullable SegmentSink segments;

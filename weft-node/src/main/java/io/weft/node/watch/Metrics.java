@@ -1,6 +1,5 @@
 package io.weft.node.watch;
 
-import java.util.Objects;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -20,6 +19,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.stream.DoubleStream;
@@ -94,14 +94,15 @@ public final class Metrics {
                     Tags.empty(),
                     report.lateIndexers().size());
             constant(registry, "weft.log.local.start", Tags.empty(), report.localStart());
-            Status.Archive archive = Objects.requireNonNullElse(report.archive(), new Status.Archive("", 0, 0, 0, List.of(), ""));
-                constant(registry, "weft.archive.end", Tags.empty(), archive.end());
-                constant(registry, "weft.archive.bytes", Tags.empty(), archive.bytes());
-                constant(
-                        registry,
-                        "weft.archive.stuck",
-                        Tags.empty(),
-                        archive.problem().isEmpty() ? 0 : 1);
+            Status.Archive archive =
+                    Objects.requireNonNullElse(report.archive(), new Status.Archive("", 0, 0, 0, List.of(), ""));
+            constant(registry, "weft.archive.end", Tags.empty(), archive.end());
+            constant(registry, "weft.archive.bytes", Tags.empty(), archive.bytes());
+            constant(
+                    registry,
+                    "weft.archive.stuck",
+                    Tags.empty(),
+                    archive.problem().isEmpty() ? 0 : 1);
             constant(registry, "weft.log.end", Tags.empty(), report.end());
             constant(
                     registry, "weft.cluster.under.replicated.segments", Tags.empty(), report.underReplicatedSegments());

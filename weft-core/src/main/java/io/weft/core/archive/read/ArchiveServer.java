@@ -3,6 +3,7 @@ package io.weft.core.archive.read;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.micrometer.core.instrument.Counter;
 import io.weft.core.archive.Manifest;
 import io.weft.core.archive.file.OrderTimes;
 import io.weft.core.cluster.Agent;
@@ -13,6 +14,7 @@ import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Steps;
 import io.weft.core.index.LocalIndex;
 import io.weft.core.topicindex.ArchivedCounts;
+import io.weft.core.topicindex.ArchivedCounts.Sought;
 import io.weft.core.topicindex.Indexers;
 import io.weft.core.view.ArchiveBounds;
 import io.weft.protocol.archive.ArchiveMessages.Archived;
@@ -64,6 +66,7 @@ public final class ArchiveServer implements ArchivedCounts {
     private final Host host;
     private final Agent agent;
     private final LocalIndex epochs;
+    private final Counter fetchedBytes;
     private @Nullable Sources started;
 
     /** The sessions and filters that have read in this tick. Those of the last share the memory for reading ahead. */
@@ -78,6 +81,7 @@ public final class ArchiveServer implements ArchivedCounts {
         this.host = host;
         this.agent = agent;
         this.epochs = epochs;
+        this.fetchedBytes = host.metrics().counter("weft.archive.fetched.bytes");
         boolean serves = runsWith(host.settings().get(NodeSettings.ROLES));
         agent.onJoined(watcher, cluster -> {
             Runnable look = () -> {
@@ -129,11 +133,7 @@ public final class ArchiveServer implements ArchivedCounts {
                     new TopicFollower(cluster::askRoot),
                     Indexers.clientOf(cluster),
                     new PageCache(host.memory().share(MemoryUse.ARCHIVE_PAGES)),
-                    new RowCache(
-                            loop,
-                            helpers,
-                            host.memory().share(MemoryUse.ARCHIVE_CACHE),
-                            host.metrics().counter("weft.archive.fetched.bytes")));
+                    new RowCache(loop, helpers, host.memory().share(MemoryUse.ARCHIVE_CACHE), fetchedBytes));
             started = sources;
             loop.execute(() -> serve(sources));
         }
