@@ -74,3 +74,28 @@ The one run of `bench/uneven` had 2.8 s at 77%. It was of an early version, on a
   where a fifth is promised, and `FleetTest` saw 30%. So where the retention sets their size they are a third as large, and the view changes three times as often.
 - Quick brokers store more. Free space plays no part, so a new disk does not fill first.
 - Each process learns its own weights. One that sends a batch a second learns slowly.
+
+## An independent test
+
+Real nodes in three racks, with shards always spread, on a machine whose load average was 60 to 250. *Forced* is a build whose writers spread for two seconds of every three where they can,
+and whose shards store slices in bulk from 60 kB/s. The real limit of 8 MB/s was never reached.
+
+| Commit | Run | Acknowledged | Result |
+| --- | --- | --- | --- |
+| 2771f5c1 | The audit, five brokers, f = 1, heaps of 256 MiB: a rolling upgrade from 0.3 under large batches, and then faults | 888,000 | Passed |
+| 2771f5c1, forced | The audit, six brokers, JDK 25, 600 publishers of single messages | 799,000 | Passed |
+| 2771f5c1, forced | The audit, three brokers: resharding, a loss beyond f with its recovery, and a restore | 94,000 | Passed |
+| 1d2c828e, forced | The audit, five brokers, heaps of 128 MiB, large batches, resharding and a shard's move | 325,000 | Passed |
+| 2771f5c1 | `bench/uneven --scale 16` at 45%. A broker is killed, one paused, the shards' owner killed and the leader paused | 693,000 | No violation. **The slowest ack took 7.4 s** |
+| 2771f5c1 | Much the same, in memory, with three voters paused too | 817,000 | No violation. 3.2 s |
+| 1d2c828e | As the first | 924,000 | No violation. 1.3 s |
+
+In the slow run, a stall of 1.4 s was followed by nine seconds at 14,000 to 23,000 messages a second, of 23,000 offered. It was not traced, and may have been the shared disk.
+After such a stall at 55%, four simulated fleets caught up within four seconds, with and without skew.
+
+Simulated, with three racks:
+
+- Twelve brokers kept every byte in three racks through a paused leader and a slow disk.
+- Seven brokers at 55% carried only 30% while one had syncs of 40 ms, and acks took up to 4 s. Two of their racks have two brokers, and writers give up no rack for slowness.
+- A lost zone that held the leader had acks of 1.2 and 1.6 s, in two seeds. New chunks still go to the dead rack, and hold their credit until they are overdue.
+  Sending them to fewer racks at once if a replica is silent raised what was carried meanwhile from about 20% to 28%, of 40%. The slowest ack was no quicker, so it was not kept.
