@@ -1,0 +1,35 @@
+package io.weft.core.relay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.core.host.NodeSettings.Role;
+import io.weft.core.view.ClusterView;
+import io.weft.core.view.Member;
+import io.weft.core.view.Upgrade;
+import io.weft.core.view.ViewChange.FactSet;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.pcollections.TreePMap;
+
+class FeedServersTest {
+    @ParameterizedTest
+    @CsvSource({"3, 5", "4, 1"})
+    void relaysPullFromEachOtherOnlyOnceAllRankAlike(int format, int readingFromBrokers) {
+        SortedMap<Integer, Member> relays = new TreeMap<>();
+        for (int id = 1; id <= 5; id++) {
+            relays.put(id, new Member(id, id, "relay:" + id, "", "", "", List.of(Role.RELAY), true, false, false));
+        }
+        FactSet fact = FactSet.of(new Upgrade.Finished(format));
+        FeedServers servers = new FeedServers(
+                new ClusterView(
+                        1, relays, List.of(), TreePMap.empty(), 1, 0, 1, 1, TreePMap.singleton(fact.tag(), fact)),
+                2);
+
+        assertThat(relays.values())
+                .filteredOn(relay -> servers.upstream(relay, 0, other -> true) == null)
+                .hasSize(readingFromBrokers);
+    }
+}
