@@ -254,7 +254,7 @@ public final class BackgroundBudget {
             // Many readers overshoot together, which a busy broker's publishers would feel.
             double growth = work == Work.CATCHING_UP && appendedBytesPerS > LEAST_BYTES_PER_S ? 1.04 : 1.0625;
             double grown = lull && work == Work.CATCHING_UP
-                    ? Math.min(2 * bytesPerS, MOST_BYTES_PER_S)
+                    ? Math.min(4 * bytesPerS, MOST_BYTES_PER_S)
                     : Math.min(bytesPerS * growth + LEAST_BYTES_PER_S / 4.0, 3 * usedBytesPerS);
             double next = delayed ? Math.min(bytesPerS, 2 * usedBytesPerS) / 2 : grown;
             bytesPerS = quiet ? MOST_BYTES_PER_S : Math.max(Math.max(floorBytesPerS(), urgentBytesPerS()), next);
