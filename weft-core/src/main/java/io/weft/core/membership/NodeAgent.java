@@ -9,6 +9,7 @@ import io.weft.core.cluster.SettingsInForce;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Settings;
+import io.weft.core.membership.MemberMessages.Joined;
 import io.weft.core.membership.PeerMessages.CompareLeaders;
 import io.weft.core.membership.PeerMessages.Leader;
 import io.weft.core.membership.PeerMessages.Ping;
@@ -87,10 +88,7 @@ public final class NodeAgent implements Agent {
         this.follower = new ViewFollower(
                 loop, settings.get(NodeSettings.NODE_ID), views, finder, host.historyGate(), this::haltForRecovery);
         this.server = new ViewServer(views, finder, routes);
-        this.joiner = new Joiner(host, loop, timeoutNs, joined -> {
-            follower.onJoined(joined.ancestors());
-            publish.request();
-        });
+        this.joiner = new Joiner(host, loop, timeoutNs, this::onGranted);
         this.knowledge = new ClusterHandle.Knowledge(joiner.self(), views.view(), finder.leader());
         this.own = new ClusterHandle(loop, () -> knowledge, this::doubtLeader, granted);
         this.watcher = new Watcher(own, timeoutNs, finder::onPong);
@@ -205,6 +203,13 @@ public final class NodeAgent implements Agent {
             handle.queueUpdate();
         });
         return handle;
+    }
+
+    /** In a crowd the view takes a while to come, and the leader should not hold the join's connection meanwhile. */
+    private void onGranted(Joined joined) {
+        own.root().disconnectIfIdle();
+        follower.onJoined(joined.ancestors());
+        publish.request();
     }
 
     /** In a large cluster a node that hears the tree will hear of a new leader there. Only a shard cannot wait for that. */
@@ -359,10 +364,6 @@ public final class NodeAgent implements Agent {
             handles.forEach(ClusterHandle::queueUpdate);
             own.update();
             follower.connect();
-        }
-        if (before.self().incarnation() == 0 && joiner.self().incarnation() != 0 && Tree.mayBeLarge(views.view())) {
-            // The roles are about to open theirs.
-            own.root().disconnectIfIdle();
         }
         if (knowledge.self().incarnation() != 0) {
             waitingForJoin.forEach(controlLoop::execute);

@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.weft.client.Message;
 import java.time.Duration;
 import java.util.Set;
+import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a chosen position stores after a seek forward, and then one back over the gap. */
 class RewoundCommitTest extends InOneGroup {
@@ -40,9 +43,15 @@ class RewoundCommitTest extends InOneGroup {
         assertThat(leftAfter(app)).containsExactlyElementsOf(scene.log.keySet());
     }
 
-    @Test
-    void norWhatAnotherMemberHasRewoundToMeanwhile() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norWhatAnotherMemberHasRewoundToMeanwhile(boolean lastIsRewound) {
         scene.publish(300);
+        IntSupplier lastSlot =
+                () -> Message.slotOf(scene.log.get(scene.end() - 1).key());
+        while ((lastSlot.getAsInt() >= 128) != lastIsRewound) {
+            scene.publish(1);
+        }
         App worker = member("worker").polling(false);
         worker.reader.seek(100);
         scene.awaitEnd(worker.polling(true));
@@ -56,7 +65,8 @@ class RewoundCommitTest extends InOneGroup {
         scene.run(1_000);
 
         Runnable commit = () -> scene.cluster.await(worker.reader.commitAsync(scene.end()));
-        if (rewound.contains(Message.slotOf(scene.log.get(scene.end() - 1).key()))) {
+        assertThat(rewound.contains(lastSlot.getAsInt())).isEqualTo(lastIsRewound);
+        if (lastIsRewound) {
             // It has had the last message twice, so the position does not say which time is meant.
             assertThatThrownBy(commit::run).hasMessageContaining("both before and after it gained keys");
         } else {
