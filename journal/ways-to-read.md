@@ -102,3 +102,16 @@ though a filtered fetch of single messages takes a disk read for each, and every
 
 The plan names the servers of the reader's zone, so no list of nodes or replicas had to change. Pushes come from the broker that took a batch, so only those of the zone are
 used. In `ZoneTest`, under 5% of the bytes that are read cross zones. With twenty racks each would gather the same topics from the others, so a rack counts only if it has half the segments.
+
+## A check under faults and upgrades
+
+Three brokers and three relays ran in three zones, from ec093505 to 4ba57721, on a very busy machine. There were 39 readers, a third of them of 0.3, and librdkafka with every codec.
+Two runs killed and paused nodes, and eight upgraded some or all from 0.3. No reader missed, repeated or changed a message. Groups, TLS and limited rights were not part of it.
+
+- One run's check failed on Kafka's offsets from before the upgrade's end, which it wanted consecutive. They are positions, so later runs asked that they rise and match the acknowledgements.
+- While relays of both releases ran, their readers stalled again and again, once for 12.8 s. The releases rank relays differently, so two can wait for each other.
+  Now an upgraded relay reads from the brokers until the upgrade ends. Gaps over 0.9 s fell from 264 and 220 to 30 and 6 in two runs, and the 12.8 s to 2.5. Meanwhile each such relay with a reader of the whole log costs the brokers a copy of it.
+- **Open.** Among twelve paced replays, with faults, one went 6.7 s without progress. It was not traced.
+- All readers paused for 5 to 7 s once, in a run that paused a voter before a restarted one had its seat again.
+
+`KafkaOffsetsTest` once bounded a producer's extra wait by exactly one round trip, 2 ms. Over 1,501 sends it was 2.0 to 2.4 ms at 3fb06fa0, and is 2.1 to 2.3, so that bound had held by luck.
