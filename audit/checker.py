@@ -14,7 +14,7 @@ from itertools import groupby
 from group_rules import GroupRules
 from histories import NEVER, SLACK_NS, History, Report, Sent, highest_before, kafka_hash
 from kafka_rules import KafkaRules
-from offsets import NO_OFFSET, UNKNOWN, Offsets
+from offsets import UNKNOWN, Offsets
 from operation_rules import OperationRules
 
 # For each call, the failures that the manual lets a correct caller see.
@@ -57,7 +57,6 @@ class Checker(GroupRules, KafkaRules, OperationRules):
             self.check_outcomes(history)
             self.check_send_order(history)
             self.check_repeats(history)
-            self.check_missing_offsets(history)
         for history in self.of_kind("file"):
             self.check_file(history)
         for histories in self.grouped("publisher", "name"):
@@ -123,7 +122,7 @@ class Checker(GroupRules, KafkaRules, OperationRules):
         if message is None or message.outcome:
             return self.fail("outcome-order", f"{history.name} got a surplus {kind} for {message_id}")
         message.outcome, message.outcome_time, message.code = kind, time, detail
-        if kind == "ack" and detail not in (UNKNOWN, NO_OFFSET):
+        if kind == "ack" and detail != UNKNOWN:
             self.place(message, int(detail), time, history)
 
     def merge_read(self, history, time, position, message_id, content, extras, routing):

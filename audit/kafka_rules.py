@@ -3,7 +3,7 @@
 from functools import lru_cache
 
 from histories import NEVER, SLACK_NS
-from offsets import NO_OFFSET, UNKNOWN
+from offsets import UNKNOWN
 
 
 class KafkaRules:
@@ -25,15 +25,6 @@ class KafkaRules:
                 self.fail("late-retry", f"{message} is also at {repeats}, after {later}")
             if message.outcome == "ack" and message.position is not None:
                 later = message
-
-    def check_missing_offsets(self, history):
-        """A record is acknowledged without an offset only if it has been trimmed by then."""
-        for message in self.sent_by[history]:
-            if message.outcome == "ack" and message.code == NO_OFFSET:
-                self.counts["Kafka acks of trimmed records"] += 1
-                first = min([message.position, *self.repeats.get(message.id, [])]) if message.position is not None else None
-                if first >= self.start_after(message.outcome_time) if first is not None else not self.holes:
-                    self.fail("offset", f"{message} is kept, and got no offset")
 
     def check_resets(self, history):
         """An offset is out of range only if its partition has lost a record at or after it."""

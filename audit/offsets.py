@@ -12,7 +12,6 @@ from histories import History, Report, kafka_hash
 
 OFFSET = re.compile(r"([\w.-]+:\d+:\d+)([@=])(-?\d+)")
 UNKNOWN = "?"
-NO_OFFSET = "none"
 
 
 class Numbering:
@@ -106,12 +105,10 @@ class Offsets:
         numbering, offset = self.numbering(match[1]), int(match[3])
         if match[2] == "@":
             return str(numbering.after_last_below(offset))
-        if offset < 0:
-            return NO_OFFSET
         position = numbering.record_at(offset)
         if position is None:
             self.report.counts["Kafka offsets of unseen records"] += 1
-            if self.run.all("finished") and numbering.rules_out(offset):
+            if offset < 0 or self.run.all("finished") and numbering.rules_out(offset):
                 self.fail("offset", f"{history.name} was told {field}, which no record has")
         return UNKNOWN if position is None else str(position)
 

@@ -131,3 +131,16 @@ An independent review read every test that changed or went since release 0.3. "T
 
 The rest is as strict or stricter, by reading. `UnequalRightsTest`, `HiddenFromUsersTest`, `RollbackBeforeAnUpgradeTest` and `KafkaOutageTest`
 stage their cases differently, and ask the same of them.
+
+## With the one log, and the new ways to read
+
+Each was checked by a reader who had not made the change.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `NodeConnectionsTest` | Fixed bounds in place of a ratio, which failed when both counts fell | As strict, though growth itself is no longer asserted |
+| `RewoundCommitTest`, `RecoveredIndexTest` | They depended on a random key, and on where a topic began | As strict |
+| `EarlyDeletionTest` | Counts logical bytes, since extents are shared | Weaker alone. `KeepingTest` and `DiskStoreTest` bound the space |
+| `KafkaOffsetsTest`, a producer's extra wait | 2.5 ms in place of 2.0 | The old one was wrong: over 1,501 sends the old code took 2.0 to 2.4, and the new 2.1 to 2.3 |
+| `FeedTest`, a lone replay through relays | Removed | **The system got worse:** 1.4 times the brokers' bytes, against a bound of 1.2 |
+| `PeerHealthTest` | No longer checks that "full" starts no pause | Slightly weaker |
