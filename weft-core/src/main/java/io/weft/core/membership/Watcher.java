@@ -1,24 +1,31 @@
 package io.weft.core.membership;
 
 import io.weft.core.cluster.Cluster;
+import io.weft.core.cluster.ReplicaPlacement;
 import io.weft.core.membership.MemberMessages.Accuse;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.Member;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 
 /**
  * Watches the next few members on a ring, and tells the root's leader while any is silent. Every member so has a few
- * watchers, and a healthy cluster sends the root nothing. The ring is in hashed order, which scatters a rack.
+ * watchers, and a healthy cluster sends the root nothing. The ring is in hashed order, which scatters a rack. Where some of one rack stand in a row
+ * all the same, the two members before them watch them all, so that a lost rack is found in one timeout.
  */
 final class Watcher {
     static final int WATCHED = 3;
+
+    /** As many as a verdict needs. */
+    private static final int WATCHERS_IN_OTHER_RACKS = 2;
+    /** Looking further would have a small rack watch all of a large one. */
+    private static final int REACH = 4 * WATCHED;
 
     private final Cluster cluster;
     private final Pinger pinger;
@@ -39,25 +46,37 @@ final class Watcher {
     void tick() {
         if (cluster.view().members() != members) {
             members = cluster.view().members();
-            pinger.watch(successors(members.values(), cluster.self().id()));
+            pinger.watch(watched(members.values(), cluster.self()));
         }
         pinger.tick();
         report();
     }
 
-    static List<Member> successors(Collection<Member> members, int node) {
-        Comparator<Member> nearest = Comparator.comparingLong(
-                member -> Integer.toUnsignedLong(HashCommon.murmurHash3(member.id()) - HashCommon.murmurHash3(node)));
-        List<Member> chosen = new ArrayList<>();
-        for (Member member : members) {
-            if (member.up() && member.id() != node) {
-                chosen.add(member);
-                if (chosen.size() > WATCHED) {
-                    chosen.remove(Collections.max(chosen, nearest));
-                }
+    static List<Member> watched(Collection<Member> members, Member self) {
+        List<Member> successors = successors(members, self.id());
+        List<Member> watched = new ArrayList<>();
+        for (int i = 0; i < successors.size(); i++) {
+            Member next = successors.get(i);
+            Predicate<Member> elsewhere = member -> !member.rack().equals(next.rack());
+            long nearerWatchers = successors.stream().limit(i).filter(elsewhere).count();
+            boolean needsWatcher = elsewhere.test(self) && nearerWatchers < WATCHERS_IN_OTHER_RACKS;
+            // One that watched only a lost rack would hear nobody, and suspect itself.
+            boolean addsSecondRack = ReplicaPlacement.racks(watched) == 1 && elsewhere.test(watched.get(0));
+            if (i < WATCHED || needsWatcher || addsSecondRack) {
+                watched.add(next);
             }
         }
-        return chosen;
+        return watched;
+    }
+
+    private static List<Member> successors(Collection<Member> members, int node) {
+        Comparator<Member> nearest = Comparator.comparingLong(
+                member -> Integer.toUnsignedLong(HashCommon.murmurHash3(member.id()) - HashCommon.murmurHash3(node)));
+        return members.stream()
+                .filter(member -> member.up() && member.id() != node)
+                .sorted(nearest)
+                .limit(REACH)
+                .toList();
     }
 
     private void report() {

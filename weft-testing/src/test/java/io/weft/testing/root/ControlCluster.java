@@ -47,6 +47,7 @@ final class ControlCluster {
     private final Map<Integer, NodeAgent> agents = new HashMap<>();
     private final Map<Integer, Cluster> handles = new HashMap<>();
     private final Loop client;
+    private int racks = 25;
 
     /** The first {@code voters} nodes vote. Settings in {@code extra} go to every node. */
     ControlCluster(long seed, int size, int voters, Map<String, String> extra) {
@@ -58,11 +59,19 @@ final class ControlCluster {
     }
 
     static ControlCluster started(long seed, int size, int voters, Map<String, String> extra) {
-        ControlCluster cluster = new ControlCluster(seed, size, voters, extra);
-        cluster.ids().forEach(cluster::create);
-        cluster.awaitAllUp();
-        cluster.world.run(Duration.ofSeconds(1));
-        return cluster;
+        return new ControlCluster(seed, size, voters, extra).startAll();
+    }
+
+    ControlCluster inRacks(int count) {
+        racks = count;
+        return this;
+    }
+
+    ControlCluster startAll() {
+        ids().forEach(this::create);
+        awaitAllUp();
+        world.run(Duration.ofSeconds(1));
+        return this;
     }
 
     List<Integer> ids() {
@@ -115,7 +124,7 @@ final class ControlCluster {
         values.put("cluster.id", "test");
         values.put("node.id", String.valueOf(node));
         values.put("listen", machine(node).address());
-        values.put("rack", "rack" + (node - 1) % 25);
+        values.put("rack", "rack" + (node - 1) % racks);
         values.put("faults", String.valueOf(voters / 2));
         values.put("roles", node <= voters + 2 ? "broker,sequencer,root" : "broker,sequencer");
         values.put(

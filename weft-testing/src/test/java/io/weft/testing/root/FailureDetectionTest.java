@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.core.view.Member;
 import io.weft.core.view.ShardInfo;
 import io.weft.testing.sim.SimMachine;
 import java.util.List;
@@ -76,6 +77,23 @@ class FailureDetectionTest {
 
         assertThat(cluster.longestStall(ofSeconds(3))).isLessThan(ofMillis(100));
         assertThat(cluster.incarnations(id -> id != leader)).isEqualTo(others);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void allOfALostZoneIsDeclaredDeadInAboutOneTimeout(long seed) {
+        ControlCluster cluster =
+                new ControlCluster(seed, 23, 5, Map.of()).inRacks(3).startAll();
+        List<Integer> lost =
+                cluster.ids().stream().filter(id -> id % 3 == seed % 3).toList();
+
+        lost.forEach(id -> cluster.machine(id).cutPower());
+        cluster.world.run(ofMillis(400));
+
+        assertThat(cluster.view().members().values())
+                .filteredOn(member -> !member.up())
+                .extracting(Member::id)
+                .isEqualTo(lost);
     }
 
     @ParameterizedTest
