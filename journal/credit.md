@@ -117,10 +117,33 @@ the time on the way when that is long to two brokers. Simulated, behind 500 kB/s
 With three uploads for each client, each took so long that it was given up on its way. After a stall, every client sent its whole backlog within its first window, took the queue for silence, and sent it again.
 
 - Sharing the window from 150 ms on held one client with batches of 1 MB to 4 MB/s of 12, where the thin links were the brokers'. Hence the second.
-- **Still open:** one client with ten connections and batches of 500 kB carries 0.78 to 0.93 over five seeds. Links that are called after their place in the window has lapsed all send at once.
-  [Making them wait again](alternatives/late-calls.patch) gave 0.91 to 0.93, but left some publishers under half of their share.
 - Delaying a resend while the link is congested gave 0.87. It would also delay the failover after a stall, and a form that did not gave 0.75.
 - Shrinking only the silent broker's window gave 0.88 to 0.90.
+
+### Large batches on many connections
+
+One client with ten connections and batches of 500 kB passed or failed its test by chance. A trace of every send showed two wastes.
+
+- **Up to 18 batches left together,** and were given up on their way. A link whose call had lapsed got its turn at the window, found that it had asked already, and so
+  reserved nothing. The turn passed on, and each such link sent when it was next called. A turn now always asks and reserves.
+- **The link idled for 7% of the time,** while each lone batch was stored. A ping now follows it. At first that gained little, since the broker's credit
+  usually goes in the same frame, which is then not marked as a pong. The client takes either for the answer.
+
+The least and the median share of the link over twelve seeds, at 150% of 500 kB/s:
+
+| Variant | 10 x 400 kB | 10 x 500 kB | 10 x 1 MB | 1 x 500 kB | 5 clients x 500 kB |
+| --- | --- | --- | --- | --- | --- |
+| Before | 0.71, 0.87 | 0.71, 0.91 | 0.72, 0.88 | 0.92, 0.94 | 0.83, 0.93 |
+| A turn always asks, and only a pong frees the window | 0.93, 0.95 | 0.92, 0.93 | 0.88, 0.92 | 0.95, 0.98 | 0.83, 0.95 |
+| Credit frees it too (chosen) | 0.96, 0.97 | 0.97, 0.98 | 0.95, 0.98 | 0.96, 0.98 | 0.83, 0.94 |
+| The broker marks that frame as a pong instead | 0.97, 0.97 | 0.96, 0.98 | 0.95, 0.98 | 0.97, 0.98 | 0.78, 0.93 |
+
+The last two are alike, and the chosen one changes nothing for clients that are not congested. Over five seeds with 500 kB, the ping alone gave 0.79 to 0.91.
+[Making late calls wait again](alternatives/late-calls.patch) had given 0.91 to 0.93, with some publishers under half of their share. That rule adds nothing once a turn always asks,
+and neither does keeping the reservation until a pong. Asking only while the window is shared left 400 kB at 0.83 to 0.95.
+
+**Still open:** the least publisher gets 0.69 of the mean in the median seed, where it got 0.80, and 0.61 in the worst, where it got 0.57. With 1 MB the worst is under 0.3, before and after,
+probably because a round of thirty links takes longer than the delivery timeout. Five separate clients still have poor seeds.
 
 ## A listener's share
 

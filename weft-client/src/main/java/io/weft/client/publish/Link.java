@@ -217,6 +217,11 @@ final class Link implements Receiver, Batch.Carrier {
             turns.onSent();
             batch.windowBytes = batch.payloadBytes();
             batch.onTheWayBytes = broker.window.add(batch.windowBytes);
+            if (batch.windowBytes > BrokerOutcomes.IDLE_CREDIT_BYTES && broker.window.isShared()) {
+                // The answer frees the window. Otherwise the thin link would idle while the batch is stored.
+                uplink().ping();
+                upload.onPinged(nowNs);
+            }
         }
         keep(owner, batch, nowNs);
     }
@@ -347,6 +352,10 @@ final class Link implements Receiver, Batch.Carrier {
             health.onPath(nowNs - pingedNs, nowNs);
             broker.window.onPong(nowNs - pingedNs);
             unanswered.onPong(pingedNs, this::leaveWindow);
+        }
+        long uploadPingedNs = upload.takeAnsweredPing(residenceUs);
+        if (uploadPingedNs != DeadlineTimer.NEVER) {
+            unanswered.onPong(uploadPingedNs, this::leaveWindow);
         }
         upload.onHeard(residenceUs == BrokerOutcomes.ARRIVING, nowNs);
         pingedNs = DeadlineTimer.NEVER;

@@ -20,13 +20,20 @@ final class Turns {
     private boolean hasHadTurn;
 
     private boolean repeatsWant;
+    /**
+     * Whether its turn at the window is just beginning. It then asks and reserves even if it has asked before, since that call may have
+     * lapsed. Otherwise the turn would pass on while it still counts as admitted, and all such links would send at once.
+     */
+    private boolean isNewTurn;
 
     /** @param serve has {@link #serve} called at once */
     Turns(Brokers brokers, Unanswered unanswered, UploadWindow window, Runnable serve) {
         this.window = window;
         this.onAdmitted = () -> {
             admitted = true;
+            isNewTurn = true;
             serve.run();
+            isNewTurn = false;
         };
         this.brokers = brokers;
         this.unanswered = unanswered;
@@ -86,7 +93,9 @@ final class Turns {
         if (!admitted) {
             endReservation();
         }
-        return link.isUp() && out.connection.isWritable() && askForCall(out, blocked);
+        boolean asked = link.isUp() && out.connection.isWritable() && askForCall(out, blocked);
+        // A turn at a shared window ends with its reservation, or all that are called late would send at once.
+        return asked;
     }
 
     private boolean fitsWindow(Batch batch) {
@@ -98,11 +107,11 @@ final class Turns {
         int first = blocked == null ? 0 : credit.units(blocked.payloadBytes());
         int all = (int) Math.max(first, Math.min(waiters.units(), credit.units(Submissions.MOST_WANTED_BYTES)));
         int clients = Math.max(1, brokers.clients.getAsInt());
-        boolean asks =
-                credit.knowsCalls() && (credit.isOutdated(first, all, clients) || (blocked != null && repeatsWant));
+        boolean asks = credit.knowsCalls()
+                && (credit.isOutdated(first, all, clients) || (blocked != null && (repeatsWant || isNewTurn)));
         if (asks) {
             out.want(first, all, clients);
-            if (blocked != null && reservedBytes == 0 && !repeatsWant) {
+            if (blocked != null && reservedBytes == 0 && (isNewTurn || !repeatsWant)) {
                 reservedBytes = blocked.payloadBytes();
                 window.add(reservedBytes);
             }

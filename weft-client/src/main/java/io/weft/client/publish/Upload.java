@@ -1,5 +1,7 @@
 package io.weft.client.publish;
 
+import io.weft.protocol.publish.BrokerOutcomes;
+
 /** What a link knows of a frame that its broker says is arriving slowly. */
 final class Upload {
     /** Long enough for a batch that has just arrived to reach its shard. */
@@ -11,6 +13,23 @@ final class Upload {
     private long sinceNs;
     private long patienceNs;
     private long untilNs = Long.MIN_VALUE;
+    private long pingedNs = DeadlineTimer.NEVER;
+
+    /** A ping follows a large batch, so that the broker speaks as soon as that has arrived. */
+    void onPinged(long nowNs) {
+        pingedNs = nowNs;
+    }
+
+    /** When that ping was sent, if this frame answers it, or else never. Credit that is due at the same moment takes the pong's place. */
+    long takeAnsweredPing(int residenceUs) {
+        boolean answers = residenceUs == BrokerOutcomes.PONG || residenceUs == BrokerOutcomes.UNTIMED;
+        if (!arriving || !answers) {
+            return DeadlineTimer.NEVER;
+        }
+        long answeredNs = pingedNs;
+        pingedNs = DeadlineTimer.NEVER;
+        return answeredNs;
+    }
 
     /** Any frame has come from the broker. */
     void onHeard(boolean saysArriving, long nowNs) {

@@ -52,6 +52,11 @@ final class UploadWindow {
         this.shared = shared;
     }
 
+    /** Whether the uploads to all brokers count against it. */
+    boolean isShared() {
+        return shared.latency.congestionNs() > SHARED_FROM_NS;
+    }
+
     boolean hasRoom() {
         return isOpen() && waiting.isEmpty();
     }
@@ -103,7 +108,7 @@ final class UploadWindow {
     }
 
     private long countedBytes() {
-        return shared.latency.congestionNs() > SHARED_FROM_NS ? shared.bytes : bytes;
+        return isShared() ? shared.bytes : bytes;
     }
 
     private void admit() {
