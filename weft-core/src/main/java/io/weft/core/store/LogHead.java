@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * The one way in which an append becomes durable. It gathers all that waits on its loop, of any segment, into a commit, and writes
  * that at the end of its extent without leaving the loop.
  *
- * <p>Each commit begins a block, so no synced block is written again. Two may be in flight, and are answered in order, so all
+ * <p>Each commit begins a block, so no synced block is written again. Several may be in flight, and are answered in order, so all
  * before a confirmed byte is durable too. A segment's first entry in an extent carries its {@link LastBlock} over. That gives
  * each block of the segment's file to one extent, and so the {@link Evacuator} need not write one twice either.
  */
@@ -32,6 +32,9 @@ final class LogHead implements SegmentStore.Lane {
 
     /** Less than this waits for the commit in flight, since it would cost an operation and gain little. */
     private static final int SECOND_COMMIT_BYTES = 32 << 10;
+
+    /** This much is worth a third or a fourth, so that a saturated disk does not run dry while the loop is busy. */
+    private static final int FURTHER_COMMIT_BYTES = 1 << 20;
 
     private final Loop loop;
     private final Use use;
@@ -91,7 +94,7 @@ final class LogHead implements SegmentStore.Lane {
         if (use == Use.SYSTEM) {
             List.copyOf(due).forEach(Appender::requireRoom);
         }
-        while (waitingBytes > 0 && !awaitsExtent && inFlight.size() < (waitingBytes < SECOND_COMMIT_BYTES ? 1 : 2)) {
+        while (waitingBytes > 0 && !awaitsExtent && inFlight.size() < mostInFlight()) {
             OpenExtent into = open;
             if (into == null) {
                 takeExtent();
@@ -103,6 +106,10 @@ final class LogHead implements SegmentStore.Lane {
                 new Commit(into).write();
             }
         }
+    }
+
+    private int mostInFlight() {
+        return waitingBytes < SECOND_COMMIT_BYTES ? 1 : waitingBytes < FURTHER_COMMIT_BYTES ? 2 : 4;
     }
 
     private void takeExtent() {
@@ -152,8 +159,7 @@ final class LogHead implements SegmentStore.Lane {
                 && latest.extent.fileBytes > ExtentPool.SLIGHT_BYTES) {
             rest();
         }
-        // On a stalled disk, an old slab may still be in use.
-        cache.shrink(inFlight.isEmpty() ? nowNs : inFlight.getFirst().startedNs);
+        cache.shrink(nowNs);
     }
 
     private void end(OpenExtent extent, boolean keeps) {
@@ -203,6 +209,7 @@ final class LogHead implements SegmentStore.Lane {
         private final OpenExtent into;
         private final List<Entry> entries = new ArrayList<>(due.size());
         private final long startedNs = loop.nowNs();
+        private int bytes;
         private boolean done;
         private @Nullable IOException failure;
 
@@ -220,8 +227,9 @@ final class LogHead implements SegmentStore.Lane {
             }
             out.writeZero(Disk.restOfBlock(out.writerIndex()));
             int position = into.position;
-            cache.advance(out.writerIndex());
-            into.onCommit(out.writerIndex(), newBytes);
+            bytes = out.writerIndex();
+            cache.advance(bytes);
+            into.onCommit(bytes, newBytes);
             inFlight.add(this);
             health.onWriteBegun();
             try {
@@ -268,6 +276,7 @@ final class LogHead implements SegmentStore.Lane {
         }
 
         private void answer() {
+            cache.onWritten(bytes);
             into.failure = into.failure == null ? failure : into.failure;
             IOException cause = into.failure;
             long nowNs = loop.nowNs();

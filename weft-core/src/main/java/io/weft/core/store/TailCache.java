@@ -36,6 +36,9 @@ final class TailCache {
     private long heldBytes;
     private long end;
 
+    /** The disk may still be reading the bytes from this place on. */
+    private long inFlightFrom;
+
     /** One use of a buffer. Readers hold its read lock. The head takes the write lock for good when it takes the buffer away. */
     private static final class Slab {
         final ByteBuf bytes;
@@ -68,7 +71,7 @@ final class TailCache {
         return end;
     }
 
-    /** An empty buffer for the next commit. The one before may still be in flight, and no earlier one. */
+    /** An empty buffer for the next commit. */
     ByteBuf reserve(int bytes, long nowNs) {
         Slab slab = current;
         if (slab == null || end - slab.start + bytes > slab.bytes.capacity()) {
@@ -83,6 +86,11 @@ final class TailCache {
     /** Says how much of the reserved buffer the commit took. */
     void advance(int bytes) {
         end += bytes;
+    }
+
+    /** Says that the oldest commit in flight has ended. */
+    void onWritten(int bytes) {
+        inFlightFrom += bytes;
     }
 
     /** Gives back a slab that the load no longer needs, if there is one. */
@@ -130,7 +138,8 @@ final class TailCache {
 
     private boolean oldestIsOver(long ageNs, long nowNs) {
         Map.Entry<Long, Slab> oldest = slabs.firstEntry();
-        return oldest != null && oldest.getValue() != current && nowNs - oldest.getValue().writtenNs >= ageNs;
+        Long oldestEnd = oldest == null ? null : slabs.higherKey(oldest.getKey());
+        return oldest != null && oldestEnd != null && oldestEnd <= inFlightFrom && nowNs - oldest.getValue().writtenNs >= ageNs;
     }
 
     private ByteBuf takeOldest() {

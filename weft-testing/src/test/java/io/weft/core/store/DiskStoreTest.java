@@ -8,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import io.weft.core.host.Disk;
 import io.weft.core.host.StoredRecords;
 import io.weft.core.store.SegmentStore.Use;
+import io.weft.protocol.memory.MemoryUse;
 import io.weft.testing.formats.StoredCluster;
 import io.weft.testing.sim.SimDisk;
 import java.io.IOException;
@@ -126,6 +127,18 @@ class DiskStoreTest {
             large.idle(1100);
         }
         assertThat(large.evacuatedBytes()).isZero();
+    }
+
+    @Test
+    void theBuffersOfAStalledDisksCommitsAreNotUsedAgain() {
+        lone.machine.limitMemory(MemoryUse.TAIL_CACHE, 256 << 10);
+        lone.start();
+        lone.append(1, 100, 1);
+        lone.disk.stall(Duration.ofSeconds(6));
+        lone.append(1, 8 << 20, 1);
+
+        lone.restart();
+        lone.assertConfirmedBytesAreThere();
     }
 
     @Test
