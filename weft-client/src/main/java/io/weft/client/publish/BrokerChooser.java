@@ -113,7 +113,7 @@ final class BrokerChooser {
             if (!isGood(link, nowNs)) {
                 link.refreshDelay(nowNs);
             } else if (brokers.loop.random().nextInt(BrokerOutcomes.FULL_WEIGHT)
-                    < link.weight() * (brokers.oneMachine ? 1 : link.health().share(nowNs))) {
+                    < link.weight() * link.health().share(nowNs)) {
                 return link;
             } else {
                 link.refreshWeight(nowNs);

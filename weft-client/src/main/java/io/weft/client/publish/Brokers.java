@@ -43,8 +43,6 @@ final class Brokers {
     int busyLinks;
     /** Whether the broker that was heard last has room to spare, so that fewer brokers might do. */
     boolean underused;
-    /** Whether all brokers share a machine. Its queues make a busy broker late, and would make any other as late. */
-    boolean oneMachine;
 
     /** When any link last heard its broker. */
     long heardNs = Long.MIN_VALUE;
@@ -109,7 +107,7 @@ final class Brokers {
     long turn(long nowNs) {
         if (turnReadNs < nowNs - Preference.CLOCK_READ_NS) {
             turnReadNs = nowNs;
-            turn = Preference.turn(loop.wallMs(), oneMachine);
+            turn = Preference.turn(loop.wallMs());
         }
         return turn;
     }
@@ -151,7 +149,6 @@ final class Brokers {
             newcomers = added;
             newcomersNs = loop.nowNs();
         }
-        oneMachine = Endpoint.areOnOneHost(addresses.stream());
         digest = BrokerOutcomes.digest(servers.stream().mapToInt(Server::id));
     }
 

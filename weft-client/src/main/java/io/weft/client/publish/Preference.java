@@ -13,15 +13,13 @@ final class Preference {
     static final long CLOCK_READ_NS = 100_000_000L;
 
     private static final long TURN_MS = 60_000;
-    /** There the preferred brokers carry heavy loads too, and the next one must grow its files and compile its code first. */
-    private static final long ONE_MACHINE_TURN_MS = 60 * TURN_MS;
     /** Up to this many brokers share one order. More are cut into blocks of at least half as many. */
     private static final int MOST_IN_A_BLOCK = 15;
 
     private Preference() {}
 
-    static long turn(long wallMs, boolean oneMachine) {
-        return Math.floorDiv(wallMs, oneMachine ? ONE_MACHINE_TURN_MS : TURN_MS);
+    static long turn(long wallMs) {
+        return Math.floorDiv(wallMs, TURN_MS);
     }
 
     /** The index of the broker of some rank, in the block that holds the broker {@code near}. */
