@@ -38,8 +38,9 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 
 | Question | Answer |
 | --- | --- |
-| [How should a broker write its copies?](disk-writes.md) | A file for each segment, with one copy in the page cache. Small appends share a journal |
+| [How should a broker write its copies?](disk-writes.md) | Up to 0.3, a file for each segment, with one copy in the page cache. Small appends shared a journal |
 | [A file for each segment, or one log for each disk?](segment-files-or-log.md) | The log. Files are nearly as quick, but would need a second path for light loads |
+| [How does one log for each disk serve every load?](one-log.md) | A heavy load stays in it. All else moves to a file for each copy. Few writers serve only light loads now |
 | [How does a loop make a write durable without waiting?](asynchronous-writes.md) | With io_uring through JNA, and with threads where that is forbidden |
 | [What should the loss of one of a broker's disks cost?](several-disks.md) | Its copies and one incarnation |
 | [Does the store keep its promises on real file systems?](store-on-real-disks.md) | One loss, fixed: a growing copy whose file was deleted went on counting |
@@ -69,7 +70,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | Question | Answer |
 | --- | --- |
 | [What limits the main job?](main-job.md) | On one shared disk, that disk's queue sets the p99, so few brokers write. On tmpfs, the kernel's copies set the rate |
-| [How long should a broker keep the files that a trim frees?](freed-files.md) | For a second. Longer gave a shorter tail, but took too much of the disk |
+| [How long should a broker keep the files that a trim frees?](freed-files.md) | For a second, until the log made it needless. Extents are kept while any is reused |
 | [What does one acknowledgement cost, in time and in cores?](commit-latency.md) | Mostly wake-ups and rounds. So shards run on the leader's thread, rounds are paced, and a light load uses few writers |
 | [What does a batch cost the client and the broker?](small-batches.md) | Mostly cache misses, with no single hot spot |
 | [How much can one shard order?](shard-speed.md) | Between two and three million batches a second, limited by cache misses. The aim of five million is missed |

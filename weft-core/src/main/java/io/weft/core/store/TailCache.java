@@ -139,7 +139,10 @@ final class TailCache {
     private boolean oldestIsOver(long ageNs, long nowNs) {
         Map.Entry<Long, Slab> oldest = slabs.firstEntry();
         Long oldestEnd = oldest == null ? null : slabs.higherKey(oldest.getKey());
-        return oldest != null && oldestEnd != null && oldestEnd <= inFlightFrom && nowNs - oldest.getValue().writtenNs >= ageNs;
+        return oldest != null
+                && oldestEnd != null
+                && oldestEnd <= inFlightFrom
+                && nowNs - oldest.getValue().writtenNs >= ageNs;
     }
 
     private ByteBuf takeOldest() {
