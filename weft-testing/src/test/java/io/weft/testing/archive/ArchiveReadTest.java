@@ -28,6 +28,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What readers get of the archive, and at its border with the brokers' disks. */
 class ArchiveReadTest {
@@ -247,7 +248,7 @@ class ArchiveReadTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aReaderThatGotAValueFromTheLogIsToldThatItsTombstoneHasGone(boolean isGroup) {
-        KeptLog log = startWithTombstone("1000");
+        KeptLog log = startWithTombstone("1000", false);
         log.world.run(Duration.ofSeconds(60));
         ReaderBuilder builder = log.weft.reader().topics("audit", "table").bufferBytes(4096);
         Reader first = log.cluster.await((isGroup ? builder.group("g") : builder).openAsync());
@@ -262,10 +263,30 @@ class ArchiveReadTest {
         assertThatThrownBy(() -> take(log, reader, 591)).hasMessageContaining("tombstones");
     }
 
+    @Test
+    void soIsOneThatTurnedToTheLogWhenTheFilesFailed() {
+        KeptLog log = startWithTombstone("1000", true);
+        Reader reader = takeDeletedValueWhileFilesFail(log);
+        log.trimAll();
+
+        assertThatThrownBy(() -> take(log, reader, 590)).hasMessageContaining("tombstones");
+    }
+
+    @Test
+    @ExpectedToFail("group-misses-tombstone-after-files-fail")
+    void andSoIsTheNextReaderOfItsGroup() {
+        KeptLog log = startWithTombstone("1000", true);
+        log.cluster.await(takeDeletedValueWhileFilesFail(log).closeAsync());
+        log.trimAll();
+
+        assertThatThrownBy(() -> log.read(log.weft.reader().topics("table").group("g")))
+                .hasMessageContaining("tombstones");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"table", "audit,table"})
     void aReaderThatBeganAfterAValueHadGoneDoesNotMissItsTombstone(String topics) {
-        KeptLog log = startWithTombstone("90000");
+        KeptLog log = startWithTombstone("90000", false);
         log.trimAll();
         log.world.run(Duration.ofSeconds(60));
         Reader reader = openSlow(log, topics.split(","));
@@ -312,8 +333,19 @@ class ArchiveReadTest {
                 .containsExactly(100L, 300L);
     }
 
-    private static KeptLog startWithTombstone(String retentionMs) {
-        KeptLog log = start(1, false);
+    private static Reader takeDeletedValueWhileFilesFail(KeptLog log) {
+        log.world.run(Duration.ofSeconds(180));
+        log.world.objectStore().refuse(new Failure(Failure.Code.UNAVAILABLE, "the store is away"));
+        Reader reader = log.cluster.await(
+                log.weft.reader().topics("table").group("g").bufferBytes(4096).openAsync());
+        assertThat(take(log, reader, 10)).contains(3L);
+        log.cluster.await(reader.commitAsync());
+        log.world.objectStore().refuse(null);
+        return reader;
+    }
+
+    private static KeptLog startWithTombstone(String retentionMs, boolean hasObjectStore) {
+        KeptLog log = start(1, hasObjectStore);
         log.create("table", Map.of("compact", "true", "delete.retention.ms", retentionMs));
         log.publish("table", 600);
         log.send("table", "key-3", 0);
