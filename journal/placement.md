@@ -61,11 +61,47 @@ Eight brokers at 75%, which is 86% without the victim. Publishers keep two batch
 With no regard for saturation, overload fell to 0.88. With its higher tolerance, the slow disk cost 602 ms. So a saturated writer that spreads only hedges less.
 With no fault, order had made no difference, so we had kept it. But a broker now serves up to 18 writers, and each of them waited for it.
 
-**A lost zone still costs 1.2 s** (twelve brokers at 40%). The root had a leader after 200 ms, but acknowledgements stayed at half of the load until 800 ms, when the last two
-nodes had been declared dead. Avoiding a silent replica at once in a rack with other losses changed nothing. Most lanes' credit was at its floor all that while, with hundreds of clients waiting. Why was not found.
-
 48 brokers at 78% had 46 to 47 ms, and at most 348 ms with a paused leader. That was before the last two small changes.
 The one run of `bench/uneven` had 2.8 s at 77%. It was of an early version, on a busy machine, at `--scale 16`.
+
+## A lost zone
+
+It cost up to 1.2 s (twelve brokers in three zones, at 40%). The root had a leader after 200 ms, but acknowledgements stayed at half of the load until the last two
+nodes were declared dead, after 700 to 800 ms. Real machines had shown the same two rounds. Avoiding a silent replica at once in a rack with other losses changed nothing.
+
+A verdict takes two witnesses. Hashing scatters a small rack over the watchers' ring, but a third of all nodes often stand in a row, and so were each other's witnesses.
+Now the nearest two in other racks watch each node too. The old watchers all stay, so a mixed cluster loses none, and one without racks is unchanged.
+A ring that alternates racks was not built, since each join would change everybody's neighbours. Nor does the leader watch a whole rack: its word alone takes four timeouts.
+
+The slowest ack in ms, in a `Fleet` with two batches in flight. Seeds 1 and 4 lose the leader too.
+
+| Seed | 1 | 2 | 3 | 4 | 5 |
+| --- | --- | --- | --- | --- | --- |
+| Before | 1,056 | 741 | 859 | 1,044 | 515 |
+| **Watchers in other racks** | 672 | 467 | 635 | 905 | 650 |
+| And [a spare segment without each rack](alternatives/spare-without-each-rack.patch). Not kept | 520 | 497 | 887 | | |
+
+The spares' third run declared a live broker dead. They could also put copies in fewer racks with no fault.
+
+**The aim of 600 ms is still missed.** The last verdict came within 350 ms in the four runs that we read. The remaining links then carry about 0.55 where 0.40 is offered,
+so the backlog takes up to a second, and the slowest acks come while it drains, at about twice the median or more. Serving the oldest first is the thing to try. Real machines have not run this.
+
+## When processors are short
+
+One real run of `bench/uneven --scale 16` collapsed at 30% of the links, with 159,404 unknown outcomes, at a load average of 273. We suspected spreading. **The ring collapses too.**
+These runs held its 16 JVMs to a few cores with `taskset`. Other work shared those cores, so they are rough. Cells are messages a second, one for each run.
+
+| Build | Three cores, 15,405 offered to cold JVMs | Unknown in that run | Six cores, 32,865 offered after 18 s of less | Syncs in a whole run of those |
+| --- | --- | --- | --- | --- |
+| The ring | 542 | 233,260 | 32,887, 32,084 | 28,150, 30,525 |
+| Spreading | 12 | 302,008 | 14,360, 31,111, 30,187 | 61,612, 58,716 |
+| The same commit, never spreading | | | 26,209, 30,301 | 27,124 |
+| Spreading, but small chunks wait while nine are under way. Not kept | | | 28,927, 27,592 | |
+
+No run had a loss or a violation. On three cores the root elected 22 and 20 leaders. In the run with 14,360 the lead changed four times and one takeover took 3.2 s.
+So the likely cause is a starved root that keeps moving the lead and the shards. That is not fixed.
+
+Spreading does double the syncs, and a wait for a processor looks like a queue on a link and turns it on. On six cores at 30% the median ack was 276 to 414 ms with it, and 122 to 292 without.
 
 ## What it costs
 
