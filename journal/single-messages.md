@@ -84,6 +84,9 @@ Three settings were switched within each of the "after" clusters below, for 3 s 
 | **A writer gathers up to 512 KiB**, which it now does | 6.6/14, 6.3/19, 5.6/14 | 4.7, 4.4, 4.4 | 5,600 |
 | 6,400/s, and loops spin for 1.5 ms after work | 6.4/14, 6.1/22, 5.5/23 | 3.7, 3.7, 3.5 | 800 |
 
+Gathering 512 KiB cost thin links a tenth. In the simulator, the backlog after a leader's stall drained at 0.89 to 0.92 of the peak over four seeds, where it had at 0.99 to 1.01.
+So a writer whose appends queue still sends at 128 KiB, which gives 1.00 to 1.05. Doing that for a saturated lane too gained no more. The runs above were not repeated with this rule.
+
 Spinning doubled the median. We think that the kernel wakes a thread on its waker's processor, where it then waits for the spin. That was not traced.
 
 Having the leader [send before it writes](alternatives/send-before-writing.patch) might save 0.1 ms. It made followers sync more than `LeadershipTest` allows in one seed, and was left out unmeasured.

@@ -71,6 +71,11 @@ final class Lateness {
         return spreading;
     }
 
+    /** Whether its appends have lately been queueing on the links. */
+    boolean isCongested(long nowNs) {
+        return congestion.lasts(nowNs);
+    }
+
     boolean isSaturated() {
         return saturated;
     }

@@ -269,8 +269,8 @@ public final class SegmentWriter {
         if (late) {
             hedge(backlog.getFirst(), nowNs);
         }
-        // Smaller chunks divide more evenly among copy sets.
-        boolean many = gatheredBytes >= (spreading ? MAX_CHUNK_BYTES / 4 : MAX_CHUNK_BYTES);
+        // Smaller chunks keep a thin link busy, and divide more evenly among copy sets.
+        boolean many = gatheredBytes >= (lateness.isCongested(nowNs) ? MAX_CHUNK_BYTES / 4 : MAX_CHUNK_BYTES);
         if (!unsent.isEmpty() && (late || many || ((awaited == null || spreading) && pacer.tryStart()))) {
             send(nowNs);
         }
