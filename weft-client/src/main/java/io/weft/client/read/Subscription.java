@@ -266,7 +266,7 @@ public final class Subscription implements ChunkSource.Listener {
                         topicFloors.topics().isEmpty(),
                         ArchiveMessages.ALL_PARTITIONS,
                         passed.get())
-                .withAhead(ahead)
+                .withShare(ahead, !options.group().isEmpty())
                 .withKey(options.key());
         Runnable onEnd = () -> {
             archived = null;

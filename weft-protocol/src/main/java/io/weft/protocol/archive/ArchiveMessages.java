@@ -55,6 +55,7 @@ public final class ArchiveMessages {
      * @param passed the marks of what the reader does not miss. Null stands for all that is gone now
      * @param key the only one that is wanted, or null
      * @param ahead the slots that began further on than the others. They have lost nothing below that
+     * @param inGroup whether the marks are a group's, so that an answer cannot take them back
      */
     @Sized
     public record Wanted(
@@ -64,9 +65,10 @@ public final class ArchiveMessages {
             int partition,
             @Nullable List<Offset> passed,
             byte @Nullable [] key,
-            List<Progress> ahead) {
+            List<Progress> ahead,
+            boolean inGroup) {
         public Wanted(Filter filter, long readScope, boolean gapFree, int partition, @Nullable List<Offset> passed) {
-            this(filter, readScope, gapFree, partition, passed, null, List.of());
+            this(filter, readScope, gapFree, partition, passed, null, List.of(), false);
         }
 
         public Wanted {
@@ -80,15 +82,15 @@ public final class ArchiveMessages {
         }
 
         public Wanted withKey(byte @Nullable [] only) {
-            return new Wanted(filter, readScope, gapFree, partition, passed, only, ahead);
+            return new Wanted(filter, readScope, gapFree, partition, passed, only, ahead, inGroup);
         }
 
-        public Wanted withAhead(List<Progress> slots) {
-            return new Wanted(filter, readScope, gapFree, partition, passed, key, slots);
+        public Wanted withShare(List<Progress> slots, boolean isMember) {
+            return new Wanted(filter, readScope, gapFree, partition, passed, key, slots, isMember);
         }
 
         public Wanted passing(List<Offset> marks) {
-            return new Wanted(filter, readScope, gapFree, partition, marks, key, ahead);
+            return new Wanted(filter, readScope, gapFree, partition, marks, key, ahead, inGroup);
         }
 
         public boolean hasPartition(int first, int last) {

@@ -93,6 +93,11 @@ public final class PassedFloors {
                 : 0;
     }
 
+    /** Whether the marks count on a position's being read from files. */
+    public boolean expectFilesAt(long position) {
+        return position < marks.getOrDefault(filesMark(0).name(), 0L);
+    }
+
     /** For a reader that turns to the log sooner than it was expected to. */
     public List<Offset> leavingFiles() {
         Offset left = filesMark(0);

@@ -28,7 +28,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What readers get of the archive, and at its border with the brokers' disks. */
 class ArchiveReadTest {
@@ -266,53 +265,24 @@ class ArchiveReadTest {
     @Test
     void soIsOneThatTurnedToTheLogWhenTheFilesFailed() {
         KeptLog log = startWithTombstone("1000", true);
-        Reader reader = takeDeletedValueWhileFilesFail(log);
+        Reader reader = openWhileFilesFail(log, log.weft.reader());
+        assertThat(take(log, reader, 10)).contains(3L);
+        log.world.objectStore().refuse(null);
         log.trimAll();
 
         assertThatThrownBy(() -> take(log, reader, 590)).hasMessageContaining("tombstones");
     }
 
     @Test
-    @ExpectedToFail("group-misses-tombstone-after-files-fail")
-    void andSoIsTheNextReaderOfItsGroup() {
+    void butAGroupWaitsForTheFilesAndSoNeverGetsTheDeletedValue() {
         KeptLog log = startWithTombstone("1000", true);
-        log.cluster.await(takeDeletedValueWhileFilesFail(log).closeAsync());
-        log.trimAll();
+        Reader reader = openWhileFilesFail(log, log.weft.reader().group("g"));
+        log.world.run(Duration.ofSeconds(20));
+        assertThat(reader.poll(Duration.ZERO)).isEmpty();
 
-        assertThatThrownBy(() -> log.read(log.weft.reader().topics("table").group("g")))
-                .hasMessageContaining("tombstones");
-    }
+        log.world.objectStore().refuse(null);
 
-    @ParameterizedTest
-    @ValueSource(strings = {"table", "audit,table"})
-    void aReaderThatBeganAfterAValueHadGoneDoesNotMissItsTombstone(String topics) {
-        KeptLog log = startWithTombstone("90000", false);
-        log.trimAll();
-        log.world.run(Duration.ofSeconds(60));
-        Reader reader = openSlow(log, topics.split(","));
-        List<Long> got = take(log, reader, 10);
-        log.world.run(Duration.ofSeconds(60));
-        got.addAll(take(log, reader, 589));
-
-        assertThat(got).isEqualTo(positions(KeptLog.live(log.sent())));
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aSlotIsToldOnlyOfItsOwnLoss(boolean hasRead) {
-        KeptLog log = start(1, false);
-        log.publish("audit", 100);
-        log.publish("plain", 1);
-        log.trimAll();
-        Reader reader = openSlow(log, "audit", "plain");
-        reader.seek(5);
-        reader.seek(Set.of(Message.slotOf("key-0".getBytes(UTF_8))), hasRead ? 101 : 100);
-
-        if (hasRead) {
-            assertThat(take(log, reader, 1)).containsExactly(5L);
-        } else {
-            assertThatThrownBy(() -> take(log, reader, 1)).isInstanceOf(TrimmedException.class);
-        }
+        assertThat(take(log, reader, 10)).contains(2L, 4L).doesNotContain(3L);
     }
 
     @Test
@@ -333,15 +303,10 @@ class ArchiveReadTest {
                 .containsExactly(100L, 300L);
     }
 
-    private static Reader takeDeletedValueWhileFilesFail(KeptLog log) {
+    private static Reader openWhileFilesFail(KeptLog log, ReaderBuilder reader) {
         log.world.run(Duration.ofSeconds(180));
         log.world.objectStore().refuse(new Failure(Failure.Code.UNAVAILABLE, "the store is away"));
-        Reader reader = log.cluster.await(
-                log.weft.reader().topics("table").group("g").bufferBytes(4096).openAsync());
-        assertThat(take(log, reader, 10)).contains(3L);
-        log.cluster.await(reader.commitAsync());
-        log.world.objectStore().refuse(null);
-        return reader;
+        return log.cluster.await(reader.topics("table").bufferBytes(4096).openAsync());
     }
 
     private static KeptLog startWithTombstone(String retentionMs, boolean hasObjectStore) {

@@ -42,6 +42,10 @@ final class RangeRead {
     private final long aheadBytes;
     private List<Offset> passed = List.of();
     private boolean isLocal;
+
+    /** The log has values whose tombstones the files have dropped, and the group's next reader would not be told of missing those. */
+    private boolean needsFiles;
+
     private @Nullable Gone gone;
 
     private record Opened(Footer footer, Predicate<Footer.Block> mayHaveKey) {}
@@ -59,7 +63,7 @@ final class RangeRead {
     CompletableFuture<Archived> run() {
         // The brokers may still have what the files cannot give.
         return list().exceptionallyCompose(
-                        thrown -> isLocal ? completedFuture(nothingUpTo(from)) : failedFuture(thrown));
+                        thrown -> isLocal && !needsFiles ? completedFuture(nothingUpTo(from)) : failedFuture(thrown));
     }
 
     private CompletableFuture<Archived> list() {
@@ -96,9 +100,15 @@ final class RangeRead {
             return read(listing);
         }
         gone = found;
+        needsFiles = wanted.inGroup()
+                && new PassedFloors(marks).expectFilesAt(from)
+                && listing.kept().stream().anyMatch(kept -> kept.tombstonesFrom() > from);
         return found.loss(request, marks, sources.index())
                 .thenCompose(loss -> loss.isPresent() ? trimmed(loss.get()) : read(listing))
                 .exceptionallyCompose(thrown -> {
+                    if (needsFiles) {
+                        return failedFuture(thrown);
+                    }
                     gone = null;
                     passed = new PassedFloors(marks).leavingFiles();
                     // The log still has whatever these files cannot give.
