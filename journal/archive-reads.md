@@ -78,5 +78,4 @@ On 8ad436f3 the run with faults and a store, and that with damage, found nothing
 
 - Files do not count slots. So when a kept topic's floor passes unread messages, a member can be told of a loss that was another's.
 - After a forced trim or a recovery, Kafka's partitions begin at the last loss, since nothing else would tell its consumers. One recovery left Weft's readers 11,379 messages, and Kafka's 611.
-- A group stores only the marks with which it began. If a compacted topic's files fail and its reader turns to the log, a later reader of the group does not know that, and [may miss a dropped tombstone untold](group-misses-tombstone-after-files-fail.md).
 - A store that hangs shows in the status only after about a minute. If the disks fill sooner, the advice is to trim.
