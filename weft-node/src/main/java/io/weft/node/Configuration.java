@@ -42,7 +42,7 @@ public record Configuration(Settings settings, Path folder) {
     /** Keys of earlier releases, which a node's file may still have. */
     private static final Set<String> RETIRED = Set.of("relay.ring.size", "relay.stripe.positions");
 
-    private static final Logger LOG = LoggerFactory.getLogger(Configuration.class);
+    private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
     private static final int MOST_TYPOS = 3;
 
     public Configuration {
