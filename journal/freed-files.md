@@ -3,7 +3,7 @@
 ## The problem
 
 With the topic index, the main job's ack p99 was 389, 199 and 782 ms against 196, 68 and 138 in release 0.3. On a quieter host the gap was smaller, and still there:
-28 to 119 ms against 18 to 125, with medians of 41 and 26. [Performance](../docs/performance.md#release-04-against-03) has the command.
+28 to 119 ms against 18 to 125, with medians of 41 and 26. [Performance](main-job.md#figures-that-these-replaced) has the command.
 
 The disk's own counters gave a lead. In those twelve steps of 5 s, the disk discarded more under 0.4, though the load was steady and every freed file could have been overwritten:
 

@@ -758,3 +758,74 @@ futures 100k   3.6/35.9 36.2 4.1 3.9       3.7/64.0 61.6 4.0 4.1    3.7/11.8 12.
 fewer files for reuse. Lifting that limit changed nothing, but that ran on the third host, so it proves nothing.
 
 Before the [second sync](last-block-rewritten.md), the p99 of 0.3 was 38, 57, 56 on one host (0.2: 13, 16, 17), 18, 17, 14 on another (0.2 not run), and 43, 108, 119 on a third (0.2: 14, 18, 23).
+
+## Release 0.4 beside 0.3, BookKeeper and the disk
+
+0.4 is 581e9bb5, before 9891da64 (four commits in flight), ddd32895 (the choice of brokers) and 3e35ea59 (smaller chunks). 0.3 is d17d22c1. [performance.md](../docs/performance.md#release-04-against-03) has the command. No run had a violation.
+Each run shows ack p50/p99, delivery p99, server cores, client cores, and thousands acknowledged a second.
+Seconds that the vCPUs waited for the host: 0.3 and BookKeeper (BK) together 407, 239, 4; 0.4 and the disk together 109, 187, 2.
+
+```
+0.4 6400           3.0/20.8 21.5 1.0 0.1 6.4      3.4/9.1 9.5 1.2 0.1 6.4        2.6/9.9 11.6 0.9 0.1 6.4
+0.4 500k           8.0/26.0 27.0 6.3 2.2 500      14.8/54.4 57.7 6.3 2.4 502     6.4/19.4 19.9 5.7 2.1 500
+0.4 700k           16.3/48.7 53.4 6.4 2.5 703     163/2640 2646 8.0 3.8 607      51.7/172 184 7.3 2.9 700
+0.4 850k           249/3656 3670 6.6 2.8 692      138/3246 3254 6.7 2.8 780      108/272 277 7.1 2.6 839
+0.4 peak           119/197 203 6.7 2.8 816        120/214 219 6.5 2.6 789        114/182 190 6.5 2.6 854
+0.4 dispatch 250k  18.6/67.8 75.0 6.2 5.5 250     21.5/80.1 85.1 6.3 5.5 250     5.9/24.5 26.2 6.6 5.4 250
+0.4 dispatch 500k  98.7/470 468 8.1 8.0 503       81.3/244 271 8.2 7.1 501       10.5/115 118 8.0 7.3 502
+0.3 6400           3.7/9.3 9.8 1.1 0.1 6.4        3.8/11.5 11.7 1.2 0.1 6.4      3.6/14.1 15.3 1.4 0.1 6.4
+0.3 500k           46.2/166 177 7.8 2.2 498       17.3/86.8 91.9 7.3 1.9 500     13.9/104 110 6.8 1.9 500
+0.3 700k           120/562 570 8.8 2.7 726        130/2269 2277 8.3 2.5 630      37.6/208 224 6.8 2.5 701
+0.3 850k           220/3973 3985 7.7 2.9 665      235/4637 4645 7.2 2.7 664      91.1/537 543 7.5 2.7 850
+0.3 peak           134/564 580 6.8 2.5 579        111/607 630 6.7 2.5 659        97.9/468 475 6.6 2.5 783
+0.3 dispatch 250k  22.0/113 139 5.8 4.7 251       18.2/106 108 6.1 4.8 252       10.1/67.1 69.6 5.4 4.6 250
+0.3 dispatch 500k  2212/5644 5657 8.4 6.3 239     44.6/184 190 8.1 6.9 506       40.5/244 256 8.2 7.4 496
+BK 6400            2.1/5.7 8.1 0.4 0.2 6.4        1.3/4.0 8.1 0.3 0.2 6.4        1.3/4.7 6.2 0.3 0.2 6.4
+BK 500k            2.7/10.2 19.7 6.4 3.5 500      5.8/17.4 21.8 6.2 3.5 500      3.8/11.2 17.5 6.1 3.5 500
+BK 700k            117/263 272 7.7 3.5 660        421/743 750 5.7 3.2 613        153/270 277 6.0 3.1 666
+BK 850k            762/2122 2128 6.9 3.8 684      983/3557 3568 5.5 3.4 586      775/2159 2163 5.9 3.5 670
+BK peak            140/167 177 6.7 3.8 687        170/197 209 5.2 3.1 568        143/168 189 5.7 3.4 674
+```
+
+The bare disk, with five writers that each keep two synced direct writes of 1 MiB in flight for 2 s, took 3,710, 3,928 and 3,752 MB/s. Paced to 2.5 GB/s, a write's p99 was 13.9, 4.7 and 5.1 ms.
+At 700,000/s the quiet run of 0.4 was slower than its first, starved one. That was not traced.
+
+### Figures that these replaced
+
+The column "0.4" here is an early build, which still had the second sync and a file for each segment.
+
+With Kafka's listeners on, at `1970189a`. Each run had two steps at 500,000/s:
+
+```sh
+bench/point --retention 1GiB --set kafka.partitions=16 --set kafka.port=7700 --prime 11 --prime-rate 400000 --warmup 1 --seconds 5 \
+  --rates 500000,500000,6400,0 --then='--kafka 127.0.0.1:7700 --topics 1 --first-topic 5 --kafka-partitions 16 --kafka-producers 4
+  --prime 5 --prime-rate 30000 --seconds 3 --rates 6400'
+```
+
+| Load | Figure | 0.4 | 0.3 |
+| --- | --- | --- | --- |
+| 500,000/s | Ack p50, ms | 13.0, 9.8; 10.1, 9.1; 11.9, 10.7 | 12.8, 10.9; 10.9, 11.6; 11.0, 9.0 |
+| | Ack p99 | 76, 119; 35, 28; 40, 41 | 23, 125; 25, 27; 27, 18 |
+| | Server cores | 6.7, 6.4; 6.5, 6.0; 6.4, 6.0 | 7.4, 6.5; 7.1, 6.4; 7.0, 6.2 |
+| 6,400/s | Ack p50 | 2.8, 2.6, 2.6 | 2.6, 2.9, 2.4 |
+| | Ack p99 | 40, 6.3, 6.0 | 20, 6.8, 7.2 |
+| Peak | Thousand/s | 787, 864, 871 | 801, 747, 724 |
+| Kafka's producer, 6,400/s | Ack p50 | 5.7, 5.6, 5.7 | 5.3, 4.7, 4.9 |
+| | Delivery p50 | 8.7, 8.5, 8.4 | 8.1, 7.0, 7.3 |
+
+**The tail at 500,000/s is longer than in 0.3**, because [freed files are deleted and then grown again](freed-files.md). That page also has runs without Kafka's listeners, where the cores were equal.
+A Kafka producer waits about 0.8 ms longer, since its answer needs [the offset from an indexer](../docs/internals/topic-index.md). That is one more request, but several times a bare round trip on this machine, which takes 0.15 ms.
+Earlier builds had worse runs on other hosts: [a p99 of 199 to 782 ms](topic-index.md#the-main-job-and-what-trims-cost) against 68 to 196, and [a light load's median 0.2 to 3 ms higher, with a lower peak](credit.md).
+
+The targets of release 0.2 stood as follows.
+
+| Target | Result |
+| --- | --- |
+| Main job: 700,000/s, or 85% of the peak | Missed: 500,000/s, which is 59% of the median peak |
+| The peak does not fall | Met, within the spread of the runs |
+| `dispatch`: three times the 250,000/s of 0.1 on five nodes | Missed: 250,000/s held in one run of three |
+| `dispatch`: three times the 82,500/s of 0.1 on twelve nodes | Missed: the p99 at 250,000/s is 30 to 39 ms |
+| 400,000 single messages a second on twelve nodes | Missed: 200,000/s held in two runs of three. 400,000/s is carried, but outside the bound |
+| Two server cores at 5,000 single messages a second | Missed: 2.2 to 3.1 |
+| Ack p50 at light load no higher than BookKeeper's | Missed |
+| Twice BookKeeper's rate | Missed: 500,000 against about 400,000/s on the main job, and behind it on `dispatch` |
