@@ -313,3 +313,12 @@ offsets into positions for the other rules.
 | `f2` | Bits were flipped on two nodes, and 58 s later two others were wiped. One segment's last copy was damaged, and the log stopped and said so | The test was wrong. It slept for as long as a round takes at `scrub.rate`, but the scrub yields to publishers, and that node's round took over 70 s. It now waits for two complete rounds by a new metric. A reviewer agreed, and found that the first form also counted rounds that a busy broker cuts short. It was not ruled out that the index's writers make the scrub yield more |
 | `f1-tls-heavy` | 82 records were acknowledged to Kafka's producer with the offset -1 | All had been trimmed by then, which the changelog allows and 0.3 did not do. [It is open](trimmed-retry-has-no-offset.md) |
 | `f1-tls-trim` | 50 s after all nodes had been killed, an admin's trim failed as "accepted", and could not say which groups lose messages. It happened 50 s after it was asked for | **Open.** The answer was true, but a replay of one sample's stretch should not take that long. Not traced. The likely cause is that digests of old batches are fetched within the background budget |
+
+## The audit of e21b46d7
+
+`audit/run --seconds 150 --seed 846276`, beside the whole test suite. `f1-tls-heavy` failed, and was not run again. No acknowledged message was lost in it.
+
+| Violation | What is known |
+| --- | --- |
+| `late-retry`, 3 times | **Open.** A Kafka record without idempotence was stored again after a later one that was acknowledged. Readers saw both copies of the first, at 1,718,095 and 1,847,831. It was sent just before all nodes were killed and one was wiped |
+| `reader` 142, `edges` 47, `false-reset` 59, `reset-skip` 20 | **Not settled.** The checker turns offsets into positions by the records that some reader saw. Two "missed" records were looked up: both had been acknowledged and read by nobody, and their consumer was told of a trim. So the checker may be wrong. The others were not traced |
