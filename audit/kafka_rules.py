@@ -17,14 +17,22 @@ class KafkaRules:
 
     def check_repeats(self, history):
         """Without idempotence a record may be stored again, but not after a later one that was acknowledged."""
-        later = None
+        nearest = placed = None
         for message in reversed(self.sent_by[history]):
             repeats = self.repeats.get(message.id, [])
             self.counts["Kafka records stored again"] += len(repeats)
-            if later and max(repeats, default=-1) > later.position:
-                self.fail("late-retry", f"{message} is also at {repeats}, after {later}")
+            for later in filter(None, (nearest, placed)):
+                if any(self.follows_acknowledged_copy(position, later) for position in repeats):
+                    self.fail("late-retry", f"{message} is also at {repeats}, after {later}")
+                    break
             if message.outcome == "ack" and message.position is not None:
-                later = message
+                nearest, placed = message, placed if message.code == UNKNOWN else message
+
+    def follows_acknowledged_copy(self, position, later):
+        """If its offset could not be turned into a position, any copy may be meant, also the unseen rest of the batch at `position`."""
+        if later.code != UNKNOWN:
+            return position > later.position
+        return position > max([later.position, *self.repeats.get(later.id, [])]) and not self.has_holes(position + 1, position + 2)
 
     def check_resets(self, history):
         """An offset is out of range only if its partition has lost a record at or after it."""

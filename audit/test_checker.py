@@ -345,6 +345,14 @@ def main():
     assert "reader" in violations([passed, fault]), "so must an admin's trim"
     harmless = violations([*REPEATING, ("final", "at 63 8", "message 63 8 a3 t/x/4 5 -\nat 63 9")])
     assert not {"late-retry", "duplicate"} & set(harmless), "the last record may be stored again"
+    whole_batch = ("final", "at 63 8", "message 63 8 a1 t/y/2 5 -\nmessage 63 9 a3 t/x/4 5 -\nat 63 10")
+    half_seen = ("final", "at 63 8", "message 63 8 a1 t/y/2 5 -\nmessage 63 10 n2 u/y/7 5 -\nat 63 11")
+    alone = ("final", "at 63 8", "message 63 8 a1 t/y/2 5 -\nat 63 9")
+    unplaced = [*REPEATING, ("a", "ack 2 a1 1", "ack 2 a1 ?"), ("a", "ack 7 a3 2", "ack 7 a3 ?")]
+    assert "late-retry" in violations([*REPEATING, whole_batch]), "a batch came again after its acknowledged copy"
+    assert "late-retry" not in violations([*unplaced, whole_batch]), "the second copy may be the acknowledged one"
+    assert "late-retry" not in violations([*unplaced, half_seen]), "also if nobody saw its end"
+    assert "late-retry" in violations([*unplaced, alone]), "a record came again after every copy of a later one"
     sources = "".join(path.read_text() for path in Path(__file__).parent.glob("*.py"))
     rules = set(re.findall(r'fail\("([a-z-]+)"', sources))
     assert not (unproved := rules - {rule for rule, *_ in PLANTED}), f"nothing planted for {unproved}"

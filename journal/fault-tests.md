@@ -320,5 +320,5 @@ offsets into positions for the other rules.
 
 | Violation | What is known |
 | --- | --- |
-| `late-retry`, 3 times | **Open.** A Kafka record without idempotence was stored again after a later one that was acknowledged. Readers saw both copies of the first, at 1,718,095 and 1,847,831. It was sent just before all nodes were killed and one was wiped |
+| `late-retry`, 3 times | The checker was wrong. One batch of two records was stored at 1,718,095 as all nodes were killed, and never answered. Its retry was stored at 1,847,831 and acknowledged with that copy's offsets, and the next batch followed at 1,870,518. No consumer had numbered that stretch, so the checker could not place the offsets, and took the first copy of the second record for the acknowledged one. The other two were one batch of three, at 3,018,536 and 3,047,918. Now it allows for any copy where it cannot place the offset, and is unchanged where it can |
 | `reader` 142, `edges` 47, `false-reset` 59, `reset-skip` 20 | **Not settled.** The checker turns offsets into positions by the records that some reader saw. Two "missed" records were looked up: both had been acknowledged and read by nobody, and their consumer was told of a trim. So the checker may be wrong. The others were not traced |
