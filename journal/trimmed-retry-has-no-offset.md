@@ -1,12 +1,20 @@
-# A retry of a trimmed batch gets the offset -1
+# A retry of a trimmed batch got the offset -1
 
-**Open.** Release 0.2 promised that a retry gets its first offset, and never -1. That was easy while an offset was a position. Now it is a count, which the index works out from digests,
-and a trim deletes those. So a batch that is trimmed between its ordering and its answer is acknowledged with -1. It is stored once and in order. The audit met 82 such records, with a retention of seconds and a long outage.
+Release 0.2 promised that a retry gets its first offset, and never -1. That was easy while an offset was a position. Now it is a count, which the index works out from digests,
+and a trim deletes those. So a batch that was trimmed between its ordering and its answer was acknowledged with -1. It is stored once and in order. The audit met 82 such records, with a retention of seconds and a long outage.
 
-The audit's rule was first changed to allow that. A second reader rejected the change, since the promise stands, and the rule is back. So the audit's scenarios with short retention fail whenever this happens.
+The audit's rule was first changed to allow that. A second reader rejected the change, since the promise stands, and the rule is back.
 
 | Option | What it costs |
 | --- | --- |
 | Let the retry time out | A definite success becomes an unknown outcome |
 | Hold trims for unanswered batches | Nobody knows that a client has its answer, and a full disk cannot wait |
-| Note the counts of producers' kept outcomes before a trim, as is done for groups' commits | A replay for each trim, and room in the root. This is the one to try |
+| Keep the offsets of each partition's last batches in the samples | A digest does not name its publisher. So busy producers would push a stalled one's batches out within milliseconds, or every sample would be large |
+| Have the listener store the offset with the name | It may die between the order and the count, which is the very case |
+| Note the counts of producers' kept outcomes before a trim, as is done for groups' commits | A question to each shard for each trim, a replay only where a producer has fallen silent, and at most 1 MiB in the root's snapshot. **Chosen** |
+
+The options were judged on paper. With the default retention, names expire before their batches are trimmed, and nothing is noted.
+
+A note can be missing: the root keeps 65,536, and a trim waits for a shard or an indexer for only 4 s. The batch then times out. So no path is left that acknowledges with -1.
+
+**Tests.** `KafkaTrimsTest.aRetryOfATrimmedBatchGetsItsFirstOffset`. The model in `KafkaOffsetsTest` had excused -1 for trimmed batches, and no longer does.

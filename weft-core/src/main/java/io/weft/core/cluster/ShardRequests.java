@@ -6,7 +6,9 @@ import io.weft.protocol.publish.NameNote;
 import io.weft.protocol.publish.OpenPublisher;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Sized;
 import io.weft.protocol.wire.Tag;
+import java.util.List;
 
 /**
  * A client's requests as a broker passes them to the owner of {@code request.bucket()}, with who sent them. Each fails
@@ -37,6 +39,16 @@ public final class ShardRequests {
     public record OwnedCopy(long generation, BucketCopy committed, byte[] tenant) {
         public static final OwnedCopy NONE = new OwnedCopy(0, BucketCopy.NONE, new byte[0]);
     }
+
+    /** A trim asks which batches between two positions Kafka's producers may still send again. From format 4 on. */
+    @Tag(0x4C91E27A)
+    public record ListBatches(int firstBucket, int endBucket, long from, long to) implements Request<ListedBatches> {}
+
+    /** Those of the buckets below {@code endBucket}, which may be fewer than were asked for. */
+    public record ListedBatches(List<ProducerBatches> batches, int endBucket) {}
+
+    @Sized
+    public record ProducerBatches(String name, long[] positions) {}
 
     @Tag(0x00259A6A)
     public record Open(long principal, OpenPublisher request) implements Request<OpenPublisher.Result> {}

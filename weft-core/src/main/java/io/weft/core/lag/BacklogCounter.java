@@ -4,10 +4,11 @@ import io.weft.core.access.ReadableTopics;
 import io.weft.core.catalog.GivenUp;
 import io.weft.core.lag.Bookmark.Found;
 import io.weft.core.lag.Bookmark.Kind;
-import io.weft.core.lag.CommitCounts.AskCounts;
-import io.weft.core.lag.CommitCounts.Noted;
-import io.weft.core.lag.CommitCounts.Notes;
 import io.weft.core.topicindex.IndexPlan;
+import io.weft.core.topicindex.TrimNotes.AskCounts;
+import io.weft.core.topicindex.TrimNotes.Noted;
+import io.weft.core.topicindex.TrimNotes.Notes;
+import io.weft.core.topicindex.TrimNotes.Subject;
 import io.weft.core.view.ArchiveBounds;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.PassedFloors;
@@ -147,6 +148,7 @@ final class BacklogCounter {
                 .filter(mark -> mark.getKey().countBefore(mark.getValue()) >= 0)
                 .toList();
         return new Notes(
+                Subject.COMMITS,
                 passed.stream().mapToLong(mark -> mark.getKey().key()).toArray(),
                 passed.stream()
                         .mapToLong(mark -> mark.getKey().countBefore(mark.getValue()))
@@ -297,6 +299,7 @@ final class BacklogCounter {
         sources.cluster()
                 .askRoot(
                         new AskCounts(
+                                Subject.COMMITS,
                                 forgotten.stream().mapToLong(Bookmark::key).toArray()),
                         take,
                         onFailure);

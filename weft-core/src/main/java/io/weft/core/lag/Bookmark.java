@@ -56,7 +56,7 @@ record Bookmark(String topic, int partition, Slots slots, long at, Kind kind, lo
                 : List.of(countBelow(at), countBelow(floor), countBelow(below));
     }
 
-    /** Names it in {@link CommitCounts}. */
+    /** Names it in the root's notes. */
     long key() {
         long key = Topics.id(topic);
         for (long word : slots.words()) {

@@ -75,9 +75,9 @@ public final class LagService {
         agent.onJoined(() -> host.serve(Service.LAG, List.of(new Host.Lane(loop, routes))));
     }
 
-    /** From any loop: runs a {@link CommitSurvey} for a trim from one position to another. The callbacks run on this service's loop. */
-    public void noteCommits(long from, long to, BooleanSupplier isWanted, Runnable onDone) {
-        joined.thenAccept(sources -> loop.execute(new CommitSurvey(sources, from, to, isWanted, onDone)::start));
+    /** From any loop: runs a {@link TrimSurvey} for a trim from one position to another. The callbacks run on this service's loop. */
+    public void survey(long from, long to, BooleanSupplier isWanted, Runnable onDone) {
+        joined.thenAccept(sources -> loop.execute(new TrimSurvey(sources, from, to, isWanted, onDone)::start));
     }
 
     private <R, Q extends Request<R>> void onQuestion(

@@ -144,7 +144,7 @@ final class Trimmer {
         if (surveying == null) {
             AtomicBoolean open = surveying = new AtomicBoolean(true);
             begunNs = leadership.loop().nowNs();
-            trims.lags.noteCommits(root.view().start(), target, open::get, () -> open.set(false));
+            trims.lags.survey(root.view().start(), target, open::get, () -> open.set(false));
         } else if (!surveying.get() || waitedNs() > ADMIN_PATIENCE_NS) {
             trim(target, false);
         }

@@ -1,6 +1,7 @@
 package io.weft.core.shard;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.core.cluster.ShardRequests.ProducerBatches;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.publish.OpenPublisher;
 import io.weft.protocol.publish.OpenPublisher.Outcome;
@@ -15,6 +16,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -107,6 +111,26 @@ final class Bucket {
         all.removeIf(outcome -> outcome.orderedBefore() >= first);
         all.addAll(unconfirmed);
         return all;
+    }
+
+    /** Tells of each Kafka producer's partition that has kept outcomes from one position up to another. */
+    void findProducerBatches(Grants grants, long from, long to, Consumer<ProducerBatches> onFound) {
+        for (Name name : kafkaNames == 0 ? List.<Name>of() : names.values()) {
+            int kept = publishers.kept(row(name));
+            long newest = kept == 0 ? Grants.LOST : grants.resolve(publishers.position(row(name), kept - 1));
+            if (name.term == 0 || (newest >= 0 && newest < from)) {
+                continue;
+            }
+            long[] positions = LongStream.concat(
+                            history.outcomes(name.text).stream().mapToLong(Outcome::position),
+                            IntStream.range(0, kept).mapToLong(i -> publishers.position(row(name), i)))
+                    .map(grants::resolve)
+                    .filter(position -> position >= from && position < to)
+                    .toArray();
+            if (positions.length > 0 && OpenPublisher.isKafkaProducers(name.text)) {
+                onFound.accept(new ProducerBatches(name.text, positions));
+            }
+        }
     }
 
     boolean mayHaveBeenDeleted(Name name) {

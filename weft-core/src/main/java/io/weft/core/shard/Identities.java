@@ -11,11 +11,13 @@ import io.weft.protocol.publish.Stamps;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
  * Opens, fences, closes and expires the publishers of one shard, and keeps their number within its limits. Each step is
@@ -196,6 +198,27 @@ final class Identities {
         if (requireName(principal, publisher, reply)) {
             long ordered = buckets.ofPublisher(publisher).notes.reach(publisher);
             slices.reply(reply, () -> new NameNote.Reach(ordered));
+        }
+    }
+
+    /** A slice without its grant may lie in the range. So it waits for a commit, unless that could take until the trim has made room. */
+    void listBatches(ShardRequests.ListBatches ask, boolean mayWait, Reply<ShardRequests.ListedBatches> reply) {
+        Supplier<ShardRequests.ListedBatches> list = () -> {
+            List<ShardRequests.ProducerBatches> found = new ArrayList<>();
+            int number = ask.firstBucket();
+            for (int seen = 0;
+                    number < Math.min(ask.endBucket(), buckets.end()) && seen < MAX_NAMES_IN_BUCKET;
+                    number++) {
+                Bucket bucket = buckets.get(number);
+                bucket.findProducerBatches(slices.grants(), ask.from(), ask.to(), found::add);
+                seen += bucket.kafkaNames() + bucket.earlierOutcomes();
+            }
+            return new ShardRequests.ListedBatches(found, number);
+        };
+        if (mayWait && kafkaNames > 0 && slices.grants().endPosition() < ask.to()) {
+            slices.reply(reply, list);
+        } else {
+            reply.send(list.get());
         }
     }
 

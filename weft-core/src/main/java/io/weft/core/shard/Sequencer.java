@@ -118,6 +118,7 @@ public final class Sequencer<S extends Tenant.State<S>> implements Tenant.Lane<S
                 .onRequest(ShardRequests.Delete.class, this::onDelete)
                 .onRequest(ShardRequests.Note.class, this::onNote)
                 .onRequest(ShardRequests.NoteReach.class, this::onNoteReach)
+                .onRequest(ShardRequests.ListBatches.class, this::onListBatches)
                 .onRequest(
                         ShardRequests.CopyBucket.class,
                         (ShardRequests.CopyBucket ask, Reply<ShardRequests.BucketCopy> reply) -> reply.send(
@@ -172,6 +173,15 @@ public final class Sequencer<S extends Tenant.State<S>> implements Tenant.Lane<S
                 Buckets.ofPublisher(ask.publisher()),
                 reply,
                 owner -> owner.noteReach(ask.principal(), ask.publisher(), reply));
+    }
+
+    private void onListBatches(ShardRequests.ListBatches ask, Reply<ShardRequests.ListedBatches> reply) {
+        Shard shard = ownerOf(ask.firstBucket());
+        if (shard == null) {
+            reply.fail(isShortOfSpace() ? Shortage.REFUSAL : Slices.NOT_OWNER);
+        } else {
+            shard.identities.listBatches(ask, !shard.isFull(), reply);
+        }
     }
 
     private void onAskWarm(AskWarm ask, Reply<AskWarm.Warm> reply) {

@@ -135,11 +135,14 @@ final class Indexer {
 
     CompletableFuture<Answer> answer(Question question) {
         List<Delta> deltas = ended == null ? List.of(tail.delta()) : List.of(ended, tail.delta());
-        return archived.answer(
+        return BatchLookups.answer(
+                cluster,
                 question,
-                state.topicOf(Topics.id(question.topic())),
-                state.start(),
-                asked -> lookups.answer(asked, deltas, feed.position()));
+                counted -> archived.answer(
+                        counted,
+                        state.topicOf(Topics.id(question.topic())),
+                        state.start(),
+                        asked -> lookups.answer(asked, deltas, feed.position())));
     }
 
     /** Takes a later answer of the root. */

@@ -26,7 +26,6 @@ public final class StoredBatches {
     public static final String MOVED =
             "the topic was deleted and created again meanwhile, so the batch may be in another partition";
 
-    /** What a producer is told of a batch that was trimmed before it could be counted back to. */
     private static final long NO_OFFSET = -1;
 
     private final Loop loop;
@@ -48,7 +47,7 @@ public final class StoredBatches {
             List<Lookup> lookups = new ArrayList<>();
             for (PartitionProduceResponse batch : topic.partitionResponses()) {
                 if (batch.errorCode() == Errors.NONE.code()) {
-                    lookups.add(Lookup.atPosition(batch.index(), batch.baseOffset()));
+                    lookups.add(Lookup.ofBatch(batch.index(), batch.baseOffset()));
                     stored.add(batch);
                     end = Math.max(end, batch.baseOffset() + 1);
                 }
@@ -111,7 +110,14 @@ public final class StoredBatches {
                 PartitionProduceResponse batch = stored.next();
                 if (batch.errorCode() == Errors.NONE.code()
                         && !answer.numbering().isByPosition(batch.baseOffset())) {
-                    batch.setBaseOffset(place.position() == batch.baseOffset() ? place.offset() : NO_OFFSET);
+                    if (place.position() == batch.baseOffset()) {
+                        batch.setBaseOffset(place.offset());
+                    } else {
+                        fail(
+                                batch,
+                                Errors.REQUEST_TIMED_OUT,
+                                "the batch was stored, and trimmed before its offset was known");
+                    }
                 }
             }
         }

@@ -11,7 +11,6 @@ import io.weft.client.Publisher;
 import io.weft.client.PublisherBuilder;
 import io.weft.kafka.common.CompressedRecords;
 import io.weft.kafka.common.Futures;
-import io.weft.protocol.admin.AccessMessages;
 import io.weft.protocol.batch.Batches;
 import io.weft.protocol.wire.Failure;
 import java.time.Duration;
@@ -186,11 +185,6 @@ abstract class AppendQueue {
             return Errors.KAFKA_STORAGE_ERROR;
         }
         return Futures.is(thrown, Failure.Code.FENCED) ? ifFenced() : Errors.REQUEST_TIMED_OUT;
-    }
-
-    /** A temporary name that ends in a partition. A long topic would not fit. */
-    static String name(String prefix, String topic, int partition) {
-        return prefix + (topic.length() <= 128 ? topic : "#" + AccessMessages.hash(topic)) + "/" + partition;
     }
 
     /** A batch that waits for its outcome. */

@@ -5,6 +5,7 @@ import io.weft.kafka.common.Futures;
 import io.weft.kafka.common.Listeners;
 import io.weft.kafka.common.LruMap;
 import io.weft.protocol.publish.OpenPublisher;
+import io.weft.protocol.publish.PartitionNames;
 import java.util.List;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
@@ -48,7 +49,7 @@ final class PartitionWriter extends AppendQueue {
         String name() {
             String kind = ofKafkaJs ? "@" : "@@";
             String clients = clientId == null ? "" : kind + Integer.toHexString(clientId.hashCode()) + "/";
-            return AppendQueue.name(OpenPublisher.RESERVED + "kafka/" + clients, topic, partition);
+            return PartitionNames.of(OpenPublisher.RESERVED + "kafka/" + clients, topic, partition);
         }
     }
 

@@ -13,6 +13,7 @@ import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Principal.Right;
+import io.weft.protocol.publish.PartitionNames;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -221,6 +222,6 @@ public final class Producer {
     /** The principal is part of the name, so nobody can disturb another's producer. */
     private static String name(Principal principal, Key key) {
         String prefix = "kafka/" + Long.toHexString(principal.id()) + "/" + key.producerId + "/";
-        return AppendQueue.name(prefix, key.topic, key.partition);
+        return PartitionNames.of(prefix, key.topic, key.partition);
     }
 }

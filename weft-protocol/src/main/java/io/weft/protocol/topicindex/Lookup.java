@@ -24,7 +24,8 @@ public record Lookup(Kind kind, int partition, @Nullable Slots slots, long value
         POSITION,
         OFFSET,
         TIME,
-        KEPT_BYTES
+        KEPT_BYTES,
+        BATCH
     }
 
     /** Where the kept messages begin: at the log's start, or at the partition's floor. */
@@ -40,7 +41,7 @@ public record Lookup(Kind kind, int partition, @Nullable Slots slots, long value
     /** Whether what it seeks is among messages with these counts, given that one of them lies at or after its position. */
     public boolean isPassedBy(long offsetAfterLast, long latestMs, long bytesLeft) {
         return switch (kind) {
-            case START, POSITION -> true;
+            case START, POSITION, BATCH -> true;
             case OFFSET -> offsetAfterLast > value;
             case TIME -> latestMs >= value;
             case KEPT_BYTES -> bytesLeft < value;
@@ -55,6 +56,11 @@ public record Lookup(Kind kind, int partition, @Nullable Slots slots, long value
     /** A position below the answer's {@code keptFrom} gives that. Floors do not apply. */
     public static Lookup atPosition(int partition, long position) {
         return new Lookup(Kind.POSITION, partition, null, position, 0);
+    }
+
+    /** As {@link #atPosition}, but it also finds the offset, and nothing else, of a trimmed batch that its Kafka producer may send again. */
+    public static Lookup ofBatch(int partition, long position) {
+        return new Lookup(Kind.BATCH, partition, null, position, 0);
     }
 
     /** As {@link #atPosition}, for some slots of the whole topic. It counts no bytes and no times. In the archive it has a lower bound, at {@link Place#BOUND}. */

@@ -22,6 +22,10 @@ public record Place(
                 other, numbering.offsetAt(other, offsetAfterLast), messages, bytes, lastEnd, offsetAfterLast, latestMs);
     }
 
+    public static Place ofOffset(long position, long offset) {
+        return new Place(position, offset, 0, 0, 0, 0, Long.MIN_VALUE);
+    }
+
     public static Place ofCount(long position, long messages) {
         return new Place(position, 0, messages, 0, 0, 0, Long.MIN_VALUE);
     }

@@ -39,7 +39,7 @@ final class IndexModel {
             long latestMs = Math.max(below.latestMs(), message.timestamp());
             bytesLeft -= bytes(message);
             boolean isFound = switch (lookup.kind()) {
-                case START, POSITION -> true;
+                case START, POSITION, BATCH -> true;
                 case OFFSET -> offset >= lookup.value();
                 case TIME -> latestMs >= lookup.value();
                 case KEPT_BYTES -> bytesLeft < lookup.value();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.Admin;
 import io.weft.client.Publisher;
+import io.weft.kafka.common.Software;
 import io.weft.protocol.net.Service;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.formats.StoredKafkaCluster;
@@ -12,13 +13,17 @@ import io.weft.testing.formats.StoredKafkaCluster.Stored;
 import io.weft.testing.kafka.SimFetching.Connection;
 import io.weft.testing.kafka.SimFetching.Fetched;
 import io.weft.testing.kafka.SimFetching.Seen;
+import io.weft.testing.sim.SimMachine;
 import io.weft.testing.sim.SimNetwork.Verdict;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -97,6 +102,45 @@ class KafkaTrimsTest {
         cluster.world().network().intercept(frame -> Verdict.DELIVER);
         cluster.awaitStatus("it is trimmed", report -> report.start() == end);
         assertThat(fetch(last).error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+    }
+
+    /** A long topic's name is hashed in the names of its producers. */
+    @ParameterizedTest
+    @ValueSource(ints = {4, 200})
+    void aRetryOfATrimmedBatchGetsItsFirstOffset(int topicChars) {
+        connect(new SimCluster(1, 1).start());
+        String topic = "t".repeat(topicChars);
+        cluster.await(admin.topics().create(topic, 3, Map.of()));
+        SimListener.Connection first = new SimListener(cluster, 1).connect(Software.JAVA);
+        for (int sequence = 0; sequence < 6; sequence++) {
+            publishAmongOthers(2);
+            assertThat(first.append(topic, 2, batch(7, sequence))).isEqualTo(2L * sequence);
+            assertThat(first.append(topic, 2, batch(8, sequence))).isEqualTo(2L * sequence + 1);
+            if (sequence % 3 == 2) {
+                cluster.await(admin.trim(publishAmongOthers(1).get(0)));
+            }
+        }
+        assertThat(first.append(topic, 2, batch(8, 5))).isEqualTo(11L);
+
+        for (int node = 1; node <= 3; node++) {
+            cluster.machine(node).kill();
+            cluster.start(node);
+            cluster.world().run(ofSeconds(10));
+        }
+
+        SimListener.Connection second = new SimListener(cluster, 2).connect(Software.JAVA);
+        for (int sequence = 1; sequence <= 6; sequence++) {
+            assertThat(second.append(topic, 2, batch(7, sequence))).isEqualTo(2L * sequence);
+        }
+    }
+
+    private MemoryRecords batch(long producer, int sequence) {
+        return MemoryRecords.withIdempotentRecords(
+                Compression.NONE,
+                producer,
+                (short) 0,
+                sequence,
+                new SimpleRecord(SimMachine.FIRST_WALL_MS, new byte[1]));
     }
 
     private void assertNoneSkips(List<Long> positions, long start) {

@@ -77,17 +77,14 @@ final class OffsetHistory {
     }
 
     void onProduced(TopicPartition partition, List<String> values, long offset) {
-        long gone = askedStart;
-        highestLatest.merge(partition, offset < 0 ? 0 : offset + values.size(), Math::max);
+        highestLatest.merge(partition, offset + values.size(), Math::max);
         note("produce", model -> {
             Entry first = model.withValue(values.get(0));
             assertThat(first.partition()).isEqualTo(partition);
-            if (offset >= 0 || first.position() >= gone) {
-                assertThat(model.from(partition, offset, values.size()))
-                        .extracting(Entry::value)
-                        .isEqualTo(values);
-                assertThat(offset).isEqualTo(first.offset());
-            }
+            assertThat(model.from(partition, offset, values.size()))
+                    .extracting(Entry::value)
+                    .isEqualTo(values);
+            assertThat(offset).isEqualTo(first.offset());
         });
     }
 
