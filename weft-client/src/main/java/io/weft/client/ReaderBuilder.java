@@ -184,6 +184,11 @@ public final class ReaderBuilder {
 
     /** If the future is cancelled or timed out, the reader is closed as soon as it has opened. */
     public CompletableFuture<Reader> openAsync() {
+        return openAsync(weft.nextReadLoop(), weft.isInNode());
+    }
+
+    /** With {@code asStored} it reads the log itself, with what floors hide and compaction drops. */
+    CompletableFuture<Reader> openAsync(ReadLoop home, boolean asStored) {
         check(!shared || !group.isEmpty(), "sharedByKey needs a group");
         check(key == null || group.isEmpty(), "a group reads every key: leave out key or group");
         check(listener == null || !group.isEmpty(), "a listener needs a group");
@@ -194,10 +199,9 @@ public final class ReaderBuilder {
         boolean kept = fromKept;
         GroupListener told = listener == null ? new GroupListener() {} : listener;
         ToLongFunction<Bounds> end = until;
-        ReadLoop home = weft.nextReadLoop();
         Log log = new Log(weft, home);
         CompletableFuture<Reader> opened = new CompletableFuture<>();
-        Floors floors = new Floors(home, weft.isInNode() ? List.of() : topics);
+        Floors floors = new Floors(home, asStored ? List.of() : topics);
         log.boundsFor(floors.topics())
                 .thenCombine(Weft.start(home.loop(), floors.load()), (found, loaded) -> {
                     floors.beginWithin(found);

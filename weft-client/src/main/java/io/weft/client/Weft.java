@@ -27,6 +27,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntSupplier;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A client of one cluster, with a few threads and connections that any number of publishers and readers share. Any
@@ -51,6 +52,7 @@ public final class Weft implements AutoCloseable {
     private final List<ClientContext> contexts;
     private final List<PublishLoop> publishLoops = new ArrayList<>();
     private final List<ReadLoop> readLoops;
+    private final ConditionalCalls conditions;
     private final Runnable stopThreads;
     private final Set<Thread> ownThreads = ConcurrentHashMap.newKeySet();
     private final AtomicInteger nextContext = new AtomicInteger();
@@ -71,6 +73,7 @@ public final class Weft implements AutoCloseable {
                     new PublishLoop(context, publishLoops.size(), bufferBytes / loops.size(), this::checkMayBlock));
             context.loop().execute(() -> ownThreads.add(Thread.currentThread()));
         }
+        this.conditions = new ConditionalCalls(this, publishLoops.get(0), readLoops.get(0));
     }
 
     /**
@@ -135,6 +138,24 @@ public final class Weft implements AutoCloseable {
 
     public PublisherBuilder publisher() {
         return new PublisherBuilder(this);
+    }
+
+    /**
+     * Publishes a message to a conditional topic, unless its key has one at or after a position. Calls have no order among them.
+     * It waits while 32 MiB of calls are open. The future is completed on one of the client's threads, and fails with a
+     * {@link LostException} or an {@link OutcomeUnknownException}.
+     *
+     * @param unchangedSince where your read of the key ended, or one past the last message of it that you know, or 0 for a new key
+     */
+    public CompletableFuture<Decision> publishIf(
+            String topic, byte[] key, long unchangedSince, byte @Nullable [] value) {
+        return publishIf(new ConditionalBatch(topic, key, unchangedSince).add(value));
+    }
+
+    /** The same for several messages of one key, or with headers or a timeout. */
+    public CompletableFuture<Decision> publishIf(ConditionalBatch batch) {
+        checkOpen();
+        return conditions.start(batch);
     }
 
     public Admin admin() {
@@ -239,22 +260,26 @@ public final class Weft implements AutoCloseable {
     /** Closes all its publishers and connections. Threads of its own remain until {@link #close}. */
     public CompletableFuture<Void> closeAsync() {
         if (!closing.getAndSet(true)) {
-            AtomicInteger left = new AtomicInteger(contexts.size());
-            for (int i = 0; i < contexts.size(); i++) {
-                ClientContext context = contexts.get(i);
-                PublishLoop publishers = publishLoops.get(i);
-                ReadLoop readers = readLoops.get(i);
-                context.loop()
-                        .execute(() -> publishers.close(() -> {
-                            readers.close();
-                            context.close();
-                            if (left.decrementAndGet() == 0) {
-                                closed.complete(null);
-                            }
-                        }));
-            }
+            conditions.close(this::closeLoops);
         }
         return closed.copy();
+    }
+
+    private void closeLoops() {
+        AtomicInteger left = new AtomicInteger(contexts.size());
+        for (int i = 0; i < contexts.size(); i++) {
+            ClientContext context = contexts.get(i);
+            PublishLoop publishers = publishLoops.get(i);
+            ReadLoop readers = readLoops.get(i);
+            context.loop()
+                    .execute(() -> publishers.close(() -> {
+                        readers.close();
+                        context.close();
+                        if (left.decrementAndGet() == 0) {
+                            closed.complete(null);
+                        }
+                    }));
+        }
     }
 
     List<ClientContext> contexts() {

@@ -39,11 +39,11 @@ final class BrokerChooser {
     private long runBytes;
     private long runEndsNs;
 
-    BrokerChooser(Brokers brokers, LinkPool links, Options options) {
+    BrokerChooser(Brokers brokers, LinkPool links, int leastSpread, boolean ownConnections) {
         this.brokers = brokers;
         this.links = links;
-        this.leastSpread = options.spread();
-        this.ownConnections = options.ownConnections();
+        this.leastSpread = leastSpread;
+        this.ownConnections = ownConnections;
     }
 
     long touch() {

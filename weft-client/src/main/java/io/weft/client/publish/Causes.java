@@ -2,6 +2,7 @@ package io.weft.client.publish;
 
 import io.weft.protocol.batch.BatchReader;
 import io.weft.protocol.publish.BrokerOutcomes;
+import io.weft.protocol.publish.KeyedBatches;
 import io.weft.protocol.publish.Outcomes;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Failure.Code;
@@ -57,6 +58,11 @@ final class Causes {
                         Code.FULL,
                         "no room for the new topic '" + topic(batch, value)
                                 + "': run `weft topics delete --empty`, or raise topics.max");
+            case BrokerOutcomes.WRONG_KIND_OF_TOPIC ->
+                new Failure(
+                        Code.INVALID,
+                        "the topic '" + topic(batch, value)
+                                + "' is conditional: use publishIf, or --if-unchanged-since");
             case BrokerOutcomes.DISKS_FULL ->
                 new Failure(
                         Code.FULL, "the brokers' disks are full: run `weft admin trim`, set retention, or add brokers");
@@ -64,6 +70,19 @@ final class Causes {
                 new Failure(Code.INVALID, "the batch was damaged in this program's memory: send its messages again");
             default ->
                 new Failure(Code.INVALID, "a broker refused the batch with code " + code + ": upgrade the client");
+        };
+    }
+
+    /** The same for a conditional batch. */
+    static Failure keyedRefusal(byte code, long value, Batch batch) {
+        return switch (code) {
+            case BrokerOutcomes.DENIED ->
+                new Failure(
+                        Code.DENIED,
+                        "a condition takes the rights to publish to '" + topic(batch, 0)
+                                + "' and to read it: use credentials that have both");
+            case BrokerOutcomes.WRONG_KIND_OF_TOPIC -> KeyedBatches.notConditional(topic(batch, 0));
+            default -> refusal(code, value, batch);
         };
     }
 

@@ -95,6 +95,12 @@ public final class PublishLoop implements PipelineHome {
                 onFailure);
     }
 
+    /** On the loop. The caller closes it. */
+    public KeyedSender newKeyedSender() {
+        sharedLinks();
+        return new KeyedSender(context, brokers, number, checksums);
+    }
+
     /** On the loop: closes every publisher, which waits for its outcomes, and then the links. */
     public void close(Runnable onClosed) {
         closed = true;

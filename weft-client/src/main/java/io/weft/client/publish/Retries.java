@@ -56,13 +56,18 @@ final class Retries {
                 && ++batch.waitsForRoot <= WAITS_FOR_ROOT) {
             inFlight.requeue(index);
             pause(batch, nowNs);
-        } else if (code == Outcomes.RETRY
-                || code == BrokerOutcomes.BUSY
-                || (code == BrokerOutcomes.DISKS_FULL && ++batch.fullRefusals < FULL_REFUSALS)) {
+        } else if (isPassing(code, batch)) {
             backOff(index, nowNs);
         } else {
             onRefused(index, link, refusal, nowNs);
         }
+    }
+
+    /** Whether a batch that was sent back is worth another try after a pause. It counts the tries at full disks. */
+    static boolean isPassing(byte code, Batch batch) {
+        return code == Outcomes.RETRY
+                || code == BrokerOutcomes.BUSY
+                || (code == BrokerOutcomes.DISKS_FULL && ++batch.fullRefusals < FULL_REFUSALS);
     }
 
     private void onResend(int index, Link link, long nowNs) {

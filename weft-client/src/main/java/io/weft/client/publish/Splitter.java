@@ -40,7 +40,8 @@ final class Splitter {
     boolean helps() {
         return whole.receipt.isDivisible()
                 && switch (refusal.code()) {
-                    case BrokerOutcomes.DENIED, BrokerOutcomes.TOO_MANY_TOPICS -> reader.topicCount() > 1;
+                    case BrokerOutcomes.DENIED, BrokerOutcomes.TOO_MANY_TOPICS, BrokerOutcomes.WRONG_KIND_OF_TOPIC ->
+                        reader.topicCount() > 1;
                     case BrokerOutcomes.TOO_LARGE -> whole.messages > 1;
                     default -> false;
                 };

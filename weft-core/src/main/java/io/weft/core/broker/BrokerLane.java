@@ -19,6 +19,7 @@ import io.weft.protocol.index.Tags;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Session;
 import io.weft.protocol.publish.BrokerOutcomes;
+import io.weft.protocol.publish.KeyedBatches;
 import io.weft.protocol.publish.Outcomes;
 import io.weft.protocol.publish.Submissions;
 import io.weft.protocol.record.Records;
@@ -58,6 +59,7 @@ final class BrokerLane {
     private final SegmentWriter writer;
     private final ShardLinks shards;
     private final BodyCheck bodies;
+    private final KeyCheck keys;
     private final LaneMetrics metrics;
     private final BatchReader batch = new BatchReader();
     private final DigestWriter digests = new DigestWriter();
@@ -99,6 +101,7 @@ final class BrokerLane {
         this.shards = new ShardLinks(cluster, ring, this::onAnswer);
         this.metrics = new LaneMetrics(host.metrics(), number, ring);
         this.admission = new Admission(cluster, settings, ring, writer, metrics, this::onRest, this::onRegistered);
+        this.keys = new KeyCheck(admission);
         this.newClient = session -> new Client(loop, session, this::writeReportsHeader, admission.pool);
         cluster.onChange(this::onView);
         onView();
@@ -181,8 +184,16 @@ final class BrokerLane {
             return;
         }
 
+        SentKey key = null;
+        if (KeyedBatches.isKeyed(publisher)) {
+            key = keys.check(client, batch);
+            if (key == null) {
+                return;
+            }
+        }
         Slot slot = ring.take(client, shard, principal, publisher, batchBytes);
         slot.describe(Descriptors.ORDER, sequence, batch.messages(), confirmed);
+        slot.key = key;
         slot.tag = Tags.of(batch);
         slot.admittedNs = nowNs;
         slot.awaitsRoot = admission.topics.holds(batch, slot);
@@ -240,7 +251,8 @@ final class BrokerLane {
         }
     }
 
-    private void onRegistered(Slot slot, int refusedTopic) {
+    private void onRegistered(Slot slot, byte refusal, int refusedTopic) {
+        slot.refusal = refusal;
         slot.awaitsRoot = false;
         slot.refusedTopic = refusedTopic;
         if (slot.length > 0) {
@@ -257,7 +269,7 @@ final class BrokerLane {
             slot.shard().send(slot);
         } else {
             metrics.refused++;
-            onAnswer(slot, BrokerOutcomes.TOO_MANY_TOPICS, slot.refusedTopic);
+            onAnswer(slot, slot.refusal, slot.refusedTopic);
         }
     }
 

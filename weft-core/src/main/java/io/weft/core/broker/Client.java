@@ -91,6 +91,9 @@ final class Client {
         if (frame == null && slot.kind == Descriptors.ORDER) {
             frame(BrokerOutcomes.micros(loop.nowNs() - slot.admittedNs));
         }
+        if (slot.key != null && slot.key.wasSentAgain()) {
+            report(BrokerOutcomes.DESCRIBED_AGAIN, slot.publisher, slot.sequence, 0);
+        }
         report(code, slot.publisher, slot.sequence, value);
     }
 

@@ -3,18 +3,22 @@ package io.weft.core.broker;
 import io.weft.core.cluster.Cluster;
 import io.weft.protocol.batch.BatchReader;
 import io.weft.protocol.net.Backoff;
+import io.weft.protocol.publish.BrokerOutcomes;
+import io.weft.protocol.publish.KeyedBatches;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The topics that the root has confirmed to one lane. A batch with any other is stored as usual, but its descriptor waits for
- * the root's answer. So the root has a topic before its first message has a position.
+ * the root's answer. So the root has a topic before its first message has a position, and a conditional
+ * topic gets only conditional batches.
  *
  * <p>Once the root has said that the quota is used up, new topics are refused before they are stored. That answer is good only
  * for a moment, since a node that is paused or cut off misses changes. Batches that wait keep their slots, which bounds them.
@@ -29,15 +33,18 @@ final class KnownTopics {
 
     /** Hears the root's answer for a batch that waited. */
     interface Listener {
-        /** {@code refusedTopic} is the number in the batch of a topic that did not fit, or {@link #ALL_KNOWN}. */
-        void onRegistered(Slot slot, int refusedTopic);
+        /** {@code refusedTopic} is the number in the batch of the topic that the refusal is for, or {@link #ALL_KNOWN}. */
+        void onRegistered(Slot slot, byte refusal, int refusedTopic);
     }
 
     private record Waiting(Slot slot, List<String> topics) {}
 
     private final Cluster cluster;
     private final Listener listener;
-    private final Set<String> registered = new HashSet<>();
+
+    /** With whether each is conditional. */
+    private final Map<String, Boolean> registered = new HashMap<>();
+
     private final Deque<Waiting> waiting = new ArrayDeque<>();
     private final Backoff backoff = new Backoff(FULL_FOR_NS / 128, FULL_FOR_NS / 2);
     private Object facts = List.of();
@@ -83,13 +90,13 @@ final class KnownTopics {
     }
 
     boolean refuses(String topic) {
-        return full && cluster.loop().nowNs() - askedNs < FULL_FOR_NS && !registered.contains(topic);
+        return full && cluster.loop().nowNs() - askedNs < FULL_FOR_NS && !registered.containsKey(topic);
     }
 
     /** Returns whether a batch's descriptor must wait. If so, the listener hears of its slot once, later. */
     boolean holds(BatchReader batch, Slot slot) {
         for (int topic = 0; topic < batch.topicCount(); topic++) {
-            if (!registered.contains(batch.topicName(topic))) {
+            if (!takes(registered, batch.topicName(topic), slot)) {
                 waiting.add(new Waiting(
                         slot,
                         IntStream.range(0, batch.topicCount())
@@ -103,6 +110,11 @@ final class KnownTopics {
             }
         }
         return false;
+    }
+
+    private static boolean takes(Map<String, Boolean> known, String topic, Slot slot) {
+        Boolean conditional = known.get(topic);
+        return conditional != null && conditional == KeyedBatches.isKeyed(slot.publisher);
     }
 
     private void register() {
@@ -123,11 +135,13 @@ final class KnownTopics {
                 all -> {
                     backoff.reset();
                     boolean isCurrent = changes == changesBefore;
-                    Set<String> listed = all.topics().isEmpty() ? asked : Set.copyOf(all.topics());
+                    Map<String, Boolean> listed = new HashMap<>();
+                    (all.topics().isEmpty() ? asked : all.topics()).forEach(topic -> listed.put(topic, false));
+                    all.conditional().forEach(topic -> listed.put(topic, true));
                     if (isCurrent) {
                         askedNs = nowNs;
                         full = !all.topics().isEmpty();
-                        registered.addAll(listed);
+                        registered.putAll(listed);
                     }
                     release(covered, listed, isCurrent);
                 },
@@ -135,16 +149,20 @@ final class KnownTopics {
     }
 
     /** The first {@code covered} batches were asked about. Later ones go too, if their topics are known by now. */
-    private void release(int covered, Set<String> listed, boolean mayRefuse) {
+    private void release(int covered, Map<String, Boolean> listed, boolean mayRefuse) {
         for (int i = 0, count = waiting.size(); i < count; i++) {
             Waiting batch = waiting.remove();
-            Set<String> known = i < covered ? listed : registered;
+            Map<String, Boolean> known = i < covered ? listed : registered;
             int missing = IntStream.range(0, batch.topics.size())
-                    .filter(topic -> !known.contains(batch.topics.get(topic)))
+                    .filter(topic -> !takes(known, batch.topics.get(topic), batch.slot))
                     .findFirst()
                     .orElse(ALL_KNOWN);
             if (missing == ALL_KNOWN || (i < covered && mayRefuse)) {
-                listener.onRegistered(batch.slot, missing);
+                boolean exists = missing != ALL_KNOWN && known.containsKey(batch.topics.get(missing));
+                listener.onRegistered(
+                        batch.slot,
+                        exists ? BrokerOutcomes.WRONG_KIND_OF_TOPIC : BrokerOutcomes.TOO_MANY_TOPICS,
+                        missing);
             } else {
                 waiting.add(batch);
             }

@@ -114,6 +114,9 @@ final class ShardLink implements Receiver {
         if (slot.digest.isKnown()) {
             Descriptors.addDigest(frame, slot.digest);
         }
+        if (slot.key != null) {
+            slot.key.addTo(frame);
+        }
         if (frame.readableBytes() >= Connection.MAX_FRAME_BYTES / 32) {
             flush();
         }

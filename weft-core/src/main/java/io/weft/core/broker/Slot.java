@@ -44,7 +44,12 @@ final class Slot {
     /** Whether the root has yet to answer for its topics. */
     boolean awaitsRoot;
 
+    byte refusal;
     int refusedTopic;
+
+    /** Only a conditional batch has one. */
+    @Nullable
+    SentKey key;
 
     /** Whether its shard has said that it holds it, since it was last sent there. */
     boolean held;
@@ -74,6 +79,7 @@ final class Slot {
         length = 0;
         tag = Tags.ANY;
         digest.clear();
+        key = null;
         timed = false;
         refusedTopic = KnownTopics.ALL_KNOWN;
         held = false;

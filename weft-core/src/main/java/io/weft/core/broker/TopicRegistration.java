@@ -1,6 +1,6 @@
 package io.weft.core.broker;
 
-import io.weft.protocol.publish.ListTopics;
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
 import java.util.List;
@@ -9,9 +9,15 @@ import java.util.List;
 public final class TopicRegistration {
     private TopicRegistration() {}
 
-    /** Creates the topics that are missing and fit. The reply is empty if all do and room is left, and otherwise names every topic. */
+    /** Creates the topics that are missing and fit. */
     @Tag(0xA907F9C7)
-    public record RegisterTopics(List<String> topics, int quota) implements Request<ListTopics.Names> {}
+    public record RegisterTopics(List<String> topics, int quota) implements Request<Registered> {}
+
+    /**
+     * @param topics empty if all fit and room is left, and otherwise every topic
+     * @param conditional the conditional ones among those, or else among those of the request
+     */
+    public record Registered(List<String> topics, @Added List<String> conditional) {}
 
     /** A fact of the view, by which lanes notice that what they know of the topics is out of date. */
     @Tag(0xAF734E35)

@@ -3,6 +3,7 @@ package io.weft.core.shard;
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.index.DigestHeader;
 import io.weft.protocol.index.Tags;
+import io.weft.protocol.publish.KeyedBatches;
 import io.weft.protocol.wire.MalformedException;
 
 /**
@@ -44,7 +45,15 @@ public final class Descriptors {
 
     /** Where the descriptor at an index ends. */
     static int next(ByteBuf bytes, int index) {
-        return index + BYTES + (hasDigest(bytes, index) ? DigestHeader.BYTES : 0);
+        return index
+                + BYTES
+                + (hasDigest(bytes, index) ? DigestHeader.BYTES : 0)
+                + (hasKey(bytes, index) ? KeyHash.BYTES : 0);
+    }
+
+    /** Whether it orders one of the {@link KeyedBatches}, and so ends in a {@link KeyHash}. */
+    static boolean hasKey(ByteBuf bytes, int index) {
+        return KeyedBatches.isKeyed(publisher(bytes, index)) && kind(bytes, index) == ORDER;
     }
 
     /** Adds to the order that has just been written. */

@@ -39,6 +39,7 @@ final class Orderer {
     private final ShardOutcomeFrames hints;
     private final Descriptor descriptor = new Descriptor();
     private final Prefetcher prefetcher;
+    private final Conditions conditions;
     private final LongPredicate keepHolding = this::keepHolding;
     private final long startNs;
     private final long firstId;
@@ -71,6 +72,7 @@ final class Orderer {
         this.holds = new Holds(context.brokers());
         this.hints = new ShardOutcomeFrames(context.brokers());
         this.prefetcher = new Prefetcher(buckets);
+        this.conditions = new Conditions(context, buckets, memory, slices, segments, hints);
         this.startNs = startNs;
         this.firstId = context.firstIdentity();
     }
@@ -88,6 +90,8 @@ final class Orderer {
                 descriptor.read(from, frame, at);
                 if (slices.isFull()) {
                     hints.add(descriptor, ShardOutcomes.NOT_NOW, 0);
+                } else if (Descriptors.hasKey(frame, at)) {
+                    conditions.decide(descriptor, frame, at);
                 } else {
                     decideWithFollowers();
                 }
@@ -104,6 +108,7 @@ final class Orderer {
 
     /** Hands the holds back to their brokers, for the next owner. */
     void stop() {
+        conditions.stop();
         if (sweepTimer != null) {
             sweepTimer.cancel();
         }

@@ -140,7 +140,7 @@ final class ShardMemory {
         return quota(publishers) / 4 / OUTCOME_BYTES;
     }
 
-    private long quota(MemoryShare share) {
+    long quota(MemoryShare share) {
         ClusterView view = context.cluster().view();
         if (view.members() != members) {
             members = view.members();

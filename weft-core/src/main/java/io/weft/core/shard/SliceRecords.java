@@ -7,6 +7,7 @@ import io.weft.core.epoch.SliceEntries;
 import io.weft.core.epoch.SliceWriter;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.index.Varints;
+import io.weft.protocol.publish.KeyedBatches;
 import io.weft.protocol.publish.NameNote;
 import io.weft.protocol.wire.MalformedException;
 import io.weft.protocol.wire.Wire;
@@ -116,7 +117,7 @@ final class SliceRecords {
             long publisher = readPublisher(in, type, ordered);
             int kept = readKept(in, type);
             int messages = type == SKIP ? in.readInt() : entries.messages;
-            if (lacks.test(Buckets.ofPublisher(publisher))) {
+            if (!KeyedBatches.isKeyed(publisher) && lacks.test(Buckets.ofPublisher(publisher))) {
                 int row = table.require(publisher);
                 table.keepNewest(row, kept);
                 if (type == SKIP) {

@@ -200,7 +200,8 @@ final class Slices {
         changedBelow[bucket] = nextNumber + 1;
     }
 
-    private void await(SealedSlice.Waiter waiter) {
+    /** Has the open slice proposed, and tells a waiter what becomes of it. */
+    void await(SealedSlice.Waiter waiter) {
         if (stopped) {
             waiter.onDeposed().run();
         } else {

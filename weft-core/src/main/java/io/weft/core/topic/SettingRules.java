@@ -26,8 +26,8 @@ final class SettingRules {
     private static final Pattern KAFKA_WORD = Pattern.compile("[\\w.,-]{1,48}");
     private static final Setting<Long> BATCH_BYTES = Setting.bytes(MAX_BATCH_BYTES, "1", 1, Batches.MAX_BYTES / 2, "");
     private static final Setting<Boolean> FLAG = Setting.flag("", false, "");
-    private static final Map<String, String> NOT_OFFERED =
-            Map.of("conditional", "Weft does not offer conditional publishing yet");
+    private static final List<String> FLAGS =
+            List.of(TopicSettings.COMPACT, TopicSettings.INDEX_KEYS, TopicSettings.CONDITIONAL);
 
     private static final List<String> OFFERED = List.of(
             RETENTION_TIME,
@@ -35,6 +35,7 @@ final class SettingRules {
             TopicSettings.COMPACT,
             TopicSettings.DELETE_RETENTION,
             TopicSettings.INDEX_KEYS,
+            TopicSettings.CONDITIONAL,
             MAX_BATCH_BYTES);
 
     private SettingRules() {}
@@ -64,19 +65,14 @@ final class SettingRules {
     private static @Nullable String stored(String key, String text) {
         boolean isKafkas =
                 key.startsWith(KAFKA_PREFIX) && KAFKA_WORD.matcher(key).matches();
-        require(
-                isKafkas || NOT_OFFERED.containsKey(key) || OFFERED.contains(key),
-                "a topic's settings are " + String.join(", ", OFFERED));
+        require(isKafkas || OFFERED.contains(key), "a topic's settings are " + String.join(", ", OFFERED));
         if (text.equals(TopicChange.DEFAULT_VALUE)) {
             return null;
         } else if (isKafkas) {
             require(KAFKA_WORD.matcher(text).matches(), "expected a number or a word");
             return text;
-        } else if (key.equals(TopicSettings.COMPACT) || key.equals(TopicSettings.INDEX_KEYS)) {
+        } else if (FLAGS.contains(key)) {
             return FLAG.parser().apply(text) ? "true" : null;
-        } else if (NOT_OFFERED.containsKey(key)) {
-            require(!FLAG.parser().apply(text), NOT_OFFERED.get(key));
-            return null;
         }
         return Long.toString(
                 switch (key) {

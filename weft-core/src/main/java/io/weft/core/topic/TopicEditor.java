@@ -73,7 +73,7 @@ final class TopicEditor {
                 put(created(
                         name,
                         presumedPartitions(settings.get(KafkaSettings.PARTITIONS), store.livePartitions()),
-                        TopicSettings.NONE));
+                        ConditionalNames.lastingSettings(store.find(name))));
             }
         }
         return store.liveTopics() < quota && names.stream().allMatch(store::isLive);
@@ -106,8 +106,10 @@ final class TopicEditor {
         } else if (change instanceof TopicChange.AddPartitions add) {
             return fitted(addPartitions(topic, add.partitions()));
         } else if (change instanceof TopicChange.Configure configure) {
-            TopicSettings kept = configure.replace() ? TopicSettings.NONE : topic.settings();
-            return fitted(topic.withSettings(SettingRules.apply(kept, configure.settings())));
+            TopicSettings kept = configure.replace() ? ConditionalNames.lastingSettings(topic) : topic.settings();
+            TopicSettings changed = SettingRules.apply(kept, configure.settings());
+            ConditionalNames.checkChange(topic, changed);
+            return fitted(topic.withSettings(changed));
         } else if (change instanceof TopicChange.RaiseFloors raise) {
             return raiseFloors(topic, raise);
         }
@@ -129,6 +131,7 @@ final class TopicEditor {
                 : create.partitions();
         checkPartitions(partitions, partitions);
         TopicSettings own = SettingRules.apply(TopicSettings.NONE, create.settings());
+        ConditionalNames.checkCreation(store, name, own);
         unless(
                 store.liveTopics() < settings.get(BrokerSettings.TOPICS_MAX),
                 Reason.FULL,

@@ -1,6 +1,7 @@
 package io.weft.core.topic;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.core.broker.TopicRegistration;
 import io.weft.core.broker.TopicRegistration.RegisterTopics;
 import io.weft.core.root.Refusal;
 import io.weft.core.root.Requests;
@@ -173,9 +174,14 @@ public final class TopicRegistry implements RootPart {
         return names();
     }
 
-    private ListTopics.Names use(RegisterTopics request) {
+    private TopicRegistration.Registered use(RegisterTopics request) {
         boolean hasRoom = store == null ? old.add(request) : editor().use(request.topics(), request.quota());
-        return hasRoom ? new ListTopics.Names(List.of()) : names();
+        List<String> listed = hasRoom ? request.topics() : names().topics();
+        return new TopicRegistration.Registered(
+                hasRoom ? List.of() : listed,
+                listed.stream()
+                        .filter(name -> isAdopted() && ConditionalNames.isConditional(find(name)))
+                        .toList());
     }
 
     private Done adopt(AdoptTopics command) {

@@ -20,9 +20,12 @@ public final class Topics {
      * nobody can choose a name that is counted as another's. Ids are stored, so this cannot change.
      */
     public static long id(String name) {
+        return ByteBuffer.wrap(newSha256().digest(name.getBytes(US_ASCII))).getLong();
+    }
+
+    public static MessageDigest newSha256() {
         try {
-            return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(name.getBytes(US_ASCII)))
-                    .getLong();
+            return MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException("every JDK has SHA-256", e);
         }

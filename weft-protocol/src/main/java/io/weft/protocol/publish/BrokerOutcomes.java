@@ -48,6 +48,12 @@ public final class BrokerOutcomes {
     /** No refusal: the batch was taken, but its shard is behind. Send nothing beyond it until outcomes come. */
     public static final byte SHARD_BEHIND = 22;
 
+    /** A topic is conditional and the batch is not, or the reverse. The value is the topic's number in the batch. */
+    public static final byte WRONG_KIND_OF_TOPIC = 32;
+
+    /** No refusal: the next report is of a conditional batch that was described twice, and may have been ordered the first time. */
+    public static final byte DESCRIBED_AGAIN = 33;
+
     /** The value of {@link #BUSY} if there is room, but the root has yet to say whether a topic is within the quota. */
     public static final long AWAITS_ROOT = 1;
 

@@ -48,5 +48,11 @@ public final class Outcomes {
     /** The batch lies below the confirmed mark, so this was a late copy. Ignore it. */
     public static final byte STALE = 9;
 
+    /** Final, for one of the {@link KeyedBatches}: its condition fails. The value is the position of its key's last message. */
+    public static final byte CONFLICT = 10;
+
+    /** The key has no message from the value on, and its shard does not know what lies below. This copy goes no further. */
+    public static final byte BELOW_FLOOR = 11;
+
     private Outcomes() {}
 }

@@ -24,6 +24,9 @@ public record TopicSettings(List<SettingText> values) {
     /** Whether its messages are soon copied into files of its own, in which a key is found without a scan. */
     public static final String INDEX_KEYS = "index.keys";
 
+    /** Whether it takes only batches with a condition. That implies {@link #INDEX_KEYS}. */
+    public static final String CONDITIONAL = "conditional";
+
     /** The largest batch that a Kafka client may send. */
     public static final String MAX_BATCH_BYTES = "max.message.bytes";
 
@@ -69,7 +72,11 @@ public record TopicSettings(List<SettingText> values) {
     }
 
     public boolean indexKeys() {
-        return find(INDEX_KEYS) != null;
+        return find(INDEX_KEYS) != null || conditional();
+    }
+
+    public boolean conditional() {
+        return find(CONDITIONAL) != null;
     }
 
     /** Whether it has files of its own only for their keys. Its floor then follows the log's start. */

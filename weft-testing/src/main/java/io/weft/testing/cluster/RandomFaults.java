@@ -50,7 +50,7 @@ final class RandomFaults {
     private static final Duration USUAL_SYNC = Duration.ofNanos(300_000);
 
     private final SimCluster cluster;
-    private final SimLoad load;
+    private final SimClients load;
     private final LongSupplier checked;
     private final SimWorld world;
     private final SplittableRandom random;
@@ -63,7 +63,7 @@ final class RandomFaults {
     private int staged;
 
     /** With {@code drains}, an operator drains nodes and takes that back, beside the faults. No trim passes {@code checked}. */
-    RandomFaults(SimCluster cluster, SimLoad load, LongSupplier checked, boolean drains) {
+    RandomFaults(SimCluster cluster, SimClients load, LongSupplier checked, boolean drains) {
         this.checked = checked;
         this.drains = drains;
         this.cluster = cluster;

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * Checked load on a {@link SimCluster}: skewed publishers with and without names, a plain and a filtered reader, an
  * exclusive and a shared group, and questions about the end of the log. Everything goes to a {@link Checker}.
  */
-public final class SimLoad {
+public final class SimLoad implements SimClients {
     private static final Duration POLL_PAUSE = Duration.ofMillis(20);
     private static final Duration PATIENCE = Duration.ofSeconds(120);
 
@@ -57,6 +57,7 @@ public final class SimLoad {
         this(cluster, 12, 200, Duration.ofSeconds(30));
     }
 
+    @Override
     public List<SimMachine> machines() {
         return clients.stream()
                 .map(client -> cluster.clientMachine(client.name))
@@ -84,11 +85,13 @@ public final class SimLoad {
     }
 
     /** How far the plain reader has come. */
+    @Override
     public long delivered() {
         return clients.get(0).readers.get(0).position();
     }
 
     /** Kills the process of one of the three clients, and starts it again. */
+    @Override
     public void crashClient(int index) {
         Client client = clients.get(index);
         cluster.clientMachine(client.name).kill();

@@ -78,7 +78,7 @@ public final class Simulation {
         return new Result(verdict, faults.staged(), cluster.world().eventCount());
     }
 
-    private static SimCluster shape(long seed, SplittableRandom random) {
+    static SimCluster shape(long seed, SplittableRandom random) {
         SimCluster cluster = new SimCluster(seed, 1 + (int) (seed & 1));
         String[] extraRoles = {"broker", "broker,sequencer", "broker,sequencer,root", "relay"};
         for (int extra = random.nextInt(3); extra > 0; extra--) {

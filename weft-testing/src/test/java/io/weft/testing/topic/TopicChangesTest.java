@@ -100,7 +100,7 @@ class TopicChangesTest {
         "compact, perhaps, cannot set compact",
         "delete.retention.ms, -1, cannot set delete",
         "index.keys, perhaps, cannot set index.keys",
-        "conditional, true, conditional publishing",
+        "conditional, perhaps, cannot set conditional",
         "colour, red, settings are"
     })
     void aSettingThatWouldNotHoldIsRefusedWithTheCauseAndNothingChanges(String key, String value, String cause) {

@@ -1,0 +1,60 @@
+package io.weft.client;
+
+import io.weft.client.context.Call;
+import io.weft.client.publish.KeyedSender;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.SharedQuestion;
+import io.weft.protocol.wire.Failure;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** A position that only rises, as one loop has lately learnt it. While it is in use it is renewed before anyone has to wait. */
+final class RecentPosition {
+    private static final long GOOD_FOR_NS = 40 * KeyedSender.TICK_NS;
+
+    private final Loop loop;
+    private final SharedQuestion<Optional<Failure>> question;
+    private long position;
+    private long learntNs;
+    private boolean asking;
+
+    RecentPosition(Loop loop, Call<Long> ask) {
+        this.loop = loop;
+        this.learntNs = loop.nowNs() - GOOD_FOR_NS;
+        this.question = new SharedQuestion<>(onAnswer -> {
+            asking = true;
+            ask.start(
+                    answer -> {
+                        asking = false;
+                        learn(answer);
+                        onAnswer.accept(Optional.empty());
+                    },
+                    failure -> {
+                        asking = false;
+                        onAnswer.accept(Optional.of(failure));
+                    });
+        });
+    }
+
+    long get() {
+        return position;
+    }
+
+    void learn(long reached) {
+        position = Math.max(position, reached);
+        learntNs = loop.nowNs();
+    }
+
+    /** Goes on at once if the position is recent and at least the expected one, and otherwise after asking. */
+    void await(long expected, Runnable then, Consumer<Failure> onFailure) {
+        long ageNs = loop.nowNs() - learntNs;
+        if (ageNs >= GOOD_FOR_NS || position < expected) {
+            question.ask(failure -> failure.ifPresentOrElse(onFailure, then));
+            return;
+        }
+        if (ageNs >= GOOD_FOR_NS / 2 && !asking) {
+            question.ask(failure -> {});
+        }
+        then.run();
+    }
+}

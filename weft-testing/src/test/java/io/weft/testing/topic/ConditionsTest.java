@@ -1,0 +1,230 @@
+package io.weft.testing.topic;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.weft.client.ConditionalBatch;
+import io.weft.client.Decision;
+import io.weft.client.LostException;
+import io.weft.client.Publisher;
+import io.weft.client.TopicAdmin;
+import io.weft.client.Weft;
+import io.weft.protocol.batch.Routing;
+import io.weft.protocol.front.Buckets;
+import io.weft.protocol.memory.MemoryUse;
+import io.weft.testing.cluster.ConditionHistory;
+import io.weft.testing.cluster.ConditionSimulation;
+import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.sim.SimMachine;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ConditionsTest {
+    private static final Map<String, String> CONDITIONAL = Map.of("conditional", "true");
+
+    private final SimCluster cluster = new SimCluster(1, 1);
+    private Weft weft;
+
+    private void start(Map<String, String> settings) {
+        weft = cluster.start().client("app");
+        cluster.await(weft.admin().topics().create("loads", settings));
+    }
+
+    @Test
+    void aConflictNamesTheKeysLastMessageAndTakesNoPosition() {
+        start(CONDITIONAL);
+        cluster.await(weft.admin().topics().create("trucks", CONDITIONAL));
+
+        assertThat(cluster.await(weft.publishIf(
+                        new ConditionalBatch("loads", bytes("a"), 0).add(null).add(null))))
+                .isEqualTo(ordered(0));
+        assertThat(publishIf("a", 0)).isEqualTo(conflict(1));
+        assertThat(publishIf("a", 1)).isEqualTo(conflict(1));
+        assertThat(publishIf("b", 0)).isEqualTo(ordered(2));
+        assertThat(publishIf("a", 2)).isEqualTo(ordered(3));
+        assertThat(cluster.await(weft.publishIf("trucks", bytes("a"), 0, null))).isEqualTo(ordered(4));
+    }
+
+    @Test
+    void ofManyCallsAtOnceOneWinsAndClosingWaitsForAll() {
+        start(CONDITIONAL);
+        List<CompletableFuture<Decision>> calls = IntStream.range(0, 500)
+                .mapToObj(i -> weft.publishIf("loads", bytes("a"), 0, null))
+                .toList();
+        cluster.await(weft.closeAsync());
+
+        assertThat(calls)
+                .map(call -> call.getNow(null))
+                .containsOnlyOnce(ordered(0))
+                .containsOnly(ordered(0), conflict(0));
+    }
+
+    @Test
+    void aConditionThatCannotBeCheckedIsLostWithItsCause() {
+        cluster.set("batch.max.bytes", "1MiB");
+        start(CONDITIONAL);
+        cluster.await(weft.admin().topics().create("plain", Map.of()));
+
+        assertLost(weft.publishIf("loads", bytes("a"), 1, null), "past the end");
+        assertLost(weft.publishIf("plain", bytes("a"), 0, null), "is not conditional");
+        assertLost(weft.publishIf("missing", bytes("a"), 0, null), "there is no topic");
+        assertLost(weft.publishIf("loads", bytes("a"), 0, new byte[2 << 20]), "batch.max.bytes");
+        assertThat(cluster.await(weft.topicsAsync())).containsExactly("loads", "plain");
+        assertThat(publishIf("a", 0)).isEqualTo(ordered(0));
+    }
+
+    @Test
+    void aPlainMessageIsRefusedAndTakesNoOtherWithIt() {
+        start(CONDITIONAL);
+        publishIf("a", 0);
+        Publisher publisher = cluster.await(weft.publisher().openAsync());
+        CompletableFuture<Long> before = publisher.publish("plain", null);
+        CompletableFuture<Long> refused = publisher.publish("loads", bytes("a"), null);
+        CompletableFuture<Long> after = publisher.publish("plain", null);
+
+        assertLost(refused, "'loads' is conditional");
+        assertThat(List.of(cluster.await(before), cluster.await(after))).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void aNameStaysConditionalOrPlainAndADeletedTopicsKeysAreFree() {
+        start(CONDITIONAL);
+        TopicAdmin topics = weft.admin().topics();
+        cluster.await(topics.create("plain", Map.of()));
+        publishIf("a", 0);
+
+        assertCannotChange(topics.set("plain", CONDITIONAL));
+        assertCannotChange(topics.set("loads", Map.of("conditional", "default")));
+        cluster.await(topics.delete("plain"));
+        cluster.await(topics.delete("loads"));
+        assertCannotChange(topics.create("plain", CONDITIONAL));
+        assertCannotChange(topics.create("loads", Map.of()));
+        assertLost(cluster.await(weft.publisher().openAsync()).publish("loads", null), "is conditional");
+
+        weft = cluster.client("later");
+        assertThat(publishIf("a", 0)).isEqualTo(ordered(1));
+    }
+
+    @Test
+    void aNewOwnerKnowsNoKeyAndYetDecidesRightlyAlsoBelowTheLogsStart() {
+        start(Map.of("conditional", "true", "retention.time", "unlimited"));
+        List.of("a", "b", "c").forEach(key -> publishIf(key, 0));
+        publishIf("a", 1);
+        replaceShards(3);
+        assertThat(publishIf("a", 0)).isEqualTo(conflict(3));
+        trim(4);
+
+        assertThat(publishIf("a", 1)).isEqualTo(conflict(3));
+        assertThat(publishIf("b", 2)).isEqualTo(ordered(4));
+        assertThat(publishIf("new", 0)).isEqualTo(ordered(5));
+    }
+
+    @Test
+    void aConditionBelowWhatIsKeptIsTooOldAndFailsNoOther() {
+        start(CONDITIONAL);
+        List.of("a", "b", "c").forEach(key -> publishIf(key, 0));
+        trim(2);
+        cluster.world().run(Duration.ofSeconds(5));
+        replaceShards(3);
+        CompletableFuture<Decision> old = weft.publishIf("loads", bytes("a"), 0, null);
+        CompletableFuture<Decision> kept = weft.publishIf("loads", bytes("a"), 2, null);
+
+        assertLost(old, "too old");
+        assertThat(cluster.await(kept)).isEqualTo(ordered(3));
+    }
+
+    @Test
+    void keysThatAShardHasForgottenStillConflict() {
+        cluster.machines().forEach(machine -> machine.limitMemory(MemoryUse.CONDITION_KEYS, 1));
+        start(CONDITIONAL);
+        List<String> keys = IntStream.iterate(0, i -> i + 1)
+                .mapToObj(i -> "key-" + i)
+                .filter(key -> Routing.ofKey(bytes(key)) % Buckets.COUNT == 0)
+                .limit(50)
+                .toList();
+
+        for (int i = 0; i < keys.size(); i++) {
+            assertThat(publishIf(keys.get(i), 0)).isEqualTo(ordered(i));
+        }
+        for (int i = 0; i < keys.size(); i++) {
+            assertThat(publishIf(keys.get(i), i)).isEqualTo(conflict(i));
+            assertThat(publishIf(keys.get(i), i + 1)).isEqualTo(ordered(keys.size() + i));
+        }
+    }
+
+    /** Some of these faults fall between a commit and its answer, so that a second copy meets the first. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCallNeverConflictsWithItself(boolean atNodes) {
+        start(CONDITIONAL);
+        for (int position = 0; position < 60; position++) {
+            CompletableFuture<Decision> call = weft.publishIf("loads", bytes("a"), position, null);
+            cluster.world().run(Duration.ofNanos(position * 60_000L));
+            SimMachine machine = atNodes ? cluster.machine(1 + position % 3) : cluster.clientMachine("app");
+            machine.host().resetConnections();
+            assertThat(cluster.await(call)).isEqualTo(ordered(position));
+            cluster.world().run(Duration.ofMillis(300));
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void contendedCallsAreLinearizableThroughRandomFaults(long seed) {
+        ConditionHistory.Totals totals = ConditionSimulation.run(seed);
+
+        assertThat(totals.ordered()).isPositive();
+        assertThat(totals.conflicts()).isPositive();
+    }
+
+    static LongStream seeds() {
+        return LongStream.range(0, Long.getLong("weft.seeds", 8));
+    }
+
+    private void replaceShards(int count) {
+        cluster.await(weft.admin().reshard(count));
+        cluster.awaitStatus("it has resharded", report -> report.shards().size() == count);
+        cluster.machines().forEach(SimMachine::kill);
+        cluster.ids().forEach(cluster::start);
+        cluster.awaitHealthy();
+    }
+
+    private void trim(long position) {
+        weft.admin().trim(position);
+        cluster.awaitStatus("the log is trimmed", report -> report.start() == position);
+    }
+
+    private Decision publishIf(String key, long unchangedSince) {
+        return cluster.await(weft.publishIf("loads", bytes(key), unchangedSince, bytes("value")));
+    }
+
+    private void assertLost(CompletableFuture<?> call, String cause) {
+        assertThatThrownBy(() -> cluster.await(call))
+                .hasCauseInstanceOf(LostException.class)
+                .hasMessageContaining(cause);
+    }
+
+    private void assertCannotChange(CompletableFuture<?> change) {
+        assertThatThrownBy(() -> cluster.await(change)).hasMessageContaining("cannot change");
+    }
+
+    private static Decision ordered(long position) {
+        return new Decision(false, position);
+    }
+
+    private static Decision conflict(long position) {
+        return new Decision(true, position);
+    }
+
+    private static byte[] bytes(String text) {
+        return text.getBytes(UTF_8);
+    }
+}
