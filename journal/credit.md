@@ -145,6 +145,9 @@ and neither does keeping the reservation until a pong. Asking only while the win
 **Still open:** the least publisher gets 0.69 of the mean in the median seed, where it got 0.80, and 0.61 in the worst, where it got 0.57. With 1 MB the worst is under 0.3, before and after,
 probably because a round of thirty links takes longer than the delivery timeout. Five separate clients still have poor seeds.
 
+Checked again at 14bc1dd6 with eight seeds: 10 x 500 kB carried 0.96 to 0.99, 10 x 1 MB 0.88 once and otherwise 0.97 or more, and five clients 0.86 to 0.97.
+With 1 MB a fair share is six batches, and the least publisher got under half of it in one seed. On shared connections it did in two.
+
 ## A listener's share
 
 A Kafka listener's loop is one connection, so twenty producers beside twenty of Weft's clients got a quarter of their due. `WANT` now says for how many clients it speaks,

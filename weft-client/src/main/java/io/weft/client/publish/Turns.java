@@ -93,9 +93,7 @@ final class Turns {
         if (!admitted) {
             endReservation();
         }
-        boolean asked = link.isUp() && out.connection.isWritable() && askForCall(out, blocked);
-        // A turn at a shared window ends with its reservation, or all that are called late would send at once.
-        return asked;
+        return link.isUp() && out.connection.isWritable() && askForCall(out, blocked);
     }
 
     private boolean fitsWindow(Batch batch) {
