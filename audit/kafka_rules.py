@@ -3,7 +3,7 @@
 from functools import lru_cache
 
 from histories import NEVER, SLACK_NS
-from offsets import UNKNOWN
+from offsets import UNKNOWN, lowest
 
 
 class KafkaRules:
@@ -38,7 +38,7 @@ class KafkaRules:
         """An offset is out of range only if its partition has lost a record at or after it."""
         for _, time, fields in history.all("trimmed"):
             if history.header.get("topics") and time > self.run.time_of("newer"):
-                offset, start = int(fields[1]), self.start_after(time)
+                offset, start = lowest(fields[1]), self.start_after(time)
                 self.counts["Kafka offsets out of range"] += 1
                 if not self.may_have_lost((*history.header["topics"], *history.header["partition"]), offset, start):
                     self.fail("false-reset", f"{history.name} lost nothing from {offset} to {start}")
@@ -51,8 +51,8 @@ class KafkaRules:
         for _, time, (policy, topic, *numbers) in history.all("restart"):
             index, count, offset, landed = map(int, numbers)
             partition, start = (topic, index, count), self.start_after(time)
-            lost = self.may_have_lost(partition, offset, start)
-            skipped = [self.partition(*partition)[index].position for index in self.span(partition, offset, landed)]
+            lost = self.may_have_lost(partition, lowest(numbers[2]), start)
+            skipped = [self.partition(*partition)[index].position for index in self.span(partition, offset, lowest(numbers[3]))]
             about = f"{history.name}, with the policy {policy} at {offset} in {partition} and the start at {start},"
             self.counts[f"Kafka restarts {'after a' if lost else 'with no'} loss"] += 1
             if landed < 0 and not lost:
@@ -79,7 +79,7 @@ class KafkaRules:
         for _, answered, (asked, topic, *numbers) in history.all("edges"):
             index, count, earliest, latest = map(int, numbers)
             partition, kept = (topic, index, count), self.start_after(answered)
-            if (self.span(partition, kept, earliest) or latest > self.end_after(answered)
+            if (self.span(partition, kept, lowest(numbers[2])) or lowest(numbers[3]) > self.end_after(answered)
                     or self.span(partition, max(kept, latest), self.end_before(int(asked)))):
                 self.fail("edges", f"{history.name} was told {earliest} to {latest} for {partition} at {answered}")
             self.counts["latest offsets"] += 1

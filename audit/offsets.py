@@ -7,6 +7,7 @@ that offset. With `=` for `@` it names one record, and becomes that record's pos
 import re
 from bisect import bisect_left
 from collections import defaultdict
+from itertools import count
 
 from histories import History, Report, kafka_hash
 
@@ -14,10 +15,24 @@ OFFSET = re.compile(r"([\w.-]+:\d+:\d+)([@=])(-?\d+)")
 UNKNOWN = "?"
 
 
-class Numbering:
-    """One partition's records that some reader has seen, each with its offset."""
+class Place(str):
+    """The highest position that an offset can stand for. It may be lower if records of unknown outcome were trimmed unread."""
 
-    def __init__(self, positions: list[int], told: dict[int, int], holes: list[int], base: int, upgraded: bool) -> None:
+    lowest: int
+
+
+def lowest(field: str) -> int:
+    return field.lowest if isinstance(field, Place) else int(field)
+
+
+class Numbering:
+    """One partition's records whose positions are known, each with its offset.
+
+    `unread` has the offsets that were acknowledged for records which nobody read. Those lie in holes.
+    """
+
+    def __init__(self, positions: list[int], told: dict[int, int], unread: set[int], holes: list[int], base: int,
+                 upgraded: bool) -> None:
         self.positions, self.holes, self.base = positions, holes, base
         self.offsets: list[int] = []
         self.sure: list[bool] = []
@@ -28,6 +43,8 @@ class Numbering:
         for position in positions:
             sure = sure and not self.has_holes(previous, position)
             offset = position if position <= last_sparse else offset + 1
+            while offset in unread and not sure and position > last_sparse:
+                offset += 1
             if position in told:
                 if told[position] < offset or told[position] > offset and (sure or position <= last_sparse):
                     self.faults.append(f"the record at {position} has the offset {told[position]}, and not {offset}")
@@ -38,13 +55,21 @@ class Numbering:
         for i in reversed(range(len(positions) - 1)):
             if not upgraded and not self.sure[i] and self.sure[i + 1] and not self.has_holes(*positions[i:i + 2]):
                 self.offsets[i], self.sure[i] = self.offsets[i + 1] - 1, True
+        # Counting forward gave each unsure record its lowest offset. Counting back gives its highest.
+        self.highest = self.offsets.copy()
+        for i in reversed(range(len(positions) - 1)):
+            if not upgraded and not self.sure[i]:
+                self.highest[i] = next(offset for offset in count(self.highest[i + 1] - 1, -1) if offset not in unread)
 
     def has_holes(self, first: float, end: float) -> bool:
         return bisect_left(self.holes, first) < bisect_left(self.holes, end)
 
-    def after_last_below(self, offset: int) -> int:
-        index = bisect_left(self.offsets, offset)
-        return self.positions[index - 1] + 1 if index else self.base
+    def after_last_below(self, offset: int) -> Place:
+        low, high = (self.positions[index - 1] + 1 if (index := bisect_left(offsets, offset)) else self.base
+                     for offsets in (self.highest, self.offsets))
+        place = Place(high)
+        place.lowest = low
+        return place
 
     def record_at(self, offset: int) -> int | None:
         index = bisect_left(self.offsets, offset)
@@ -66,7 +91,17 @@ class Offsets:
         self.run, self.report = run, report
         read = {id(fields): fields for history in histories if "message" in history.kinds
                 for kind, _, fields in history.events if kind == "message"} if self.kafka else {}
-        self.contents = dict(sorted((int(fields[0]), fields[2]) for fields in read.values()))
+        contents = {int(fields[0]): fields[2] for fields in read.values()}
+        read_ids = {fields[1] for fields in read.values()}
+        self.unread: dict[str, set[int]] = defaultdict(set)
+        for history in histories if self.kafka else ():
+            sent = {fields[0]: fields[1] for _, _, fields in history.all("send") if fields[0] not in read_ids}
+            for _, _, (message_id, place, *_) in history.all("ack"):
+                if message_id in sent and (match := OFFSET.fullmatch(place)):
+                    self.unread[match[1]].add(int(match[3]))
+                elif message_id in sent and place != UNKNOWN:
+                    contents.setdefault(int(place), sent[message_id])
+        self.contents = dict(sorted(contents.items()))
         self.holes = [p for p in range(run.header["base"], max(self.contents, default=0)) if p not in self.contents]
         self.told: dict[str, dict[int, int]] = defaultdict(dict)
         self.numberings: dict[str, Numbering] = {}
@@ -89,11 +124,12 @@ class Offsets:
 
     def numbering(self, partition: str) -> Numbering:
         if partition not in self.numberings:
-            topic, index, count = partition.split(":")
+            topic, index, partitions = partition.split(":")
             positions = [position for position, content in self.contents.items() if content.startswith(topic + "/")
-                         and kafka_hash(content.split("/")[1]) % int(count) == int(index)]
+                         and kafka_hash(content.split("/")[1]) % int(partitions) == int(index)]
             self.numberings[partition] = found = Numbering(
-                positions, self.told.get(partition, {}), self.holes, self.run.header["base"], bool(self.run.header.get("upgrades")))
+                positions, self.told.get(partition, {}), self.unread[partition], self.holes, self.run.header["base"],
+                bool(self.run.header.get("upgrades")))
             self.report.counts["Kafka offsets checked"] += len(self.told.get(partition, {}))
             for fault in found.faults:
                 self.fail("offset", f"in {partition} {fault}")
@@ -104,7 +140,7 @@ class Offsets:
             return field
         numbering, offset = self.numbering(match[1]), int(match[3])
         if match[2] == "@":
-            return str(numbering.after_last_below(offset))
+            return numbering.after_last_below(offset)
         position = numbering.record_at(offset)
         if position is None:
             self.report.counts["Kafka offsets of unseen records"] += 1

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from checker import Checker
 from histories import History, kafka_hash
+from offsets import Numbering
 
 # Times are in seconds here. The log is: a0 a1 a3 n0 n1 m0 f0 f1. Only a2 and n2 stay out of it.
 CORRECT = {
@@ -317,7 +318,23 @@ def violations(edits, renamed=None):
     return Checker(histories).check().violations
 
 
+def check_numbering() -> None:
+    """Nobody read the records between the positions 10 and 40. Weft's publishers were told those at 20 and 30."""
+    def numbering(last_offset: int, unread: set[int]) -> Numbering:
+        return Numbering([10, 20, 30, 40], {10: 0, 40: last_offset}, unread, [15, 25, 35], 0, False)
+
+    def bounds(found: Numbering, offset: int) -> tuple[int, int]:
+        place = found.after_last_below(offset)
+        return place.lowest, int(place)
+
+    assert bounds(numbering(3, set()), 2) == (21, 21), "the holes have none of this partition"
+    assert bounds(numbering(4, {1}), 2) == (11, 11), "an acknowledged offset tells which hole has one"
+    assert bounds(numbering(4, set()), 2) == (11, 21), "any hole may have the record of unknown outcome"
+    assert numbering(3, {1}).faults and numbering(2, set()).faults, "too few offsets for the acknowledged records"
+
+
 def main():
+    check_numbering()
     assert kafka_hash("foobar") == -790332482 & 0x7FFFFFFF  # What Kafka's Utils.murmur2 gives.
     assert not violations([]), violations([])
     for rule, *edits in PLANTED:
