@@ -12,6 +12,7 @@ import subprocess
 import time
 import urllib.request
 import uuid
+from collections import Counter
 
 from .. import cluster, systems
 from ..servers import Servers
@@ -41,7 +42,7 @@ class Machine(Servers):
         self.racks = {socket.gethostbyname(plan.hosts[place]): plan.racks.get(place, -1) for place in plan.everyone}
         if not (start := self.probe()):
             return
-        probes.background(probes.keep_paths_awake, plan)
+        self.echoes = probes.Echoes(plan)
         try:
             self.begin(uuid.UUID(int=int(start * 1000)))
             self.take_steps()
@@ -63,8 +64,13 @@ class Machine(Servers):
     def watch(self, number, start):
         sleep_until(start + self.plan.warmup)
         usage = probes.Usage(self.processes[0].pid, self.folder, self.racks)
+        self.echoes.take()
+        waits = self.waits()
         sleep_until(start + self.plan.warmup + self.plan.steps[number].seconds)
-        self.link.hand_in(f"usage-{number}", usage.since())
+        self.link.hand_in(f"usage-{number}", {**usage.since(), "trips": self.echoes.take(), "waits": self.waits() - waits})
+
+    def waits(self) -> Counter[str]:
+        return Counter()
 
 
 class Server(Machine):
@@ -95,6 +101,11 @@ class Server(Machine):
         url = f"http://{self.plan.address(self.plan.index)}/{name}"
         with contextlib.suppress(OSError, http.client.HTTPException), direct.open(url, timeout=3) as page:
             return page.read().decode()
+
+    def waits(self) -> Counter[str]:
+        """The sums and counts of the node's timers."""
+        page = "" if self.plan.is_kafka else self.page("metrics") or ""
+        return Counter({name: float(value) for name, value in re.findall(r"(?m)^weft_(\w+_seconds_(?:sum|count)\S*) (\S+)", page)})
 
     def take_steps(self):
         for number in range(len(self.plan.steps)):

@@ -1,5 +1,6 @@
 """Measures a machine: what its link and its disk can do, and what it uses during a step."""
 import contextlib
+import itertools
 import mmap
 import os
 import re
@@ -12,9 +13,11 @@ from collections import Counter
 from pathlib import Path
 
 from .board import sleep_until
+from .plan import Plan
 
 MIB = 1 << 20
 PEERS = 3
+ECHOES_PER_S = 20
 
 
 def background(task, *arguments):
@@ -97,18 +100,42 @@ def disk(folder):
     return figures
 
 
-def keep_paths_awake(plan):
-    """A large network sets up a path on demand and drops it when idle, which would be charged to the next failover."""
-    hubs = plan.roots + plan.sequencers
-    near = [place for place in plan.servers if abs(place - plan.index) <= 8]
-    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as link:
-        peers = [(socket.gethostbyname(plan.hosts[place]), plan.port_of(place))
-                 for place in (plan.everyone if plan.index in hubs else hubs + near)]
+class Echoes:
+    """Times bare round trips under the load, which no system on these machines could beat.
+
+    They also keep paths awake: a large network sets one up on demand and drops it when idle, which would be charged to the next failover.
+    """
+
+    def __init__(self, plan: Plan) -> None:
+        hubs = plan.roots + plan.sequencers
+        near = [place for place in plan.servers if abs(place - plan.index) <= 8]
+        self.peers = [(socket.gethostbyname(plan.hosts[place]), plan.port_of(place))
+                      for place in (plan.everyone if plan.index in hubs else hubs + near) if place != plan.index]
+        self.trips: list[float] = []
+        self.link = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+        self.link.bind((plan.listen, plan.port_of(plan.index)))
+        background(self.ask)
+        background(self.answer)
+
+    def ask(self) -> None:
+        for peer in itertools.cycle(self.peers):
+            with contextlib.suppress(OSError):
+                self.link.sendto(b"?%f" % time.perf_counter(), peer)
+            time.sleep(min(10 / len(self.peers), 1 / ECHOES_PER_S))
+
+    def answer(self) -> None:
         while True:
-            for peer in peers:
-                with contextlib.suppress(OSError):
-                    link.sendto(b"", peer)
-                time.sleep(10 / len(peers))
+            with contextlib.suppress(OSError, ValueError):
+                text, peer = self.link.recvfrom(64)
+                if text.startswith(b"?"):
+                    self.link.sendto(text[1:], peer)
+                else:
+                    self.trips.append(round((time.perf_counter() - float(text)) * 1e3, 1))
+
+    def take(self) -> list[float]:
+        """The milliseconds of each round trip since the last call."""
+        trips, self.trips = self.trips, []
+        return trips
 
 
 class Usage:
@@ -127,13 +154,14 @@ class Usage:
                 with contextlib.suppress(OSError):
                     name, fields = re.match(r"\d+ \((.*)\) (.*)", (task / "stat").read_text()).groups()
                     self.threads[task.name, re.sub(r"[-#\d]+$|-\d+", "", name)] = sum(map(int, fields.split()[11:13]))
-        self.sent, self.received = Counter(), Counter()
+        self.sent, self.received, self.packets, self.resent = Counter(), Counter(), Counter(), Counter()
         for line in subprocess.check_output(["ss", "-tinOH"], text=True).splitlines():
             here, peer = (re.sub(r"\[::ffff:|]", "", end) for end in line.split()[3:5])
             # Other connections may be those of a tunnel, which carries the same bytes again.
             if (rack := rack_of_address.get(peer.rsplit(":", 1)[0])) is not None:
-                for counts, field in (self.sent, "bytes_acked"), (self.received, "bytes_received"):
-                    counts[rack, here, peer] = sum(map(int, re.findall(rf" {field}:(\d+)", line)))
+                for counts, field in ((self.sent, "bytes_acked:"), (self.received, "bytes_received:"),
+                                      (self.packets, "segs_(?:in|out):"), (self.resent, r"retrans:\d+/")):
+                    counts[rack, here, peer] = sum(map(int, re.findall(rf" {field}(\d+)", line)))
 
     def since(self):
         now = Usage(*self.subjects)
@@ -146,4 +174,6 @@ class Usage:
             from_racks[rack] += count / seconds / 1e6
         return {"busy": 100 - 100 * (ticks[3] + ticks[4]) / sum(ticks), "cores": cores.total(), "threads": cores,
                 "in_mb_s": from_racks.total(), "out_mb_s": (now.sent - self.sent).total() / seconds / 1e6,
-                "disk_mb_s": (now.written - self.written) / seconds / 1e6, "from_racks": from_racks}
+                "disk_mb_s": (now.written - self.written) / seconds / 1e6, "from_racks": from_racks,
+                "packets": (now.packets - self.packets).total() / seconds, "resent": (now.resent - self.resent).total() / seconds,
+                "stolen": 100 * ticks[7] / sum(ticks)}

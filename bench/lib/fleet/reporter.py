@@ -112,7 +112,8 @@ class Reporter:
         self.complain("clients that saw violations", [place for place, each in results.items() if each["violations"]])
         struck = [self.board.values(f"fault-{turn}", [], 0) for turn in range(len(faults))]
         self.complain("faults that struck nobody, by second", [fault.second for fault, hit in zip(faults, struck) if not hit])
-        self.say(*summary.step(plan, step, result, usage), *summary.stalls(step, result, faults, struck))
+        self.say(*summary.step(plan, step, result, usage), *summary.stalls(step, result, faults, struck),
+                 "  each client's ack p99: " + " ".join(f"{results[place]['ack_ms']['p99']:.0f}" for place in sorted(results)))
         return number == 0 or plan.fault or summary.rate(plan, result) >= LEAST_SHARE * step.rate
 
     def victim(self, kind):
