@@ -321,4 +321,4 @@ offsets into positions for the other rules.
 | Violation | What is known |
 | --- | --- |
 | `late-retry`, 3 times | The checker was wrong. One batch of two records was stored at 1,718,095 as all nodes were killed, and never answered. Its retry was stored at 1,847,831 and acknowledged with that copy's offsets, and the next batch followed at 1,870,518. No consumer had numbered that stretch, so the checker could not place the offsets, and took the first copy of the second record for the acknowledged one. The other two were one batch of three, at 3,018,536 and 3,047,918. Now it allows for any copy where it cannot place the offset, and is unchanged where it can |
-| `reader` 142, `edges` 47, `false-reset` 59, `reset-skip` 20 | **Not settled.** The checker turns offsets into positions by the records that some reader saw. Two "missed" records were looked up: both had been acknowledged and read by nobody, and their consumer was told of a trim. So the checker may be wrong. The others were not traced |
+| `reader` 142, `edges` 47, `false-reset` 59, `reset-skip` 20 | The checker was wrong. It numbered only the records that some reader had seen, so in a stretch that was trimmed unread it placed offsets up to 700,000 positions too low. Counting acknowledged records too left 2 of the 268. Both lay in stretches with three or four unread records of unknown outcome, where an offset has no single position. It now gets two bounds there, and the same record passes |
