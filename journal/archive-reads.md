@@ -74,8 +74,18 @@ Tombstones could instead age only once the log has been trimmed past them. That 
 
 On 8ad436f3 the run with faults and a store, and that with damage, found nothing. Nor did rights, one node's damaged segments, or disks that filled with a kept topic or behind a hung store.
 
+## Whose loss it was
+
+Files knew nothing of slots. So when a floor or the log's start passed unread messages in the archive, every member of a group was told, whoever's they were.
+
+| Option | Why not, or what it costs |
+| --- | --- |
+| The root keeps each slot's last dropped message | 2 KiB for each kept topic. It misses messages that were never copied, and topics that only the whole log's files have |
+| A copy asks the index 256 times for each topic | Each lookup walks all slots |
+| **One lookup gives all slots' last messages, and the file carries them on** | Chosen. A page for each topic in a file, and one section is read where the kept messages begin |
+
 ## Left open
 
-- Files do not count slots. So when a kept topic's floor passes unread messages, a member can be told of a loss that was another's.
+- The index does not count by both slot and partition. So a member that has not read beyond its topic's highest floor since it began can be told of an own message that was hidden already then, if the topic loses others.
 - After a forced trim or a recovery, Kafka's partitions begin at the last loss, since nothing else would tell its consumers. One recovery left Weft's readers 11,379 messages, and Kafka's 611.
 - A store that hangs shows in the status only after about a minute. If the disks fill sooner, the advice is to trim.

@@ -32,6 +32,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,7 +67,7 @@ final class CopyJob {
     private long reached;
 
     /** What a file needs to begin a topic. */
-    private record Counts(Topic topic, Numbering numbering, List<Place> before) {}
+    private record Counts(Topic topic, Numbering numbering, List<Place> before, List<Long> slotEnds) {}
 
     /** One series' open file, which begins at {@code from}. */
     private final class Output {
@@ -97,7 +98,7 @@ final class CopyJob {
             }
             if (!writer.has(batch.topic(message))) {
                 Counts first = requireNonNull(counts.get(batch.topic(message)));
-                writer.addTopic(first.topic, first.numbering, first.before);
+                writer.addTopic(first.topic, first.numbering, first.before, first.slotEnds);
             }
             if (orderedMs != wallMs) {
                 wallMs = orderedMs;
@@ -114,8 +115,13 @@ final class CopyJob {
             from = reached;
             open.remove(this);
             file.after()
-                    .forEach((name, after) ->
-                            counts.computeIfPresent(name, (key, old) -> new Counts(old.topic, old.numbering, after)));
+                    .forEach((name, after) -> counts.computeIfPresent(
+                            name,
+                            (key, old) -> new Counts(
+                                    old.topic,
+                                    old.numbering,
+                                    after,
+                                    requireNonNull(file.slotEnds().get(name)))));
             storedBytes += file.info().bytes();
             return files.store(series, file).thenApply(stored::add);
         }
@@ -254,8 +260,10 @@ final class CopyJob {
     private AskPlaces.Question question(Topic topic) {
         return new AskPlaces.Question(
                 topic.name(),
-                IntStream.range(0, topic.mostPartitions())
-                        .mapToObj(partition -> Lookup.atPosition(partition, countedAt(topic)))
+                Stream.concat(
+                                Stream.of(Lookup.bySlot(countedAt(topic))),
+                                IntStream.range(0, topic.mostPartitions())
+                                        .mapToObj(partition -> Lookup.atPosition(partition, countedAt(topic))))
                         .toList());
     }
 
@@ -270,8 +278,15 @@ final class CopyJob {
                         .anyMatch(place -> place.position() > Math.max(countedAt(topic), topic.firstCreated()))) {
             throw new Steps.Stopped(OVERTAKEN);
         }
+        List<Place> places = answer.places();
         requireNonNull(outputOf(topic.name()))
                 .counts
-                .put(topic.name(), new Counts(topic, answer.numbering(), answer.places()));
+                .put(
+                        topic.name(),
+                        new Counts(
+                                topic,
+                                answer.numbering(),
+                                places.subList(1, places.size()),
+                                places.get(0).slotEnds()));
     }
 }

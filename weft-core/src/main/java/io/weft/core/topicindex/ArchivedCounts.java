@@ -1,6 +1,7 @@
 package io.weft.core.topicindex;
 
 import io.weft.protocol.topicindex.Place;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -21,4 +22,7 @@ public interface ArchivedCounts {
 
     /** The count before that message, unless no file has it. */
     CompletableFuture<Optional<Place>> find(Sought sought);
+
+    /** For each slot, one past its last message below the position. */
+    CompletableFuture<List<Long>> slotEnds(Sought sought);
 }

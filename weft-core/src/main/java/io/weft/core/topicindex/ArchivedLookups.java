@@ -1,5 +1,6 @@
 package io.weft.core.topicindex;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.weft.core.cluster.Cluster;
@@ -14,6 +15,7 @@ import io.weft.protocol.topicindex.Lookup;
 import io.weft.protocol.topicindex.Numbering;
 import io.weft.protocol.topicindex.Place;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -44,7 +46,8 @@ final class ArchivedLookups {
     private Object facts = List.of();
     private ArchiveBounds bounds = ArchiveBounds.in(ClusterView.EMPTY);
 
-    private record Asked(long topicVersion, int partition, long position) {}
+    private record Asked(
+            long topicVersion, int partition, @Nullable Slots slots, long position) {}
 
     ArchivedLookups(Cluster cluster, ArchivedCounts archive, long memoryBytes) {
         this.cluster = cluster;
@@ -81,7 +84,8 @@ final class ArchivedLookups {
         CompletableFuture<Answer> local = index.apply(new Question(question.topic(), all));
         CompletableFuture<Long> start = all.size() > lookups.size()
                         && topic.settings().outlivesLog()
-                ? remembered(starts, new Asked(topic.version(), 0, localStart), () -> archive.keptFrom(topic.name()))
+                ? remembered(
+                        starts, new Asked(topic.version(), 0, null, localStart), () -> archive.keptFrom(topic.name()))
                 : completedFuture(logStart);
         return local.thenCompose(answer -> start.thenCompose(keptFrom -> {
             Iterator<Place> edges = answer.places().listIterator(lookups.size());
@@ -94,7 +98,7 @@ final class ArchivedLookups {
                         Math.max(lowest(lookup, topic), Math.min(logStart, Math.max(keptFrom, topic.lowestFloor())));
                 found.add(
                         lowest(lookup, topic) < localStart
-                                ? new Search(topic, answer.numbering(), lookup, from, above)
+                                ? new Search(topic, answer.numbering(), lookup, from, keptFrom, above)
                                         .run(edges.next(), edges.next())
                                 : completedFuture(above));
             }
@@ -145,15 +149,17 @@ final class ArchivedLookups {
         private final Numbering numbering;
         private final Lookup lookup;
         private final long from;
+        private final long keptFrom;
 
         /** What the index has found, which looks only above the edge. */
         private final Place above;
 
-        Search(Topic topic, Numbering numbering, Lookup lookup, long from, Place above) {
+        Search(Topic topic, Numbering numbering, Lookup lookup, long from, long keptFrom, Place above) {
             this.topic = topic;
             this.numbering = numbering;
             this.lookup = lookup;
             this.from = Math.max(from, topic.firstCreated());
+            this.keptFrom = keptFrom;
             this.above = above;
         }
 
@@ -161,7 +167,9 @@ final class ArchivedLookups {
             if (from >= edge.position()) {
                 return completedFuture(above);
             } else if (lookup.slots() != null) {
-                return atPosition(edge).thenApply(whole -> inSlots(whole, edge.messages() - whole.messages(), other));
+                return atPosition(edge)
+                        .thenApply(whole -> inSlots(whole, edge.messages() - whole.messages(), other))
+                        .thenCompose(place -> withSlotEnds(place, edge, other));
             } else if (lookup.kind() == Lookup.Kind.POSITION || lookup.kind() == Lookup.Kind.START) {
                 CompletableFuture<Place> place = atPosition(edge);
                 return place.isDone() || !lookup.equals(Lookup.startIfKnown(lookup.partition()))
@@ -180,14 +188,47 @@ final class ArchivedLookups {
                     ? completedFuture(Optional.empty())
                     : remembered(
                             places,
-                            new Asked(topic.version(), lookup.partition(), from),
+                            new Asked(topic.version(), lookup.partition(), null, from),
                             () -> find(edge, true, count -> count.lastEnd() > from));
             return found.thenApply(place -> place.orElse(edge).at(from, numbering));
         }
 
         private CompletableFuture<Optional<Place>> find(Place edge, boolean isForPosition, Predicate<Place> isBeyond) {
-            return archive.find(new ArchivedCounts.Sought(
-                    topic.name(), lookup.partition(), from, edge.lastEnd(), isForPosition, isBeyond));
+            return archive.find(sought(edge, isForPosition, isBeyond));
+        }
+
+        private ArchivedCounts.Sought sought(Place edge, boolean isForPosition, Predicate<Place> isBeyond) {
+            return new ArchivedCounts.Sought(
+                    topic.name(), lookup.partition(), from, edge.lastEnd(), isForPosition, isBeyond);
+        }
+
+        /** Where the kept messages begin, the slots' last one decides whether their reader has lost any. So there a bound will not do. */
+        private CompletableFuture<Place> withSlotEnds(Place bound, Place edge, Place slotsAtEdge) {
+            Slots slots = requireNonNull(lookup.slots());
+            boolean isBySlot = slots.equals(Slots.ALL);
+            boolean isAtStart = from <= Math.max(keptFrom, topic.lowestFloor()) || from == bounds.start();
+            if (isBetween(lookup)
+                    || slotsAtEdge.lastEnd() <= from
+                    || !(isBySlot || (isAtStart && bound.lastEnd() > 0))) {
+                return completedFuture(bound);
+            }
+            Supplier<CompletableFuture<List<Long>>> ends =
+                    () -> archive.slotEnds(sought(edge, true, count -> count.lastEnd() > from));
+            return isBySlot
+                    ? onLoop(ends.get()).thenApply(each -> ending(bound, Collections.max(each), each))
+                    : remembered(
+                                    starts,
+                                    new Asked(topic.version(), 0, slots, from),
+                                    () -> ends.get()
+                                            .thenApply(each -> slots.stream()
+                                                    .mapToLong(each::get)
+                                                    .max()
+                                                    .orElse(0)))
+                            .thenApply(last -> ending(bound, last, List.of()));
+        }
+
+        private static Place ending(Place bound, long lastEnd, List<Long> slotEnds) {
+            return new Place(bound.position(), 0, bound.messages(), 0, lastEnd, 0, Long.MIN_VALUE, slotEnds);
         }
 
         /** Files do not count slots. So all {@code archived} messages from the position up to the edge are taken to be in them. */

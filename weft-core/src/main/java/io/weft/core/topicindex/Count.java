@@ -1,15 +1,22 @@
 package io.weft.core.topicindex;
 
 import io.weft.protocol.topicindex.Numbering;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * What some messages add up to: those of a partition, a topic or some slots, in a stretch of the log.
  *
  * @param lastEnd one past the last one's position, or 0
  * @param sinceBase how many of them lie at or above the last one's {@link Numbering#baseAt base}
+ * @param slotEnds each slot's {@code lastEnd}, if that was asked for
  */
-record Count(long messages, long bytes, long lastEnd, long sinceBase, long latestMs) {
+record Count(long messages, long bytes, long lastEnd, long sinceBase, long latestMs, List<Long> slotEnds) {
     static final Count NONE = new Count(0, 0, 0, 0, Long.MIN_VALUE);
+
+    Count(long messages, long bytes, long lastEnd, long sinceBase, long latestMs) {
+        this(messages, bytes, lastEnd, sinceBase, latestMs, List.of());
+    }
 
     static Count ofMessage(long position, int bytes, long timestampMs) {
         return new Count(1, bytes, position + 1, 1, timestampMs);
@@ -26,7 +33,12 @@ record Count(long messages, long bytes, long lastEnd, long sinceBase, long lates
                 bytes + later.bytes,
                 later.lastEnd,
                 later.sinceBase + (sameBase ? sinceBase : 0),
-                Math.max(latestMs, later.latestMs));
+                Math.max(latestMs, later.latestMs),
+                slotEnds.isEmpty()
+                        ? later.slotEnds
+                        : IntStream.range(0, slotEnds.size())
+                                .mapToObj(slot -> Math.max(slotEnds.get(slot), later.slotEnds.get(slot)))
+                                .toList());
     }
 
     /** With those of another partition or slot in the same stretch. */

@@ -131,7 +131,9 @@ final class Lookups {
     }
 
     private void remember(Asked asked, Count count) {
-        remembered.put(asked, count);
+        if (count.slotEnds().isEmpty()) {
+            remembered.put(asked, count);
+        }
         if (remembered.size() > mostRemembered) {
             remembered.remove(remembered.keySet().iterator().next());
         }
@@ -260,7 +262,14 @@ final class Lookups {
             long afterLast = isLast ? uncounted : count.offsetAfterLast(numbering);
             long offset = numbering.offsetAt(found.position(), afterLast);
             return new Place(
-                    found.position(), offset, count.messages(), count.bytes(), lastEnd, afterLast, count.latestMs());
+                    found.position(),
+                    offset,
+                    count.messages(),
+                    count.bytes(),
+                    lastEnd,
+                    afterLast,
+                    count.latestMs(),
+                    count.slotEnds());
         }
     }
 }

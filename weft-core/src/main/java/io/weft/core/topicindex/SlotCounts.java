@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.index.Varints;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -50,13 +51,17 @@ final class SlotCounts {
 
     Count of(Slots chosen) {
         long[] sum = new long[2];
+        long[] ends = new long[chosen.equals(Slots.ALL) ? Slots.COUNT : 0];
         visit((slot, messages, lastEnd) -> {
+            if (slot < ends.length) {
+                ends[slot] = Math.max(ends[slot], lastEnd);
+            }
             if (chosen.has(slot)) {
                 sum[0] += messages;
                 sum[1] = Math.max(sum[1], lastEnd);
             }
         });
-        return new Count(sum[0], 0, sum[1], 0, Long.MIN_VALUE);
+        return new Count(sum[0], 0, sum[1], 0, Long.MIN_VALUE, LongList.of(ends));
     }
 
     /** For an empty one, to which nothing is added afterwards. */

@@ -63,9 +63,17 @@ public record Lookup(Kind kind, int partition, @Nullable Slots slots, long value
         return new Lookup(Kind.BATCH, partition, null, position, 0);
     }
 
-    /** As {@link #atPosition}, for some slots of the whole topic. It counts no bytes and no times. In the archive it has a lower bound, at {@link Place#BOUND}. */
+    /**
+     * As {@link #atPosition}, for some slots of the whole topic. It counts no bytes and no times. In the archive it has a lower bound, at {@link Place#BOUND},
+     * whose {@code lastEnd} is exact only where the kept messages begin.
+     */
     public static Lookup inSlots(Slots slots, long position) {
         return new Lookup(Kind.POSITION, WHOLE_TOPIC, slots.equals(Slots.ALL) ? null : slots, position, 0);
+    }
+
+    /** Asks for {@link Place#slotEnds} at a position. */
+    public static Lookup bySlot(long position) {
+        return new Lookup(Kind.POSITION, WHOLE_TOPIC, Slots.ALL, position, 0);
     }
 
     /**

@@ -174,7 +174,7 @@ class ArchiveFileTest {
 
     private ArchiveFile write(int batches) {
         FileWriter writer = new FileWriter(loop.allocator(), log.size(), 32 << 10);
-        NAMES.forEach(name -> writer.addTopic(topics.get(name), Numbering.DENSE, counts.get(name)));
+        NAMES.forEach(name -> writer.addTopic(topics.get(name), Numbering.DENSE, counts.get(name), List.of()));
         for (int i = 0; i < batches; i++) {
             long first = log.size();
             BatchBuilder builder = new BatchBuilder(loop.allocator(), 0);

@@ -11,6 +11,8 @@ import io.weft.client.Reader;
 import io.weft.client.ReaderBuilder;
 import io.weft.client.TrimmedException;
 import io.weft.client.Weft;
+import io.weft.protocol.batch.Routing;
+import io.weft.protocol.topic.TopicChange;
 import io.weft.protocol.wire.Failure;
 import io.weft.testing.archive.KeptLog.Sent;
 import io.weft.testing.read.Limited;
@@ -24,14 +26,17 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What readers get of the archive, and at its border with the brokers' disks. */
 class ArchiveReadTest {
     private static final Duration MOMENT = Duration.ofMillis(20);
+    private static final int SHARES = 32;
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4})
@@ -137,6 +142,55 @@ class ArchiveReadTest {
         log.set("audit", Map.of("retention.time", "1s"));
         log.awaitArchive("it has expired", archive -> archive.bytes() == 0);
         assertThatThrownBy(() -> take(log, reader, 100)).isInstanceOf(TrimmedException.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"audit,false,false", "audit,false,true", "audit,true,true", "plain,true,false"})
+    void aShareOfTheKeysIsToldOfItsOwnLossAndOfNoOther(String topic, boolean hasObjectStore, boolean isUneven) {
+        KeptLog log = start(1, hasObjectStore);
+        for (int round = 0; round < 12; round++) {
+            log.publish(topic, 2);
+            log.send(topic, "rare-" + round, 400);
+            log.send(topic, "rarer-" + round, 400);
+            log.publish("other", 20);
+        }
+        List<Sent> early = log.sent(topic);
+        fillAndAwaitTrim(log);
+        long floor = early.get(22).position();
+        long[] floors = {floor, isUneven ? early.get(45).position() : floor, floor};
+        if (topic.equals("audit")) {
+            log.trimAll();
+            log.cluster.await(
+                    log.weft.admin().topics().change(List.of(new TopicChange.RaiseFloors(topic, 0, 0, floors)), false));
+        } else {
+            log.cluster.await(log.weft.admin().trim(floor));
+        }
+        long from = early.get(8).position();
+
+        // Before the files are cleaned, and after.
+        for (Duration wait : List.of(MOMENT, Duration.ofSeconds(60))) {
+            log.world.run(wait);
+            for (int share = 0; share < SHARES; share++) {
+                int own = share;
+                Map<Boolean, List<Sent>> byLoss = log.sent(topic).stream()
+                        .filter(sent -> sent.position() >= from
+                                && Message.slotOf(sent.key().getBytes(UTF_8)) % SHARES == own)
+                        .collect(Collectors.partitioningBy(sent -> sent.position()
+                                < floors[Routing.ofKey(sent.key().getBytes(UTF_8)) % 3]));
+                Reader reader = log.cluster.await(log.weft
+                        .reader()
+                        .topics(topic)
+                        .keyShare(share, SHARES)
+                        .untilEnd()
+                        .openAsync());
+                reader.seek(from);
+                if (byLoss.get(true).isEmpty()) {
+                    assertThat(log.read(reader)).isEqualTo(byLoss.get(false));
+                } else {
+                    assertThatThrownBy(() -> log.read(reader)).isInstanceOf(TrimmedException.class);
+                }
+            }
+        }
     }
 
     @ParameterizedTest

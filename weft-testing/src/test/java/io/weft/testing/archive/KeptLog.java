@@ -120,7 +120,10 @@ public final class KeptLog {
     }
 
     public List<Sent> read(ReaderBuilder builder) {
-        Reader reader = cluster.await(builder.untilEnd().openAsync());
+        return read(cluster.await(builder.untilEnd().openAsync()));
+    }
+
+    List<Sent> read(Reader reader) {
         List<Sent> got = new ArrayList<>();
         try {
             for (int polls = 0; !reader.isFinished(); polls++) {

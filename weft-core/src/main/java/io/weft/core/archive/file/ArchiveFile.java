@@ -39,7 +39,7 @@ public record ArchiveFile(String name, FileInfo info, Source source) {
         PartDecoder decoder = new PartDecoder();
         return footer().thenCompose(footer -> {
             Stream<Part> pages = footer.topics().stream()
-                    .flatMap(topic -> Stream.concat(Stream.of(topic.page()), topic.keys().stream()));
+                    .flatMap(topic -> Stream.concat(Stream.of(topic.page(), topic.slots()), topic.keys().stream()));
             CompletableFuture<Done> checked =
                     check(Stream.concat(pages, Stream.of(footer.times())).toList(), decoder);
             for (List<Footer.Block> section : footer.sections()) {

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.weft.protocol.batch.BatchReader;
 import io.weft.protocol.batch.Body;
+import io.weft.protocol.feed.Slots;
 import io.weft.protocol.record.Records;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topicindex.Numbering;
@@ -65,8 +66,10 @@ public final class FileWriter implements AutoCloseable {
      * A finished file, whose bytes are the caller's to release.
      *
      * @param after for each of its topics, the counts with which the next file begins
+     * @param slotEnds and where its slots' last messages end
      */
-    public record Written(ByteBuf bytes, FileInfo info, Map<String, List<Place>> after) {}
+    public record Written(
+            ByteBuf bytes, FileInfo info, Map<String, List<Place>> after, Map<String, List<Long>> slotEnds) {}
 
     public FileWriter(ByteBufAllocator allocator, long from) {
         this(allocator, from, SECTION_BYTES);
@@ -89,9 +92,10 @@ public final class FileWriter implements AutoCloseable {
      * Comes before a topic's first message. A further call can bring more partitions.
      *
      * @param before for each partition that the topic has ever had, the index's count below the file
+     * @param slotEnds its {@link Place#slotEnds} there
      */
-    public void addTopic(Topic topic, Numbering numbering, List<Place> before) {
-        topics.computeIfAbsent(topic.name(), name -> new TopicWriter(topics.size(), topic))
+    public void addTopic(Topic topic, Numbering numbering, List<Place> before, List<Long> slotEnds) {
+        topics.computeIfAbsent(topic.name(), name -> new TopicWriter(topics.size(), topic, slotEnds))
                 .update(topic, numbering, before);
     }
 
@@ -130,11 +134,13 @@ public final class FileWriter implements AutoCloseable {
         TopicWriter.Partition partition = topic.partitions.get(rows.partition(row));
         partition.count.add(rows, row, body);
         partition.before = partition.count.at(rows.position(row) + 1, topic.numbering);
+        topic.hide(new SlotPage.Last(rows.partition(row), Slots.ofRouting(rows.routing(row)), rows.position(row) + 1));
     }
 
     /** Comes before the topic's messages of another file. */
-    void addPage(Topic topic, TopicPage page) {
-        addTopic(topic, page.numbering(), page.before());
+    void addPage(Topic topic, TopicPage page, SlotPage slots) {
+        addTopic(topic, page.numbering(), page.before(), slots.before());
+        slots.hidden().forEach(topic(topic.name())::hide);
         topic(topic.name()).merged = page.after();
     }
 
@@ -149,20 +155,23 @@ public final class FileWriter implements AutoCloseable {
         endSection();
         List<Footer.TopicEntry> entries = new ArrayList<>();
         Map<String, List<Place>> after = new LinkedHashMap<>();
+        Map<String, List<Long>> slotEnds = new LinkedHashMap<>();
         topics.forEach((name, topic) -> {
             TopicPage page = topic.page(to);
             after.put(name, page.after());
+            slotEnds.put(name, topic.slotsAfter());
             entries.add(new Footer.TopicEntry(
                     name,
                     parts.add(page),
+                    parts.add(topic.slotPage()),
                     KeyPage.divide(topic.keyCrcs, topic.keyBlocks).stream()
                             .map(parts::add)
                             .toList()));
         });
         Part times = parts.add(new OrderTimes(timePositions.toLongArray(), timesMs.toLongArray()));
         Part footer = parts.add(new Footer(Footer.VERSION, sectionEnds.toLongArray(), blocks, entries, times));
-        Written written =
-                new Written(parts.take(), new FileInfo(from, to, footer.end(), footer.bytes(), footer.crc()), after);
+        Written written = new Written(
+                parts.take(), new FileInfo(from, to, footer.end(), footer.bytes(), footer.crc()), after, slotEnds);
         close();
         return written;
     }
@@ -196,6 +205,7 @@ public final class FileWriter implements AutoCloseable {
         end = position + 1;
         noteTime(position);
         topic.partitions.get(partition).rows.add(bodyStarts.size() - 1);
+        topic.lastRows.put(Slots.ofRouting((int) (added[Rows.CHECKS] >>> 32)), bodyStarts.size() - 1);
         cells.addElements(cells.size(), added);
         bodyStarts.add(bodies.writerIndex());
         if (openBytes() >= sectionBytes) {
@@ -243,6 +253,11 @@ public final class FileWriter implements AutoCloseable {
             if (!blockRows.isEmpty()) {
                 endBlock(topic, firstRun);
             }
+            topic.lastRows.forEach((slot, row) -> topic.inSections.add(new SlotPage.Last(
+                    (int) (cells.getLong(row * Rows.COLUMNS + Rows.LAYOUT) >>> 48),
+                    slot,
+                    cells.getLong(row * Rows.COLUMNS + Rows.POSITION) + 1)));
+            topic.lastRows.clear();
         }
         sectionEnds.add(end);
         cells.clear();

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * sections  for each: its blocks of {@link Rows}, by topic and partition
- * topics    for each: its {@link TopicPage} and its {@link KeyPage}s
+ * topics    for each: its {@link TopicPage}, its {@link SlotPage} and its {@link KeyPage}s
  * times     {@link OrderTimes}
  * footer
  * </pre>
@@ -53,7 +53,7 @@ public record Footer(int version, long[] sectionEnds, List<Block> blocks, List<T
             Part part) {}
 
     @Sized
-    public record TopicEntry(String name, Part page, List<Part> keys) {}
+    public record TopicEntry(String name, Part page, Part slots, List<Part> keys) {}
 
     public String topicOf(Block block) {
         return topics.get(block.topic).name;

@@ -142,7 +142,10 @@ public final class Merge {
         Topic topic = rules.topics.get(entry.name());
         return topic == null
                 ? completedFuture(true)
-                : file.read(entry.page(), TopicPage.class).thenAccept(page -> out.addPage(topic, page));
+                : file.read(entry.page(), TopicPage.class)
+                        .thenAcceptBoth(
+                                file.read(entry.slots(), SlotPage.class),
+                                (page, slots) -> out.addPage(topic, page, slots));
     }
 
     private void copyRow(Rows rows, int row, FileWriter out) {

@@ -1,5 +1,6 @@
 package io.weft.core.archive.file;
 
+import io.weft.protocol.feed.Slots;
 import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
@@ -64,6 +65,10 @@ public final class MergedRows {
 
     public int row() {
         return Objects.requireNonNull(current).row;
+    }
+
+    public int slot() {
+        return Slots.ofRouting(rows().routing(row()));
     }
 
     public long position() {

@@ -1,10 +1,17 @@
 package io.weft.core.archive.file;
 
+import io.weft.protocol.feed.Slots;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topicindex.Numbering;
 import io.weft.protocol.topicindex.Place;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -15,6 +22,13 @@ final class TopicWriter {
     final List<TopicPage.Run> runs = new ArrayList<>();
     final IntArrayList keyCrcs = new IntArrayList();
     final IntArrayList keyBlocks = new IntArrayList();
+
+    /** By slot, the last message of the open section. */
+    final Int2IntMap lastRows = new Int2IntOpenHashMap();
+
+    final List<SlotPage.Last> inSections = new ArrayList<>();
+    private final Int2ObjectMap<SlotPage.Last> hidden = new Int2ObjectOpenHashMap<>();
+    private final List<Long> slotsBefore;
     Topic topic;
     Numbering numbering = Numbering.DENSE;
 
@@ -36,7 +50,8 @@ final class TopicWriter {
         }
     }
 
-    TopicWriter(int number, Topic topic) {
+    TopicWriter(int number, Topic topic, List<Long> slotEnds) {
+        this.slotsBefore = slotEnds.isEmpty() ? Collections.nCopies(Slots.COUNT, 0L) : slotEnds;
         this.number = number;
         this.topic = topic;
     }
@@ -47,6 +62,23 @@ final class TopicWriter {
             numbering = numbering.plus(more.ranges()[i], more.ranges()[i + 1]);
         }
         before.stream().skip(partitions.size()).forEach(place -> partitions.add(new Partition(place)));
+    }
+
+    void hide(SlotPage.Last message) {
+        hidden.merge(
+                message.partition() * Slots.COUNT + message.slot(),
+                message,
+                (one, other) -> one.end() > other.end() ? one : other);
+    }
+
+    SlotPage slotPage() {
+        return new SlotPage(slotsBefore, inSections, List.copyOf(hidden.values()));
+    }
+
+    List<Long> slotsAfter() {
+        List<Long> ends = new LongArrayList(slotsBefore);
+        inSections.forEach(last -> ends.set(last.slot(), last.end()));
+        return ends;
     }
 
     TopicPage page(long to) {

@@ -113,6 +113,11 @@ public final class ArchiveServer implements ArchivedCounts {
         return onLoop(sources -> new PlaceSearch(sources, sought).run());
     }
 
+    @Override
+    public CompletableFuture<List<Long>> slotEnds(Sought sought) {
+        return onLoop(sources -> new PlaceSearch(sources, sought).slotEnds());
+    }
+
     private <T> CompletableFuture<T> onLoop(Function<Sources, CompletableFuture<T>> work) {
         Sources sources = sources();
         return completedFuture(sources)

@@ -51,7 +51,7 @@ final class Gone {
         }
 
         Optional<String> loss() {
-            return Optional.of("messages of " + accepted.name() + " have been trimmed");
+            return Optional.of(lossOf(accepted.name()));
         }
     }
 
@@ -165,6 +165,15 @@ final class Gone {
         return accepted.isEmpty() ? completedFuture(Optional.empty()) : askIndex(request, accepted, index);
     }
 
+    /** What a reader of some slots has to look out for in the files that it reads. */
+    HiddenMessages hiddenFrom(ReadArchive request, List<Offset> marks) {
+        return new HiddenMessages(topics.values(), new PassedFloors(marks), standsOf(request));
+    }
+
+    static String lossOf(String topic) {
+        return "messages of " + topic + " have been trimmed";
+    }
+
     /** A floor that has risen above the reader may have passed no message. */
     private CompletableFuture<Optional<String>> askIndex(
             ReadArchive request, List<Topic> accepted, TopicIndexClient index) {
@@ -195,7 +204,7 @@ final class Gone {
         return end;
     }
 
-    /** What has gone may have been in other slots. */
+    /** What has gone may have been in other slots. The index knows that below all partitions' floors, and the files above. */
     private CompletableFuture<Optional<String>> firstLoss(List<Suspect> suspects, TopicIndexClient index) {
         if (suspects.isEmpty()) {
             return completedFuture(Optional.empty());
@@ -213,7 +222,7 @@ final class Gone {
 
     private Question inSlots(Suspect suspect) {
         Topic topic = Objects.requireNonNull(topics.get(suspect.accepted.name()));
-        return new Question(topic.name(), List.of(Lookup.inSlots(suspect.stand.slots(), topic.highestFloor())));
+        return new Question(topic.name(), List.of(Lookup.inSlots(suspect.stand.slots(), topic.lowestFloor())));
     }
 
     private static CompletableFuture<List<Answer>> ask(TopicIndexClient index, List<Question> questions) {

@@ -11,7 +11,6 @@ import io.weft.protocol.archive.ArchiveMessages.Wanted;
 import io.weft.protocol.batch.Body;
 import io.weft.protocol.batch.SelectionWriter;
 import io.weft.protocol.feed.Chunks;
-import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages.Offset;
 import io.weft.protocol.record.Records;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -81,8 +80,7 @@ final class ItemWriter {
 
     private boolean next(MergedRows merged, Wanted wanted, long end) {
         while (merged.next() && merged.position() < end) {
-            if (hasKey(merged, wanted.key())
-                    && wanted.filter().slots().has(Slots.ofRouting(merged.rows().routing(merged.row())))) {
+            if (hasKey(merged, wanted.key()) && wanted.filter().slots().has(merged.slot())) {
                 return true;
             }
         }

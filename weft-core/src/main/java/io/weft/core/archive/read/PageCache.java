@@ -6,6 +6,7 @@ import io.weft.core.archive.file.Footer;
 import io.weft.core.archive.file.KeyPage;
 import io.weft.core.archive.file.OrderTimes;
 import io.weft.core.archive.file.Part;
+import io.weft.core.archive.file.SlotPage;
 import io.weft.core.archive.file.TopicPage;
 import io.weft.core.host.Steps;
 import io.weft.protocol.feed.Filter;
@@ -61,6 +62,17 @@ final class PageCache {
                 topic.page(),
                 TopicPage.class,
                 page -> page.runs().size() + page.after().size());
+    }
+
+    CompletableFuture<SlotPage> slots(ArchiveFile file, Footer.TopicEntry topic) {
+        return get(
+                file,
+                topic.slots(),
+                SlotPage.class,
+                page -> (page.before().size()
+                                + page.inSections().size()
+                                + page.hidden().size())
+                        / 3);
     }
 
     /** The blocks of some topics that may have a key. */

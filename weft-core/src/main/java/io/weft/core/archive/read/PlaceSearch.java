@@ -1,19 +1,25 @@
 package io.weft.core.archive.read;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.weft.core.archive.Listing;
 import io.weft.core.archive.file.ArchiveFile;
 import io.weft.core.archive.file.Footer;
+import io.weft.core.archive.file.MergedRows;
 import io.weft.core.archive.file.PartitionCount;
 import io.weft.core.archive.file.Rows;
+import io.weft.core.archive.file.SlotPage;
 import io.weft.core.archive.file.TopicPage;
 import io.weft.core.host.Steps;
 import io.weft.core.topicindex.ArchivedCounts.Sought;
 import io.weft.protocol.batch.Body;
+import io.weft.protocol.feed.Slots;
 import io.weft.protocol.topicindex.Numbering;
 import io.weft.protocol.topicindex.Place;
 import io.weft.protocol.wire.Failure;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -33,11 +39,58 @@ final class PlaceSearch {
     }
 
     CompletableFuture<Optional<Place>> run() {
+        return findFile()
+                .thenCompose(found -> found.isEmpty()
+                        ? completedFuture(Optional.empty())
+                        : within(found.get()).thenApply(Optional::of));
+    }
+
+    /** If no file tells, any slot may have the last message. */
+    CompletableFuture<List<Long>> slotEnds() {
+        return findFile()
+                .thenCompose(found -> found.isEmpty()
+                        ? completedFuture(Collections.nCopies(Slots.COUNT, sought.from()))
+                        : sources.pages()
+                                .slots(
+                                        found.get().file,
+                                        requireNonNull(found.get().footer.topic(sought.topic())))
+                                .thenCompose(page -> slotEnds(found.get(), page)));
+    }
+
+    /** The page answers for every section but the one that has the position. */
+    private CompletableFuture<List<Long>> slotEnds(Opened opened, SlotPage page) {
+        long position = sought.from();
+        long[] ends =
+                page.before().stream().mapToLong(end -> Math.min(end, position)).toArray();
+        // A hidden message above the position may stand for one below it too.
+        page.hidden().forEach(last -> ends[last.slot()] = Math.max(ends[last.slot()], Math.min(last.end(), position)));
+        page.inSections().stream()
+                .filter(last -> last.end() <= position)
+                .forEach(last -> ends[last.slot()] = Math.max(ends[last.slot()], last.end()));
+        List<Section> cut = Section.of(
+                        opened.file,
+                        opened.footer,
+                        block -> block.first() < position
+                                && opened.footer.sectionEnds()[block.section()] > position
+                                && opened.footer.topicOf(block).equals(sought.topic()))
+                .toList();
+        return sources.rows().with(cut, blocks -> {
+            for (MergedRows rows = new MergedRows(blocks, (topic, partition) -> 0);
+                    rows.next() && rows.position() < position; ) {
+                ends[rows.slot()] = Math.max(ends[rows.slot()], rows.position() + 1);
+            }
+            return LongList.of(ends);
+        });
+    }
+
+    private CompletableFuture<Optional<Opened>> findFile() {
         List<String> topic = List.of(sought.topic());
         FileSearch.Lister any = (from, most) -> sources.manifest().files(from, topic, most);
         return sought.isForPosition()
-                ? sources.manifest().bounds(topic).thenCompose(bounds -> run(needsLog(bounds) ? this::listLog : any))
-                : run(any);
+                ? sources.manifest()
+                        .bounds(topic)
+                        .thenCompose(bounds -> findFile(needsLog(bounds) ? this::listLog : any))
+                : findFile(any);
     }
 
     /** Whoever reads the log counts on from the place, and compacted files know the count only at the messages that they still have. */
@@ -57,16 +110,13 @@ final class PlaceSearch {
         });
     }
 
-    private CompletableFuture<Optional<Place>> run(FileSearch.Lister lister) {
+    private CompletableFuture<Optional<Opened>> findFile(FileSearch.Lister lister) {
         return new FileSearch<Opened>(
                         sources.loop(),
                         lister,
                         this::open,
                         opened -> sought.isBeyond().test(after(opened.page)))
-                .between(sought.from(), sought.to())
-                .thenCompose(found -> found.isEmpty()
-                        ? completedFuture(Optional.empty())
-                        : within(found.get()).thenApply(Optional::of));
+                .between(sought.from(), sought.to());
     }
 
     private CompletableFuture<Optional<Opened>> open(ArchiveFile file) {

@@ -47,6 +47,7 @@ final class RangeRead {
     private boolean needsFiles;
 
     private @Nullable Gone gone;
+    private HiddenMessages hidden = HiddenMessages.NONE;
 
     private record Opened(Footer footer, Predicate<Footer.Block> mayHaveKey) {}
 
@@ -100,6 +101,7 @@ final class RangeRead {
             return read(listing);
         }
         gone = found;
+        hidden = found.hiddenFrom(request, marks);
         needsFiles = wanted.inGroup()
                 && new PassedFloors(marks).expectFilesAt(from)
                 && listing.kept().stream().anyMatch(kept -> kept.tombstonesFrom() > from);
@@ -110,6 +112,7 @@ final class RangeRead {
                         return failedFuture(thrown);
                     }
                     gone = null;
+                    hidden = HiddenMessages.NONE;
                     passed = new PassedFloors(marks).leavingFiles();
                     // The log still has whatever these files cannot give.
                     return from >= listing.localStart()
@@ -163,6 +166,8 @@ final class RangeRead {
         byte[] key = wanted.key();
         return sources.pages()
                 .footer(file)
+                .thenCompose(
+                        footer -> hidden.check(file, footer, sources.pages()).thenApply(checked -> footer))
                 .thenCompose(footer -> key == null
                         ? completedFuture(new Opened(footer, block -> true))
                         : sources.pages()
@@ -224,6 +229,7 @@ final class RangeRead {
         long bytes = taken.stream().mapToLong(Section::bytes).sum();
         Gone hiding = gone;
         return sources.rows().with(taken, blocks -> {
+            blocks.forEach(hidden::check);
             MergedRows merged = new MergedRows(
                     blocks,
                     (topic, partition) -> !wanted.hasPartition(partition, partition)
