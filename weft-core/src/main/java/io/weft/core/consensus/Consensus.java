@@ -22,6 +22,9 @@ public interface Consensus {
     /** The id of the node that is believed to lead, or 0. */
     int leader();
 
+    /** Whether the lead has changed again and again of late, to no avail. A role is then better left with a node that is only late. */
+    boolean isChurning();
+
     /** Runs after {@link #isLeader}, {@link #leader} or {@link #voters} has changed. */
     void onChange(Runnable listener);
 

@@ -2,29 +2,36 @@ package io.weft.core.consensus;
 
 import static io.weft.core.consensus.RaftContext.TIMEOUT_TICKS;
 
+import io.weft.protocol.net.Loop;
 import org.jspecify.annotations.Nullable;
 
 /**
  * How many silent ticks a follower allows its leader: half of the election timeout while leaders are punctual, and up to
  * all of it for a while after one was late. A leader that speaks again just after it was replaced counts as late too.
  *
- * <p>When leaders follow each other in quick succession, replacing them is not helping, and may be what overloads the voters. So
- * from the fourth on, each doubles that time, until one has lasted.
+ * <p>When leaders follow each other and none has been punctual for long, replacing them is not helping: it is the work of leading that makes a voter
+ * late, and each change adds to that work. So from the third on, each doubles that time. This ends when a leader has been punctual for long.
+ * While the leader stays but is late, one doubling is taken back now and then, since another voter may do better by now.
  */
 final class ElectionTimeout {
     private static final int LEAST_TICKS = TIMEOUT_TICKS / 2;
     private static final int MEMORY_TICKS = 40 * TIMEOUT_TICKS;
 
     private static final int LASTING_TICKS = 20 * TIMEOUT_TICKS;
-    private static final int MOST_DOUBLINGS = 3;
+    private static final int SETTLING_TICKS = 3 * LASTING_TICKS;
+    private static final int RETRY_TICKS = 8 * SETTLING_TICKS;
+    private static final int MOST_DOUBLINGS = 4;
 
+    private final OwnStalls stalls;
     private final Source present = new Source();
     private final Source previous = new Source();
     private long ticks;
     private int allowedTicks = LEAST_TICKS;
     private long forgetAtTick;
+    private @Nullable Identity elected;
     private int quickLeaders;
-    private long electedAtTick = -LASTING_TICKS;
+    private long punctualSinceTick;
+    private long retryAtTick;
 
     private static final class Source {
         @Nullable
@@ -33,26 +40,63 @@ final class ElectionTimeout {
         long heardAtTick;
     }
 
-    int allowedTicks() {
-        return allowedTicks << Math.min(MOST_DOUBLINGS, Math.max(0, quickLeaders - 2));
+    ElectionTimeout(Loop loop, long tickNs) {
+        this.stalls = new OwnStalls(loop, tickNs);
     }
 
-    void tick() {
+    /** Ticks begin, or begin again. */
+    void start() {
+        stalls.start();
+    }
+
+    int allowedTicks() {
+        return Math.max(allowedTicks, starvedTicks());
+    }
+
+    /** How much longer than usual any peer may take, for want of processors. It is 0 where all run when they should. */
+    int starvedTicks() {
+        return Math.max(stalls.allowedTicks(), isChurning() ? TIMEOUT_TICKS << (quickLeaders - 1) : 0);
+    }
+
+    boolean isChurning() {
+        return quickLeaders > 1;
+    }
+
+    void tick(boolean leads) {
         if (++ticks == forgetAtTick) {
             allowedTicks = LEAST_TICKS;
         }
-        if (ticks - electedAtTick >= LASTING_TICKS) {
-            quickLeaders = 0;
+        if (stalls.tick() >= LEAST_TICKS && leads) {
+            punctualSinceTick = ticks;
         }
+        if (hasLasted()) {
+            quickLeaders = 0;
+        } else if (ticks == retryAtTick && quickLeaders > 0) {
+            quickLeaders--;
+            retryAtTick += RETRY_TICKS;
+        }
+    }
+
+    private boolean hasLasted() {
+        return ticks - punctualSinceTick >= (isChurning() ? SETTLING_TICKS : LASTING_TICKS);
     }
 
     /** A leader that is elected again was not late while it did not lead. */
     void onElected(Identity leader) {
-        quickLeaders += ticks - electedAtTick < LASTING_TICKS ? 1 : 0;
-        electedAtTick = ticks;
+        if (!hasLasted() && elected != null && !elected.equals(leader)) {
+            quickLeaders = Math.min(quickLeaders, MOST_DOUBLINGS) + 1;
+        }
+        elected = leader;
+        punctualSinceTick = ticks;
+        retryAtTick = ticks + RETRY_TICKS;
         if (leader.equals(present.leader)) {
             present.heardAtTick = ticks;
         }
+    }
+
+    /** Replacing a leader whose process has ended is never in vain. */
+    void onLeaderEnded() {
+        elected = null;
     }
 
     /** Notes a beat or an append, of the current term or an earlier one. */
@@ -67,6 +111,9 @@ final class ElectionTimeout {
         if (from.equals(source.leader)) {
             long gap = ticks - source.heardAtTick;
             source.heardAtTick = ticks;
+            if (gap >= LEAST_TICKS && source == present) {
+                punctualSinceTick = ticks;
+            }
             // A much longer gap is an outage, which no patience would have covered.
             if (2 * gap > LEAST_TICKS && gap <= 4 * TIMEOUT_TICKS) {
                 allowedTicks = (int) Math.min(TIMEOUT_TICKS, Math.max(allowedTicks, 2 * gap));

@@ -216,7 +216,7 @@ final class Leader {
 
     void tick() {
         ticks++;
-        int starvedTicks = context.stalls().allowedTicks();
+        int starvedTicks = context.timeout().starvedTicks();
         Members members = instance.members();
         if (members.seats().stream()
                         .filter(v -> silentTicks(v) < LOST_TICKS + starvedTicks)

@@ -33,7 +33,8 @@ final class OwnStalls {
         tickedNs = loop.nowNs();
     }
 
-    void tick() {
+    /** Returns how many ticks' time has passed since the last. */
+    long tick() {
         long nowNs = loop.nowNs();
         long missed = (nowNs - tickedNs) / tickNs - 1;
         tickedNs = nowNs;
@@ -46,6 +47,7 @@ final class OwnStalls {
             long usual = lengths.length < LEAST_STALLS ? 0 : lengths[lengths.length - LEAST_STALLS];
             allowedTicks = (int) Math.min(2 * usual, MOST_ALLOWED_TICKS);
         }
+        return missed + 1;
     }
 
     /** It is 0 on a voter that runs when it should. */

@@ -288,6 +288,11 @@ public final class RaftConsensus implements Consensus {
     }
 
     @Override
+    public boolean isChurning() {
+        return context.timeout().isChurning();
+    }
+
+    @Override
     public List<Voter> voters() {
         return voters;
     }

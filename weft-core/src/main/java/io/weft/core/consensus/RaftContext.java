@@ -14,10 +14,10 @@ record RaftContext(
         Applier applier,
         long tickNs,
         int snapshotEntries,
-        OwnStalls stalls) {
+        ElectionTimeout timeout) {
     static final int TIMEOUT_TICKS = 10;
 
     RaftContext(Loop loop, LogStore store, VoterConnections links, Applier applier, long tickNs, int snapshotEntries) {
-        this(loop, store, links, applier, tickNs, snapshotEntries, new OwnStalls(loop, tickNs));
+        this(loop, store, links, applier, tickNs, snapshotEntries, new ElectionTimeout(loop, tickNs));
     }
 }

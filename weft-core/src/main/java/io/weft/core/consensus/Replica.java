@@ -37,7 +37,7 @@ final class Replica implements RaftInstance.Listener {
     private final Owner owner;
     private final RaftInstance instance;
     private final Loop.Timer ticker;
-    private final ElectionTimeout silence = new ElectionTimeout();
+    private final ElectionTimeout silence;
     private @Nullable Leader leader;
     private Loop.@Nullable Timer earlyStand;
     private int ticksLeft;
@@ -50,7 +50,8 @@ final class Replica implements RaftInstance.Listener {
         this.owner = owner;
         this.term = image.term();
         this.instance = new RaftInstance(context, image, self, votedFor, this);
-        context.stalls().start();
+        this.silence = context.timeout();
+        silence.start();
         this.ticker = context.loop().every(context.tickNs(), this::tick);
     }
 
@@ -123,10 +124,10 @@ final class Replica implements RaftInstance.Listener {
 
     private void onLeaderHeard(Identity from) {
         silence.onHeard(from, true);
-        int starvedTicks = context.stalls().allowedTicks();
-        int allowedTicks = Math.max(silence.allowedTicks(), starvedTicks);
+        int allowedTicks = silence.allowedTicks();
         instance.setLoyalty(allowedTicks - 2);
-        ticksLeft = instance.isVoter() ? allowedTicks + 2 * rank(from) : LEARNER_PATIENCE_TICKS + starvedTicks;
+        ticksLeft =
+                instance.isVoter() ? allowedTicks + 2 * rank(from) : LEARNER_PATIENCE_TICKS + silence.starvedTicks();
         cancelEarlyStand();
     }
 
@@ -134,6 +135,7 @@ final class Replica implements RaftInstance.Listener {
     void onHangUp(int node) {
         Identity current = instance.leader();
         if (current != null && current.node() == node && instance.isVoter()) {
+            silence.onLeaderEnded();
             instance.setLoyalty(0);
             ticksLeft = Math.min(ticksLeft, 2 + 2 * rank(current));
             standEarly();
@@ -178,9 +180,8 @@ final class Replica implements RaftInstance.Listener {
 
     private void tick() {
         instance.tick();
-        silence.tick();
-        context.stalls().tick();
-        context.links().setStarved(context.stalls().allowedTicks() * context.tickNs());
+        silence.tick(leader != null);
+        context.links().setStarved(silence.starvedTicks() * context.tickNs());
         if (leader != null) {
             leader.tick();
         } else if (--ticksLeft <= 0) {

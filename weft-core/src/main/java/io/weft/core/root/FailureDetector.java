@@ -71,11 +71,11 @@ final class FailureDetector {
         this.deaths = deaths;
         this.judge = new OncePerTurn(loop, this::judge);
         this.pinger = new Pinger(loop, consensus.leader(), timeoutNs, judge::request, (member, leaderTerm) -> {});
-        this.shardFailover = new ShardFailover(leadership, state, pinger);
+        this.shardFailover = new ShardFailover(leadership, state, consensus, pinger);
     }
 
     void start() {
-        shardFailover.relieveLastLeader(consensus.leader());
+        shardFailover.relieveLastLeader();
         restartTicks();
         leadership.onEnd(() -> {
             stopTicks();

@@ -1,5 +1,6 @@
 package io.weft.core.root;
 
+import io.weft.core.consensus.Consensus;
 import io.weft.core.membership.Pinger;
 import io.weft.core.root.Shards.Rearrange;
 import io.weft.core.root.Shards.Slot;
@@ -19,14 +20,18 @@ import org.slf4j.LoggerFactory;
  * Gives a shard to its standby on the leader's mere suspicion, well before the {@link FailureDetector} has a verdict. A wrong
  * suspicion costs much less than a wrong verdict: the node keeps its incarnation and its segments, and the {@link
  * ShardPlanner} balances the shards again. Each recent suspect that has not been found dead makes the next suspicion wait
- * longer, so a cluster that is only busy is not made busier by moves.
+ * longer, so a cluster that is only busy is not made busier by moves. While the lead churns, only a verdict moves a shard.
  */
 final class ShardFailover {
     private static final Logger LOG = LoggerFactory.getLogger(ShardFailover.class);
     private static final long MEMORY_NS = 10_000_000_000L;
 
+    /** Of one shard, within that memory. */
+    private static final int MOST_MOVES_IN_VAIN = 2;
+
     private final Leadership leadership;
     private final RootState state;
+    private final Consensus consensus;
     private final Pinger pinger;
     private final Standbys standbys;
 
@@ -36,7 +41,8 @@ final class ShardFailover {
     /** The shards that were moved of late, as they were before. */
     private final List<ShardInfo> moved = new ArrayList<>();
 
-    ShardFailover(Leadership leadership, RootState state, Pinger pinger) {
+    ShardFailover(Leadership leadership, RootState state, Consensus consensus, Pinger pinger) {
+        this.consensus = consensus;
         this.leadership = leadership;
         this.state = state;
         this.pinger = pinger;
@@ -45,11 +51,11 @@ final class ShardFailover {
     }
 
     /** The election is evidence enough. A leader that stops in good order has no shards left by then. */
-    void relieveLastLeader(int self) {
+    void relieveLastLeader() {
         ClusterView view = state.view();
         for (ShardInfo shard : view.shards()) {
             Member standby = view.members().get(shard.standby());
-            if (shard.node() == view.leader() && shard.node() != self && standby != null) {
+            if (shard.node() == view.leader() && shard.node() != consensus.leader() && standby != null) {
                 move(shard, standby);
             }
         }
@@ -76,14 +82,18 @@ final class ShardFailover {
      */
     private void relieveSuspects() {
         ClusterView view = state.view();
-        int wrongSuspects = (int) moved.stream()
+        List<ShardInfo> inVain = moved.stream()
                 .filter(shard -> view.isUp(shard.node(), shard.incarnation()))
-                .map(ShardInfo::node)
-                .distinct()
-                .count();
+                .toList();
+        int wrongSuspects =
+                (int) inVain.stream().map(ShardInfo::node).distinct().count();
         for (ShardInfo shard : view.shards()) {
             Member standby = view.members().get(shard.standby());
             if (pinger.isSuspect(shard.incarnation(), wrongSuspects)
+                    && inVain.stream()
+                                    .filter(earlier -> earlier.id() == shard.id())
+                                    .count()
+                            < MOST_MOVES_IN_VAIN
                     && standby != null
                     && standbys.isWarm(shard)
                     && pinger.hasAnswered(standby.incarnation())) {
@@ -108,7 +118,7 @@ final class ShardFailover {
     }
 
     private void move(ShardInfo shard, Member standby) {
-        if (moving.add(shard.generation())) {
+        if (!consensus.isChurning() && moving.add(shard.generation())) {
             Slot slot =
                     new Slot(shard.id(), shard.firstBucket(), shard.endBucket(), standby.id(), standby.incarnation());
             leadership.submit(

@@ -151,6 +151,7 @@ final class ShardPlanner {
 
     private boolean isSteady(Member member) {
         return loop.nowNs() >= calmUntilNs
+                && !consensus.isChurning()
                 && loop.nowNs() - upSinceNs.getOrDefault(member.incarnation(), loop.nowNs()) >= STEADY_NS;
     }
 

@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
  * <p>A node that the {@link DialCheck} finds is listed likewise.
  *
  * <p>Nothing flaps: the lead never goes back by itself, only a few nodes are listed at once, and a node leaves the list only
- * by being found quick, after a wait that doubles with each finding, or for one that cannot dial. Disks are not measured, since no commit needs a given one.
+ * by being found quick, after a wait that doubles with each finding, or for one that cannot dial. While the lead churns, only the latter counts. Disks are not measured, since no commit needs a given one.
  */
 final class SlowNodeDetector {
     private static final Logger LOG = LoggerFactory.getLogger(SlowNodeDetector.class);
@@ -287,6 +287,7 @@ final class SlowNodeDetector {
                             cutOff.stream(),
                             dials.failing().stream().sorted())
                     .flatMap(nodes -> nodes)
+                    .filter(node -> !consensus.isChurning() || dials.failing().contains(node))
                     .distinct()
                     .map(unlisted::get)
                     .filter(member -> member != null && (member.has(Role.ROOT) || member.has(Role.SEQUENCER)))
@@ -349,7 +350,8 @@ final class SlowNodeDetector {
     }
 
     private void handOverIfListed(SlowNodes slow, Predicate<Member> isFit) {
-        if (slow.includes(cluster.self()) && loop.nowNs() - nextHandOverNs >= 0) {
+        boolean mayHelp = !consensus.isChurning() || !canDial(cluster.self());
+        if (mayHelp && slow.includes(cluster.self()) && loop.nowNs() - nextHandOverNs >= 0) {
             nextHandOverNs = loop.nowNs() + handOvers.nextNs();
             consensus.handOver(
                     node -> up(Stream.of(node))

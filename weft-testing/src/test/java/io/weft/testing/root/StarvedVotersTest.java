@@ -5,10 +5,17 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.cluster.SimLoad;
+import io.weft.testing.sim.SimWorld;
+import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Voters that are late for want of processors, and the long election timeout that an operator then sets. */
 class StarvedVotersTest {
@@ -32,6 +39,45 @@ class StarvedVotersTest {
         assertThat(newLeadersInAMinute(cluster)).isLessThanOrEqualTo(3);
     }
 
+    /** A fair scheduler runs idle followers at once, and holds up the thread that has work. So no voter sees stalls of its own until it leads. */
+    @ParameterizedTest
+    @ValueSource(ints = {400, 900, 2_500})
+    void rolesStopMovingWhenWhoeverLeadsIsStarved(int longestStallMs) {
+        SimCluster cluster = new SimCluster(longestStallMs, 2);
+        cluster.ids().forEach(voter -> cluster.set(voter, "roles", "root,sequencer"));
+        IntStream.range(0, 3).forEach(i -> cluster.addNode("broker"));
+        SimLoad load = new SimLoad(cluster.start(), 12, 20, ofSeconds(30));
+        keepStallingTheLeader(cluster, longestStallMs);
+        cluster.world().run(ofSeconds(30));
+        double takeovers = cluster.metric("weft.shard.takeover");
+
+        assertThat(newLeadersInAMinute(cluster)).isLessThanOrEqualTo(1);
+        assertThat(cluster.metric("weft.shard.takeover") - takeovers).isLessThanOrEqualTo(8);
+        assertThat(load.takeLongestWait()).isLessThan(ofSeconds(10));
+    }
+
+    private static void keepStallingTheLeader(SimCluster cluster, int longestMs) {
+        SimWorld world = cluster.world();
+        Duration stall = ofMillis(world.random().nextInt(longestMs / 4, longestMs));
+        for (int id : voters(cluster)) {
+            if (leads(cluster, id)) {
+                cluster.machine(id).pause();
+                world.after(stall, cluster.machine(id)::resume);
+            }
+        }
+        world.after(
+                stall.plusMillis(world.random().nextInt(500, 4_000)), () -> keepStallingTheLeader(cluster, longestMs));
+    }
+
+    private static List<Integer> voters(SimCluster cluster) {
+        return cluster.ids().subList(0, 2 * cluster.faults() + 1);
+    }
+
+    private static boolean leads(SimCluster cluster, int id) {
+        var metrics = Objects.requireNonNull(cluster.machine(id).host()).metrics();
+        return metrics.get("weft.root.leader").gauge().value() != 0;
+    }
+
     @Test
     void aFrozenLeaderIsReplacedAsSoonAsEverOnceThatHasEnded() {
         SimCluster cluster = new SimCluster(1, 1).start();
@@ -52,9 +98,8 @@ class StarvedVotersTest {
         Set<Integer> leading = new HashSet<>();
         int changes = 0;
         for (int turn = 0; turn < 6_000; turn++) {
-            for (int id : cluster.ids()) {
-                var metrics = Objects.requireNonNull(cluster.machine(id).host()).metrics();
-                if (metrics.get("weft.root.leader").gauge().value() == 0) {
+            for (int id : voters(cluster)) {
+                if (!leads(cluster, id)) {
                     leading.remove(id);
                 } else if (leading.add(id) && turn > 0) {
                     changes++;
