@@ -2,9 +2,10 @@
  * One copy in a disk's log (core.store.LogHead, CopyTable, Evacuator, ExtentPool, FolderScan).
  *
  * Sets of records are bits, and a block of the copy's file holds two records. An extent has places for two commits and a footer,
- * and both commits may be in flight. A commit may be another segment's. Any write may fail. The process or the power may go at any
- * time and any number of times, in a start too. A power cut leaves each write that is not durable whole, missing, torn or garbled,
- * and may undo a change of names. Whenever the store runs, each confirmed record must be right in the place that it is read from.
+ * and all four commits of two extents may be in flight, as many as a head allows. A commit may be another segment's. Any write may fail.
+ * The process or the power may go at any time and any number of times, in a start too.
+ * A power cut leaves each write that is not durable whole, missing, torn or garbled, and may undo a change of names.
+ * Whenever the store runs, each confirmed record must be right in the place that it is read from.
  *
  * It leaves out imports, deletions, and damage to synced blocks.
  *
@@ -185,7 +186,7 @@ end:
     :: d_step { process == running && head == NONE && foundAtStart && state[e] == closed && !PASSES(e * PLACES) ->
             head = e; next = 0; state[e] = filling }
 #endif
-    :: atomic { head == e && next < FOOTER && WAITING(0) + WAITING(1) < 2 ->
+    :: atomic { head == e && next < FOOTER ->
             if
             :: d_step { AT(e, next).unsynced = true; AT(e, next).unanswered = true; next++ }
             :: d_step { !ended -> commit(e, 0) }
