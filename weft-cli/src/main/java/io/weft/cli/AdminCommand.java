@@ -26,7 +26,13 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         description = "Changes a running cluster: its settings, its nodes, its shards and the start of its log.",
-        subcommands = {ClusterSettingsCommand.class, TrimCommand.class, RecoverCommand.class, BackupCommand.class})
+        subcommands = {
+            ClusterSettingsCommand.class,
+            QuotaCommand.class,
+            TrimCommand.class,
+            RecoverCommand.class,
+            BackupCommand.class
+        })
 final class AdminCommand {
     private static final long POLL_MS = 200;
     private static final Duration ASK_TIMEOUT = Duration.ofSeconds(2);

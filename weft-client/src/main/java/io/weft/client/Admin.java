@@ -14,6 +14,9 @@ import io.weft.protocol.admin.AdminMessages.Trim;
 import io.weft.protocol.admin.AdminMessages.Trimmed;
 import io.weft.protocol.admin.ChangeMessages.ChangeCluster;
 import io.weft.protocol.admin.ChangeMessages.Ticket;
+import io.weft.protocol.admin.QuotaMessages.ChangeQuota;
+import io.weft.protocol.admin.QuotaMessages.DescribeQuota;
+import io.weft.protocol.admin.QuotaMessages.Quota;
 import io.weft.protocol.admin.RecoveryMessages.AskRootRemains;
 import io.weft.protocol.admin.RecoveryMessages.Consent;
 import io.weft.protocol.admin.RecoveryMessages.PlanRecovery;
@@ -22,7 +25,6 @@ import io.weft.protocol.admin.RecoveryMessages.RootRemains;
 import io.weft.protocol.admin.SettingsMessages.ChangeSettings;
 import io.weft.protocol.admin.SettingsMessages.ClusterSetting;
 import io.weft.protocol.admin.SettingsMessages.ListSettings;
-import io.weft.protocol.admin.SettingsMessages.SettingText;
 import io.weft.protocol.admin.SettingsMessages.SettingsList;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.front.Status;
@@ -94,10 +96,17 @@ public final class Admin {
 
     /** Changes some of those at once, on every node and for good. Values are written as in a settings file. */
     public CompletableFuture<List<ClusterSetting>> changeSettings(Map<String, String> changes) {
-        return change(new ChangeSettings(changes.entrySet().stream()
-                        .map(entry -> new SettingText(entry.getKey(), entry.getValue()))
-                        .toList()))
-                .thenApply(SettingsList::settings);
+        return change(new ChangeSettings(TopicAdmin.texts(changes))).thenApply(SettingsList::settings);
+    }
+
+    /** The quota that holds for a user, or with {@code "*"} for each one who has none of its own. */
+    public CompletableFuture<Quota> quota(String user) {
+        return ask(new DescribeQuota(user), TIMEOUT_NS);
+    }
+
+    /** Sets {@code publish.rate}, {@code read.rate} or {@code topics}. A value may also be {@code unlimited} or {@code default}. */
+    public CompletableFuture<Quota> changeQuota(String user, Map<String, String> changes) {
+        return change(new ChangeQuota(user, TopicAdmin.texts(changes)));
     }
 
     /**

@@ -90,7 +90,13 @@ public final class TopicAdmin {
 
     /** For the Kafka listener: creates those of the topics that are missing and fit, as their first messages would. */
     public CompletableFuture<?> use(List<String> topics) {
-        return inPieces(topics, (first, piece) -> weft.ask(new UseTopics(piece)).thenApply(done -> List.of()));
+        return use(topics, "");
+    }
+
+    /** The same in a user's name, which only a node may give. */
+    public CompletableFuture<?> use(List<String> topics, String owner) {
+        return inPieces(
+                topics, (first, piece) -> weft.ask(new UseTopics(piece, owner)).thenApply(done -> List.of()));
     }
 
     /** For the Kafka listener: a follower that syncs on this client's first loop. It needs the admin right. */
@@ -112,7 +118,7 @@ public final class TopicAdmin {
                 }));
     }
 
-    private static List<SettingText> texts(Map<String, String> settings) {
+    static List<SettingText> texts(Map<String, String> settings) {
         return TopicSettings.of(settings).values();
     }
 

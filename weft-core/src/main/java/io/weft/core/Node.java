@@ -31,6 +31,8 @@ import io.weft.core.lag.LagService;
 import io.weft.core.legacy.SummaryTable;
 import io.weft.core.membership.Health;
 import io.weft.core.membership.NodeAgent;
+import io.weft.core.quota.QuotaAgent;
+import io.weft.core.quota.QuotaTable;
 import io.weft.core.recovery.BackupSource;
 import io.weft.core.recovery.Recovery;
 import io.weft.core.relay.Feed;
@@ -104,6 +106,7 @@ public final class Node {
 
     public void start() {
         Set<Role> roles = host.settings().get(NodeSettings.ROLES);
+        QuotaAgent.start(host, agent, front.loop());
         LocalIndex epochs = IndexServer.start(host, agent);
         ArchiveServer archive = new ArchiveServer(host, agent, epochs, front.loop());
         LagService lags = new LagService(host, agent);
@@ -124,6 +127,7 @@ public final class Node {
         TopicRoutes.addTo(front, agent, host.settings());
         GroupRoutes.addTo(front, authenticator);
         IndexerDirectory.addTo(front);
+        QuotaTable.addFrontRoutes(front);
         Trims.addFrontRoutes(front);
         KeyReporter.addFrontRoutes(front);
         Recovery.addFrontRoutes(front);
@@ -212,7 +216,9 @@ public final class Node {
         Checkpoints checkpoints = root.add(new Checkpoints(catalog));
         EpochLog log = root.add(new EpochLog(host, agent, root, catalog, checkpoints::lowestReplayEpoch));
         TopicRegistry topics = root.add(new TopicRegistry(root.state()));
-        root.add(new UserTable(host.settings())).setTopics(() -> topics.names().topics());
+        UserTable users = root.add(new UserTable(host.settings()));
+        users.setTopics(() -> topics.names().topics());
+        topics.limitOwners(root.add(new QuotaTable(root.state(), users))::allowsTopic);
         root.add(new TopicRetention(root.state(), topics, NodeSettings.address(host.settings())));
         root.add(new NodeKeys(root.state()));
         SettingsRegistry registry = root.add(new SettingsRegistry(root.state()));

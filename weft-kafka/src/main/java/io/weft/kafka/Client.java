@@ -219,6 +219,10 @@ final class Client extends ChannelInboundHandlerAdapter {
         return closed;
     }
 
+    String user() {
+        return login.user();
+    }
+
     boolean isIdle() {
         return exchanges.isEmpty();
     }
@@ -333,6 +337,9 @@ final class Client extends ChannelInboundHandlerAdapter {
         if (closed) {
             return completedFuture(Unpooled.EMPTY_BUFFER);
         } else if (request.data() instanceof ProduceRequestData produce) {
+            if (exchange.frame.pass() == null) {
+                lane.users().onReadBeforeLogin(user(), exchange.frame.bytes().capacity());
+            }
             CompletableFuture<ByteBuf> answered = producer.produce(caller(exchange, principal), produce)
                     .thenApply(response -> produce.acks() == 0 ? silence(response) : encode(exchange, response));
             if (produce.acks() != 0 && produce.timeoutMs() > 0) {
@@ -346,7 +353,13 @@ final class Client extends ChannelInboundHandlerAdapter {
             framer.resume();
             return answered;
         } else if (request.data() instanceof FetchRequestData fetch) {
-            return fetcher.fetch(caller(exchange, principal), fetch, exchange::encode);
+            return lane.reads()
+                    .within(
+                            user(),
+                            fetch,
+                            () -> closed
+                                    ? completedFuture(Unpooled.EMPTY_BUFFER)
+                                    : fetcher.fetch(caller(exchange, principal), fetch, exchange::encode));
         } else if (request.data() instanceof ListOffsetsRequestData list) {
             return new OffsetFinder(lane.fetching(), caller(exchange, principal))
                     .find(list)
@@ -363,7 +376,9 @@ final class Client extends ChannelInboundHandlerAdapter {
     }
 
     private ByteBuf encode(Exchange exchange, ProduceResponseData response) {
-        response.setThrottleTimeMs(lane.requests().throttleMs(exchange.frame.waitedNs()));
+        long waitedNs = exchange.frame.waitedNs();
+        response.setThrottleTimeMs(
+                Math.max(lane.requests().throttleMs(waitedNs), lane.users().throttleMs(user(), waitedNs)));
         return exchange.encode(Refusals.forVersion(response, exchange.header.apiVersion()));
     }
 

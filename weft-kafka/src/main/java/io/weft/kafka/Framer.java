@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Cuts a socket's bytes into requests. It stops reading while its connection wants no more, or while the next request waits in the
- * lane's {@link RequestQueue}, and then holds only a few KiB. A request that has begun is read to its end, if it keeps a {@link Pace}.
+ * lane's {@link UserGate} or {@link RequestQueue}, and then holds only a few KiB. A request that has begun is read to its end, if it keeps a {@link Pace}.
  *
  * <p>On a connection with none under way, a small request that stores nothing does not wait, and heartbeats always pass. A large
  * request is not read before the login. Of one that is too large, only the start is kept.
@@ -45,8 +45,9 @@ final class Framer {
      *
      * @param stores whether it counts as in service until it is released
      * @param waitedNs how long it waited to be read
+     * @param pass that of a user's produce request
      */
-    record Request(ByteBuf bytes, boolean stores, long waitedNs) {}
+    record Request(ByteBuf bytes, boolean stores, long waitedNs, UserGate.@Nullable Pass pass) {}
 
     private final Channel channel;
     private final Lane lane;
@@ -59,6 +60,7 @@ final class Framer {
     private int headBytes;
     private int size;
     private int toSkip;
+    private UserGate.@Nullable Pass pass;
     private @Nullable ByteBuf frame;
 
     /** The frame as the last tick saw it. */
@@ -124,11 +126,18 @@ final class Framer {
         if (request.stores()) {
             queue.onAnswered(request.bytes().capacity());
         }
+        if (request.pass() != null) {
+            lane.users().onAnswered(request.pass());
+        }
         giveBack(request.bytes());
     }
 
     void close() {
         queue.leave(place);
+        if (pass != null) {
+            lane.users().leave(pass);
+            pass = null;
+        }
         unread.forEach(ByteBuf::release);
         unread.clear();
         if (frame != null) {
@@ -187,20 +196,39 @@ final class Framer {
             return null;
         }
         toSkip = size > MAX_BYTES ? size - LEAST_BYTES : 0;
-        waitedNs = 0;
+        if (pass == null && !passesGate()) {
+            return null;
+        }
         if (toSkip > 0 || mayOvertake()) {
             queue.memory().take(size - toSkip);
         } else if (!queue.admit(place, size)) {
             waiting = true;
-            queuedNs = lane.loop().nowNs();
+            queuedNs = lane.loop().nowNs() - waitedNs;
             return null;
         }
         return begin();
     }
 
-    private void onAdmitted() {
+    private boolean passesGate() {
+        waitedNs = 0;
+        if (isProduce() && !client.user().isEmpty()) {
+            queuedNs = lane.loop().nowNs();
+            pass = lane.users().enter(client.user(), size - toSkip, () -> {
+                endWait();
+                resume();
+            });
+            waiting = !pass.isAdmitted();
+        }
+        return !waiting;
+    }
+
+    private void endWait() {
         waiting = false;
         waitedNs = lane.loop().nowNs() - queuedNs;
+    }
+
+    private void onAdmitted() {
+        endWait();
         begin();
         resume();
     }
@@ -219,7 +247,8 @@ final class Framer {
     private void handOver(ByteBuf bytes, boolean tooLarge) {
         queue.onArrived(place);
         setInService(isProduce());
-        Request request = new Request(bytes, inService, waitedNs);
+        Request request = new Request(bytes, inService, waitedNs, pass);
+        pass = null;
         inService = false;
         frame = null;
         tickedFrame = null;

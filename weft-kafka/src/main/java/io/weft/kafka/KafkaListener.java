@@ -23,6 +23,7 @@ import io.weft.protocol.net.netty.Lobby;
 import io.weft.protocol.net.netty.NettyLoop;
 import io.weft.protocol.net.netty.Sockets;
 import io.weft.protocol.net.netty.Tls;
+import io.weft.protocol.quota.Accounts;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -84,6 +85,7 @@ public final class KafkaListener {
             int threads,
             ConnectionLimit clients,
             MemoryBudget memory,
+            Accounts accounts,
             long cacheBytes,
             Supplier<SharedSettings> shared,
             Supplier<LeaderEpochs> epochs,

@@ -14,6 +14,8 @@ import io.weft.kafka.produce.Unpacker;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.netty.NettyLoop;
+import io.weft.protocol.quota.Direction;
+import io.weft.protocol.quota.Throttle;
 import java.util.List;
 
 /**
@@ -26,6 +28,8 @@ record Lane(
         NettyLoop loop,
         Control control,
         RequestQueue requests,
+        UserGate users,
+        FetchQuota reads,
         RequestParser parser,
         Budget lookups,
         Producer.Context producing,
@@ -36,10 +40,13 @@ record Lane(
         MemoryShare requests = options.memory().share(MemoryUse.KAFKA_REQUESTS);
         MemoryShare producers = options.memory().share(MemoryUse.KAFKA_PRODUCERS);
         MemoryShare fetches = options.memory().share(MemoryUse.KAFKA_FETCHES);
+        RequestQueue queue = new RequestQueue(loop, new Budget(loop, requests, 2 * options.threads()));
         return new Lane(
                 loop,
                 control,
-                new RequestQueue(loop, new Budget(loop, requests, 2 * options.threads())),
+                queue,
+                new UserGate(loop, new Throttle(loop, options.accounts(), Direction.PUBLISH), queue::bytesPerS),
+                new FetchQuota(new Throttle(loop, options.accounts(), Direction.READ)),
                 new RequestParser(new Budget(loop, requests, 2 * options.threads())),
                 new Budget(loop, options.memory().share(MemoryUse.KAFKA_RESPONSES), options.threads()),
                 new Producer.Context(

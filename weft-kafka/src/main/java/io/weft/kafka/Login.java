@@ -57,6 +57,11 @@ final class Login {
         return principal != null;
     }
 
+    /** Empty until it is done, and on a cluster without users. */
+    String user() {
+        return principal == null ? "" : principal.name();
+    }
+
     boolean needsCredentials() {
         return tls != null;
     }

@@ -141,7 +141,7 @@ final class RequestQueue {
         return (int) Math.min(waitedNs / 1e6, waitingBytes * 1e3 / bytesPerS());
     }
 
-    private double bytesPerS() {
+    double bytesPerS() {
         return Math.max(LEAST_BYTES_PER_S, peakBytesPerS);
     }
 

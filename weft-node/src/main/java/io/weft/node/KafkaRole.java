@@ -66,6 +66,7 @@ final class KafkaRole {
                 settings.get(THREADS),
                 host.clients(),
                 host.memory(),
+                host.accounts(),
                 settings.get(CACHE_BYTES),
                 new Shared(node),
                 () -> epochs(node.lineage()),

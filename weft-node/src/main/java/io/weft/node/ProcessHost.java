@@ -24,6 +24,7 @@ import io.weft.protocol.net.netty.Gate;
 import io.weft.protocol.net.netty.Listener;
 import io.weft.protocol.net.netty.NettyLoop;
 import io.weft.protocol.net.netty.Transport;
+import io.weft.protocol.quota.Accounts;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -40,6 +41,7 @@ public final class ProcessHost implements Host, AutoCloseable {
     private final PrometheusMeterRegistry metrics = Metrics.newRegistry();
     private final DataFolders folders;
     private final BackgroundBudget background = new BackgroundBudget();
+    private final Accounts accounts = new Accounts();
     private final MemoryBudget memory;
     private final ConnectionLimit clients;
     private final Transport transport;
@@ -88,6 +90,11 @@ public final class ProcessHost implements Host, AutoCloseable {
     @Override
     public Settings settings() {
         return configuration.settings();
+    }
+
+    @Override
+    public Accounts accounts() {
+        return accounts;
     }
 
     @Override

@@ -21,6 +21,12 @@ final class KafkaOptions {
     @Option(names = "--kafka-topic-set", paramLabel = "KEY=VALUE", description = "A setting of a new topic.")
     Map<String, String> topicSettings = new HashMap<>();
 
+    @Option(
+            names = "--kafka-set",
+            paramLabel = "KEY=VALUE",
+            description = "A setting of all clients, such as for their login.")
+    Map<String, String> clientSettings = new HashMap<>();
+
     @Option(names = "--kafka-producer-set", paramLabel = "KEY=VALUE", description = "A setting of the producers.")
     Map<String, String> producerSettings = new HashMap<>();
 
@@ -28,6 +34,9 @@ final class KafkaOptions {
     Map<String, String> consumerSettings = new HashMap<>();
 
     Map<String, Object> common() {
-        return Map.of("bootstrap.servers", servers, "enable.metrics.push", "false");
+        Map<String, Object> settings =
+                new HashMap<>(Map.of("bootstrap.servers", servers, "enable.metrics.push", "false"));
+        settings.putAll(clientSettings);
+        return settings;
     }
 }

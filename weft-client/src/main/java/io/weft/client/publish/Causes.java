@@ -57,7 +57,7 @@ final class Causes {
                 new Failure(
                         Code.FULL,
                         "no room for the new topic '" + topic(batch, value)
-                                + "': run `weft topics delete --empty`, or raise topics.max");
+                                + "': run `weft topics delete --empty`, or raise topics.max or the user's quota");
             case BrokerOutcomes.WRONG_KIND_OF_TOPIC ->
                 new Failure(
                         Code.INVALID,

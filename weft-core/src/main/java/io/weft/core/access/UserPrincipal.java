@@ -3,6 +3,7 @@ package io.weft.core.access;
 import io.weft.protocol.admin.AccessMessages;
 import io.weft.protocol.admin.AccessMessages.User;
 import io.weft.protocol.net.Principal;
+import io.weft.protocol.net.Principal.Right;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.TreeSet;
@@ -19,6 +20,11 @@ record UserPrincipal(long id, User user, List<String> used, List<String> watched
                 user.rights().used(),
                 Stream.concat(user.rights().used().stream(), user.rights().watched().stream())
                         .toList());
+    }
+
+    @Override
+    public String name() {
+        return user.name();
     }
 
     @Override

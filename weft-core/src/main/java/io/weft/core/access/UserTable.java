@@ -42,7 +42,7 @@ public final class UserTable implements RootPart {
             "first.token.hash", "", "The SHA-256 of the first admin's token, from `weft init`. It is read only once");
     public static final List<Setting<?>> ALL = List.of(FIRST_TOKEN_HASH);
 
-    static final int MAX_USERS = 10_000;
+    public static final int MAX_USERS = 10_000;
 
     private static final int MAX_USER_BYTES = 2 << 10;
     private static final int FORMAT = 1;
@@ -68,6 +68,15 @@ public final class UserTable implements RootPart {
 
     public void setTopics(Supplier<List<String>> listed) {
         topics = listed;
+    }
+
+    public boolean has(String name) {
+        return users.containsKey(name);
+    }
+
+    public boolean isAdmin(String name) {
+        User user = users.get(name);
+        return user != null && user.rights().admin();
     }
 
     @Override

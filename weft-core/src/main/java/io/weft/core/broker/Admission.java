@@ -6,7 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.SettingsInForce;
-import io.weft.core.host.Settings;
+import io.weft.core.host.Host;
 import io.weft.core.writer.SegmentWriter;
 import io.weft.protocol.batch.BatchReader;
 import io.weft.protocol.net.HedgeBudget;
@@ -15,6 +15,8 @@ import io.weft.protocol.net.OncePerTurn;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.publish.BrokerOutcomes;
 import io.weft.protocol.publish.Submissions;
+import io.weft.protocol.quota.Direction;
+import io.weft.protocol.quota.Throttle;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -49,7 +51,7 @@ final class Admission {
     /** @param goOn handles the rest of a frame, once there is room */
     Admission(
             Cluster cluster,
-            Settings settings,
+            Host host,
             Ring ring,
             SegmentWriter writer,
             LaneMetrics metrics,
@@ -61,13 +63,14 @@ final class Admission {
         this.writer = writer;
         this.metrics = metrics;
         this.goOn = goOn;
-        this.pool = new CreditPool(cluster.loop(), ring, writer::isFull);
+        this.pool = new CreditPool(
+                cluster.loop(), ring, new Throttle(loop, host.accounts(), Direction.PUBLISH), writer::isFull);
         this.resume = new OncePerTurn(cluster.loop(), this::resume);
         this.topics = new KnownTopics(cluster, onRegistered);
         this.size = new SizeLimit(cluster, this::onRootAsked);
         this.doubts = new BatchesInDoubt(size, metrics);
         metrics.watch(pool);
-        SettingsInForce.follow(cluster, settings, inForce -> {
+        SettingsInForce.follow(cluster, host.settings(), inForce -> {
             size.set(inForce.get(BrokerSettings.BATCH_MAX_BYTES));
             topics.setQuota(inForce.get(BrokerSettings.TOPICS_MAX));
         });
@@ -75,7 +78,8 @@ final class Admission {
 
     /** Whether a frame is read now, of which only the length is known. */
     boolean mayBegin(Client client, int frameBytes, long nowNs) {
-        boolean small = frameBytes <= (client.knowsCalls() ? SMALL_FRAME_BYTES : 0);
+        boolean small =
+                frameBytes <= (client.knowsCalls() && !pool.ignoresQuota(client.credit) ? SMALL_FRAME_BYTES : 0);
         if (client.rest == null && (small || pool.mayBegin(client.credit, units(frameBytes)))) {
             return true;
         }
@@ -109,7 +113,7 @@ final class Admission {
 
     /** Whether a batch is to be stored. If not, its client is told why. */
     boolean admits(Client client, BatchReader batch, int batchBytes) {
-        pool.onBatch(client.credit, units(batchBytes));
+        pool.onBatch(client.credit, batchBytes);
         resends.onFirstSend(batchBytes, loop.nowNs());
         lastBatchBytes = batchBytes;
         if (size.awaitsRoot(batchBytes)) {
@@ -170,7 +174,7 @@ final class Admission {
             }
         }
         for (int topic = 0; topic < batch.topicCount(); topic++) {
-            if (topics.refuses(batch.topicName(topic))) {
+            if (topics.refuses(client.principal().name(), batch.topicName(topic))) {
                 return refuse(client, batch, BrokerOutcomes.TOO_MANY_TOPICS, topic);
             }
         }

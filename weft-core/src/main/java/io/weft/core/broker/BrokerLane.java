@@ -100,7 +100,7 @@ final class BrokerLane {
         });
         this.shards = new ShardLinks(cluster, ring, this::onAnswer);
         this.metrics = new LaneMetrics(host.metrics(), number, ring);
-        this.admission = new Admission(cluster, settings, ring, writer, metrics, this::onRest, this::onRegistered);
+        this.admission = new Admission(cluster, host, ring, writer, metrics, this::onRest, this::onRegistered);
         this.keys = new KeyCheck(admission);
         this.newClient = session -> new Client(loop, session, this::writeReportsHeader, admission.pool);
         cluster.onChange(this::onView);

@@ -28,6 +28,9 @@ final class Credit {
     /** The frame that is being read, or 0. */
     int begun;
 
+    /** What has come unasked since it was last called, while its user's quota was spent. */
+    int beyondQuota;
+
     /** Its part of the pool's backlog. */
     int backlog;
 

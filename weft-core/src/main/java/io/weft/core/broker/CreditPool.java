@@ -3,6 +3,7 @@ package io.weft.core.broker;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
 import io.weft.protocol.publish.BrokerOutcomes;
+import io.weft.protocol.quota.Throttle;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,6 +23,7 @@ import java.util.function.BooleanSupplier;
  *   <li>A frame that comes without a call, when there is no room, waits unread in the same queue. That is all the credit that
  *       clients of release 0.3 know.
  *   <li>A call that is not soon used is <em>overdue</em>, and no longer counts, so slow and dead clients hold nobody up.
+ *   <li>A user with a quota pays for a batch when it is called, and is called only while its allowance lasts.
  * </ul>
  */
 final class CreditPool {
@@ -55,7 +57,8 @@ final class CreditPool {
     private final DelayLimit size;
     private final int idleUnits;
     private final int leastAheadUnits;
-    private final CallQueue queue = new CallQueue();
+    private final Throttle quotas;
+    private final CallQueue queue;
     /** Those whose turn has come for a large batch, while too many uploads are slow. */
     private final Set<Credit> large = new LinkedHashSet<>();
 
@@ -65,8 +68,6 @@ final class CreditPool {
     private int awaitedUnits;
     private long overdueUnits;
     private int overdueLarge;
-    /** What clients have waiting. */
-    private long backlogUnits;
 
     /** What a client may be late by, for the queues of this node's own link. */
     private long slackNs;
@@ -79,7 +80,9 @@ final class CreditPool {
     private long saturatedUntilNs = Long.MIN_VALUE;
 
     /** @param disksFull whether every batch is refused, which clients should hear at once */
-    CreditPool(Loop loop, Ring ring, BooleanSupplier disksFull) {
+    CreditPool(Loop loop, Ring ring, Throttle quotas, BooleanSupplier disksFull) {
+        this.quotas = quotas;
+        this.queue = new CallQueue(quotas, this::call);
         this.loop = loop;
         this.ring = ring;
         this.disksFull = disksFull;
@@ -108,18 +111,17 @@ final class CreditPool {
     }
 
     boolean isAtRest() {
-        return owing.isEmpty() && waiting() == 0 && !isSaturated(loop.nowNs());
+        return owing.isEmpty() && waiting() == 0 && queue.held() == 0 && !isSaturated(loop.nowNs());
     }
 
     Credit open(Client client) {
-        return new Credit(client, queue.onOpened(client.principal().id()));
+        return new Credit(client, queue.onOpened(client.principal()));
     }
 
     void close(Credit credit) {
-        backlogUnits -= credit.backlog;
         large.remove(credit);
-        queue.onClosed(credit);
         await(credit, 0, 0, false);
+        queue.onClosed(credit);
         onRoom();
     }
 
@@ -136,11 +138,17 @@ final class CreditPool {
         return credit.told < aheadUnits(credit) / 2;
     }
 
+    /** Whether it sends regardless of its quota, in frames that are small enough to be read at once. */
+    boolean ignoresQuota(Credit credit) {
+        return credit.beyondQuota > leastAheadUnits;
+    }
+
     /** Whether a frame is read now. If not, its connection is woken in its turn. */
     boolean mayBegin(Credit credit, int units) {
         if (credit.begun > 0) {
             return true;
         }
+        queue.checkQuota(credit.user);
         boolean passes = credit.unread == 0 && (hasRoomFor(credit, units) || overdraws(credit, units));
         if (passes) {
             await(credit, credit.called, units, false);
@@ -155,7 +163,8 @@ final class CreditPool {
     private boolean hasRoomFor(Credit credit, int units) {
         boolean promised = credit.called > 0 || credit.ahead >= units - 1;
         return (credit.called > 0 && !credit.overdue)
-                || ((promised ? freeUnits(OVERCOMMIT) > 0 : isAmple()) && !isOneTooMany(credit, units));
+                || ((promised ? freeUnits(OVERCOMMIT) > 0 : isAmple() && !credit.user.isPaused())
+                        && !isOneTooMany(credit, units));
     }
 
     /** A connection that waits may take one turn early, for a quiet publisher among its busy ones. */
@@ -168,7 +177,12 @@ final class CreditPool {
         return true;
     }
 
-    void onBatch(Credit credit, int units) {
+    void onBatch(Credit credit, int bytes) {
+        int units = BrokerOutcomes.units(bytes, ring.unitBytes());
+        quotas.spend(credit.user.name, bytes);
+        if (credit.user.isPaused() && credit.awaitedUnits() == 0 && credit.ahead == 0) {
+            credit.beyondQuota += units;
+        }
         if (credit.begun > idleUnits) {
             credit.uploadNs = loop.nowNs() - credit.begunNs;
         }
@@ -251,7 +265,9 @@ final class CreditPool {
             if (!large.isEmpty() && !areUploadsSlow()) {
                 Credit credit = large.iterator().next();
                 large.remove(credit);
-                if (!isSilent(credit)) {
+                if (credit.user.isPaused()) {
+                    requeue(credit);
+                } else if (!isSilent(credit)) {
                     call(credit, credit.neededUnits());
                 }
             } else if (queue.size() > 0) {
@@ -265,13 +281,14 @@ final class CreditPool {
 
     private void callFirst() {
         Credit credit = queue.first();
-        if (isSilent(credit)) {
+        queue.checkQuota(credit.user);
+        if (credit.user.isPaused() || isSilent(credit)) {
             return;
         }
         int units = credit.neededUnits();
         if (credit.unread == 0) {
             int most = Math.min(credit.wanted - credit.called, Math.min(freeUnits(1), poolUnits() / CALLS_IN_POOL));
-            units *= Math.max(1, most / units);
+            units *= Math.max(1, Math.min(most, allowedUnits(credit)) / units);
         }
         queue.serve(credit, units);
         if (isOneTooMany(credit, credit.neededUnits()) && !getsTrial(credit)) {
@@ -292,6 +309,7 @@ final class CreditPool {
     }
 
     private void call(Credit credit, int units) {
+        credit.beyondQuota = 0;
         if (credit.unread > 0) {
             credit.unread = 0;
             await(credit, 0, units, false);
@@ -305,9 +323,7 @@ final class CreditPool {
     }
 
     private void requeue(Credit credit) {
-        int backlog = credit.neededUnits() == 0 ? 0 : Math.max(credit.unread, credit.wanted);
-        backlogUnits += backlog - credit.backlog;
-        credit.backlog = backlog;
+        queue.setBacklog(credit, credit.neededUnits() == 0 ? 0 : Math.max(credit.unread, credit.wanted));
         if (credit.neededUnits() == 0) {
             queue.remove(credit);
             if (!large.isEmpty()) {
@@ -327,6 +343,8 @@ final class CreditPool {
         if (credit.begun == 0 && begun > 0) {
             credit.begunNs = loop.nowNs();
         }
+        quotas.reserve(credit.user.name, (long) (Math.max(called, begun) - credit.awaitedUnits()) * ring.unitBytes());
+        queue.checkQuota(credit.user);
         count(credit, -1);
         credit.called = called;
         credit.begun = begun;
@@ -350,13 +368,21 @@ final class CreditPool {
 
     /** A connection has no more ahead than it is likely to use, so what an idle crowd holds is small. */
     private int aheadUnits(Credit credit) {
-        if (!isAmple() || credit.unread > 0) {
+        if (!isAmple() || credit.unread > 0 || credit.user.isPaused()) {
             return 0;
         }
         int share = Math.max(1, OVERCOMMIT * freeUnits(1) / Math.max(OVERCOMMIT, ring.writers() + 1));
         int ofCrowd = Math.max(leastAheadUnits, IDLE_OVERCOMMIT * poolUnits() / Math.max(1, queue.connections()));
         int whenIdle = Math.min(idleUnits + 2 * credit.lastBatch, ofCrowd);
-        return Math.min(share, whenIdle + 2 * credit.client.unansweredUnits());
+        return Math.min(Math.min(share, allowedUnits(credit)), whenIdle + 2 * credit.client.unansweredUnits());
+    }
+
+    /** A connection's part of what its user's quota has to spare. */
+    private int allowedUnits(Credit credit) {
+        long bytes = quotas.spareBytes(credit.user.name);
+        return bytes >= Integer.MAX_VALUE
+                ? Integer.MAX_VALUE
+                : (int) Math.max(0, bytes) / ring.unitBytes() / Math.max(1, credit.user.connections());
     }
 
     private boolean isAmple() {
@@ -395,7 +421,7 @@ final class CreditPool {
 
     /** It stretches for a short backlog, which would otherwise spill to slower brokers. Nothing would clear a long one, so there the queue is kept short. */
     private int poolUnits() {
-        return (int) (size.units() * (backlogUnits < OVERCOMMIT * size.units() ? STRETCH : 1));
+        return (int) (size.units() * (queue.backlogUnits() < OVERCOMMIT * size.units() ? STRETCH : 1));
     }
 
     private void notePeak() {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * the root's answer. So the root has a topic before its first message has a position, and a conditional
  * topic gets only conditional batches.
  *
- * <p>Once the root has said that the quota is used up, new topics are refused before they are stored. That answer is good only
+ * <p>Once the root has said that a user has no room, its new topics are refused before they are stored. That answer is good only
  * for a moment, since a node that is paused or cut off misses changes. Batches that wait keep their slots, which bounds them.
  */
 final class KnownTopics {
@@ -37,13 +37,16 @@ final class KnownTopics {
         void onRegistered(Slot slot, byte refusal, int refusedTopic);
     }
 
-    private record Waiting(Slot slot, List<String> topics) {}
+    private record Waiting(Slot slot, String user, List<String> topics) {}
 
     private final Cluster cluster;
     private final Listener listener;
 
     /** With whether each is conditional. */
     private final Map<String, Boolean> registered = new HashMap<>();
+
+    /** The users who have no room, and when the root was asked about that. */
+    private final Map<String, Long> fullAtNs = new HashMap<>();
 
     private final Deque<Waiting> waiting = new ArrayDeque<>();
     private final Backoff backoff = new Backoff(FULL_FOR_NS / 128, FULL_FOR_NS / 2);
@@ -55,10 +58,6 @@ final class KnownTopics {
 
     private int quota;
     private boolean registering;
-    private boolean full;
-
-    /** When the question was asked that the root answered last. */
-    private long askedNs;
 
     KnownTopics(Cluster cluster, Listener listener) {
         this.cluster = cluster;
@@ -69,7 +68,9 @@ final class KnownTopics {
 
     void setQuota(int topics) {
         if (topics != quota) {
-            full &= topics < quota;
+            if (topics > quota) {
+                fullAtNs.clear();
+            }
             quota = topics;
             changes++;
         }
@@ -84,13 +85,14 @@ final class KnownTopics {
         if (latest != null && !latest.equals(deleted)) {
             deleted = latest;
             registered.clear();
-            full = false;
+            fullAtNs.clear();
             changes++;
         }
     }
 
-    boolean refuses(String topic) {
-        return full && cluster.loop().nowNs() - askedNs < FULL_FOR_NS && !registered.containsKey(topic);
+    boolean refuses(String user, String topic) {
+        Long askedNs = fullAtNs.get(user);
+        return askedNs != null && cluster.loop().nowNs() - askedNs < FULL_FOR_NS && !registered.containsKey(topic);
     }
 
     /** Returns whether a batch's descriptor must wait. If so, the listener hears of its slot once, later. */
@@ -99,6 +101,7 @@ final class KnownTopics {
             if (!takes(registered, batch.topicName(topic), slot)) {
                 waiting.add(new Waiting(
                         slot,
+                        slot.client().principal().name(),
                         IntStream.range(0, batch.topicCount())
                                 .mapToObj(batch::topicName)
                                 .toList()));
@@ -117,21 +120,26 @@ final class KnownTopics {
         return conditional != null && conditional == KeyedBatches.isKeyed(slot.publisher);
     }
 
+    /** Asks about the batches of the user who has waited longest. */
     private void register() {
+        String user = waiting.element().user;
         Set<String> asked = new LinkedHashSet<>();
         int batches = 0;
         for (Waiting batch : waiting) {
             if (asked.size() >= TOPICS_AT_ONCE) {
                 break;
             }
-            asked.addAll(batch.topics);
+            if (batch.user.equals(user)) {
+                asked.addAll(batch.topics);
+            }
             batches++;
         }
         int covered = batches;
         long changesBefore = changes;
         long nowNs = cluster.loop().nowNs();
         cluster.askRoot(
-                new TopicRegistration.RegisterTopics(List.copyOf(asked), quota),
+                new TopicRegistration.RegisterTopics(
+                        List.copyOf(asked), quota, cluster.view().hasFormat(4) ? user : ""),
                 all -> {
                     backoff.reset();
                     boolean isCurrent = changes == changesBefore;
@@ -139,25 +147,26 @@ final class KnownTopics {
                     (all.topics().isEmpty() ? asked : all.topics()).forEach(topic -> listed.put(topic, false));
                     all.conditional().forEach(topic -> listed.put(topic, true));
                     if (isCurrent) {
-                        askedNs = nowNs;
-                        full = !all.topics().isEmpty();
+                        fullAtNs.values().removeIf(askedNs -> nowNs - askedNs >= FULL_FOR_NS);
+                        fullAtNs.compute(user, (same, before) -> all.topics().isEmpty() ? null : nowNs);
                         registered.putAll(listed);
                     }
-                    release(covered, listed, isCurrent);
+                    release(user, covered, listed, isCurrent);
                 },
                 failure -> cluster.loop().schedule(backoff.nextNs(), this::register));
     }
 
-    /** The first {@code covered} batches were asked about. Later ones go too, if their topics are known by now. */
-    private void release(int covered, Map<String, Boolean> listed, boolean mayRefuse) {
+    /** A user's batches among the first {@code covered} were asked about. Others go too, if their topics are known by now. */
+    private void release(String user, int covered, Map<String, Boolean> listed, boolean mayRefuse) {
         for (int i = 0, count = waiting.size(); i < count; i++) {
             Waiting batch = waiting.remove();
-            Map<String, Boolean> known = i < covered ? listed : registered;
+            boolean wasAsked = i < covered && batch.user.equals(user);
+            Map<String, Boolean> known = wasAsked ? listed : registered;
             int missing = IntStream.range(0, batch.topics.size())
                     .filter(topic -> !takes(known, batch.topics.get(topic), batch.slot))
                     .findFirst()
                     .orElse(ALL_KNOWN);
-            if (missing == ALL_KNOWN || (i < covered && mayRefuse)) {
+            if (missing == ALL_KNOWN || (wasAsked && mayRefuse)) {
                 boolean exists = missing != ALL_KNOWN && known.containsKey(batch.topics.get(missing));
                 listener.onRegistered(
                         batch.slot,

@@ -9,9 +9,10 @@ import java.util.List;
 public final class TopicRegistration {
     private TopicRegistration() {}
 
-    /** Creates the topics that are missing and fit. */
+    /** Creates the topics that are missing and fit, as those of a user or of nobody. */
     @Tag(0xA907F9C7)
-    public record RegisterTopics(List<String> topics, int quota) implements Request<Registered> {}
+    public record RegisterTopics(
+            List<String> topics, int quota, @Added String owner) implements Request<Registered> {}
 
     /**
      * @param topics empty if all fit and room is left, and otherwise every topic

@@ -6,6 +6,7 @@ import io.weft.protocol.net.HistoryGate;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
+import io.weft.protocol.quota.Accounts;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,9 @@ public interface Host {
 
     /** Work that can wait draws from this, so that it yields to appends. */
     BackgroundBudget background();
+
+    /** Whatever serves a user draws on its allowances. */
+    Accounts accounts();
 
     /** How many files and sockets the process may have open. */
     long fileDescriptors();

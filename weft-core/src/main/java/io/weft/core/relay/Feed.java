@@ -27,6 +27,9 @@ import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
+import io.weft.protocol.quota.Accounts;
+import io.weft.protocol.quota.Direction;
+import io.weft.protocol.quota.Throttle;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
@@ -105,7 +108,15 @@ public final class Feed {
         if (denial == null) {
             FeedServers servers = new FeedServers(cluster.view(), copies(host));
             String rack = request.node().isEmpty() ? request.rack() : servers.rackOf(request.node());
-            reply.send(servers.plan(rack, reader.mayAll(Principal.Right.READ)));
+            if (reader.name().isEmpty() || !reader.mayAll(Principal.Right.READ)) {
+                reply.send(servers.plan(rack, reader.mayAll(Principal.Right.READ)));
+                return;
+            }
+            // A reader that fetches for itself would spend its quota far ahead and out of order.
+            Accounts.Account account = host.accounts().of(reader.name());
+            account.known()
+                    .thenRunAsync(
+                            () -> reply.send(servers.plan(rack, !account.read().isLimited())), cluster.loop());
         } else {
             reply.fail(denial);
         }
@@ -126,7 +137,13 @@ public final class Feed {
                     feed::indexServers,
                     host.memory(),
                     host.metrics().counter(PULLED_BYTES));
-            FeedLane lane = new FeedLane(feed.cluster, feed::route, subscriptions, filters, sentBytes);
+            FeedLane lane = new FeedLane(
+                    feed.cluster,
+                    feed::route,
+                    subscriptions,
+                    filters,
+                    new Throttle(loop, host.accounts(), Direction.READ),
+                    sentBytes);
             Consumer<Reply<Done>> answer = feed.cluster.self().has(Role.RELAY)
                     ? new LossProbe(feed.cluster)::answer
                     : reply -> reply.send(new Done());

@@ -19,6 +19,7 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Session;
+import io.weft.protocol.quota.Throttle;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
 import java.io.IOException;
@@ -33,7 +34,7 @@ import java.util.function.Consumer;
  * The readers' sessions on one loop of a feed server. For each pull it asks the cache, or its subscription, for what comes next, filters that
  * by the reader's wishes and rights, and sends it. The frames of a pull cover its range in order and without gaps.
  *
- * <p>A pull with no credit, or on a connection that is not writable, holds no bytes here and makes no demand. When the
+ * <p>A pull with no credit or quota, or on a connection that is not writable, holds no bytes here and makes no demand. When the
  * connection drains, the pull that has waited longest goes first. Nor does a pull hold bytes while it waits for room for a large
  * frame: it asks for them again when its turn has come.
  *
@@ -46,6 +47,7 @@ final class FeedLane {
     private final Consumer<Demand> caches;
     private final Subscriptions subscriptions;
     private final MemoryShare filters;
+    private final Throttle quotas;
     private final Counter sentBytes;
     private final Selector selector;
     private long turns;
@@ -56,7 +58,9 @@ final class FeedLane {
             Consumer<Demand> caches,
             Subscriptions subscriptions,
             MemoryShare filters,
+            Throttle quotas,
             Counter sentBytes) {
+        this.quotas = quotas;
         this.filters = filters;
         this.loop = cluster.loop();
 
@@ -164,6 +168,8 @@ final class FeedLane {
     /** One open pull. */
     private final class Served {
         private final Session session;
+        private final String user;
+        private final Throttle.Waiter waiter;
         private final OpenPull open;
         private final PieceSource source;
         private final long memoryBytes;
@@ -173,12 +179,17 @@ final class FeedLane {
         private long position;
         private long sentPosition;
         private long creditBytes;
+        /** What its user's quota lets it send of the pieces that it has asked for. */
+        private long turnBytes;
+
         private long lastTurn = ++turns;
 
         private boolean demanding;
 
         Served(Session session, OpenPull open, boolean standing) {
             this.session = session;
+            this.user = session.connection().principal().name();
+            this.waiter = Throttle.waiter(session.connection(), this::pump);
             this.open = open;
             this.whole =
                     open.filter().isAll() && session.connection().principal().mayAll(Principal.Right.READ);
@@ -205,6 +216,10 @@ final class FeedLane {
                 peer.blocked.add(this);
                 return;
             }
+            if (!quotas.admits(user, waiter)) {
+                releaseRoom();
+                return;
+            }
             demanding = true;
             source.read(new Demand(position, open.to(), this::onPieces, this::fail, this::onProgress));
         }
@@ -219,6 +234,7 @@ final class FeedLane {
                 source.close(() -> filters.giveBack(memoryBytes));
             }
             peer(session).blocked.remove(this);
+            quotas.leave(user, waiter);
             releaseRoom();
         }
 
@@ -255,11 +271,12 @@ final class FeedLane {
 
         private void onPieces(List<Piece> pieces) {
             demanding = false;
+            turnBytes = quotas.turnBytes(user);
             if (pieces.isEmpty() && isOpen()) {
                 sendRange();
             }
             for (Piece piece : pieces) {
-                if (!isOpen() || piece.first() != position || creditBytes <= 0 || !maySend()) {
+                if (!isOpen() || piece.first() != position || creditBytes <= 0 || turnBytes <= 0 || !maySend()) {
                     piece.release();
                 } else if (whole) {
                     send(piece);
@@ -278,7 +295,8 @@ final class FeedLane {
 
         private void sendSelected(Piece piece) {
             try {
-                send(selector.select(piece, open.filter(), session.connection().principal(), creditBytes));
+                send(selector.select(
+                        piece, open.filter(), session.connection().principal(), Math.min(creditBytes, turnBytes)));
             } catch (IOException e) {
                 fail(new Failure(Failure.Code.DENIED, String.valueOf(e.getMessage())));
             }
@@ -312,6 +330,8 @@ final class FeedLane {
             ByteBuf frame = session.connection().frame(FrameType.CHUNK, Chunks.HEADER_BYTES);
             Chunks.writeHeader(frame, new Chunks.Header(open.pull(), sentPosition, position, items));
             sentBytes.increment(itemBytes + Chunks.HEADER_BYTES);
+            quotas.spend(user, itemBytes);
+            turnBytes -= itemBytes;
             creditBytes -= Chunks.cost(sentPosition, position, itemBytes);
             sentPosition = position;
             return frame;

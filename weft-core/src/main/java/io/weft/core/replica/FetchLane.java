@@ -19,6 +19,8 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Session;
+import io.weft.protocol.quota.Direction;
+import io.weft.protocol.quota.Throttle;
 import io.weft.protocol.record.Records;
 import io.weft.protocol.segment.FetchMessages;
 import io.weft.protocol.segment.FetchMessages.DefineFilter;
@@ -58,6 +60,7 @@ public final class FetchLane {
     private final SegmentStore store;
     private final Loop loop;
     private final BackgroundBudget background;
+    private final Throttle quotas;
     private final MemoryShare memory;
     private final MemoryShare filterMemory;
     private final MessageSelector selector = new MessageSelector();
@@ -71,6 +74,7 @@ public final class FetchLane {
         this.store = store;
         this.loop = loop;
         this.background = host.background();
+        this.quotas = new Throttle(loop, host.accounts(), Direction.READ);
         this.memory = host.memory().share(MemoryUse.DISK_READS);
         this.filterMemory = host.memory().share(MemoryUse.FILTERS);
         this.disks = new DiskLoops(host, loop, name + "-disk", DISK_LOOPS);
@@ -106,6 +110,8 @@ public final class FetchLane {
     private final class Reader {
         private final Session session;
         private final Connection connection;
+        private final String user;
+        private final Throttle.Waiter waiter;
         private final boolean allowed;
 
         /** Other segments than those of batches hold every user's groups, names and notes. */
@@ -127,6 +133,8 @@ public final class FetchLane {
         Reader(Session session) {
             this.session = session;
             this.connection = session.connection();
+            this.user = connection.principal().name();
+            this.waiter = Throttle.waiter(connection, this::serve);
             this.filters = new DefinedFilters(
                     loop, session, filterMemory, () -> busyBytes == 0 && queued.isEmpty() && catchingUp.size() == 0);
             this.allowed = connection.principal().mayAll(Principal.Right.READ);
@@ -158,6 +166,7 @@ public final class FetchLane {
         void onClose() {
             filters.close();
             catchingUp.close();
+            quotas.leave(user, waiter);
             List.copyOf(answers).forEach(Answer::abandon);
         }
 
@@ -171,7 +180,7 @@ public final class FetchLane {
                 return;
             }
             serving = true;
-            while (busyBytes < MAX_BUSY_BYTES && session.isOpen() && connection.isWritable()) {
+            while (busyBytes < MAX_BUSY_BYTES && session.isOpen() && connection.isWritable() && isWithinQuota()) {
                 // A filter is not replaced while fetches are held, since its memory is counted only until then.
                 Object next = queued.peekFirst() instanceof DefineFilter define
                                 && filters.has(define.number())
@@ -197,6 +206,10 @@ public final class FetchLane {
             }
         }
 
+        private boolean isWithinQuota() {
+            return (queued.isEmpty() && catchingUp.size() == 0) || quotas.admits(user, waiter);
+        }
+
         private void serve(FetchRequest fetch, @Nullable Filter filter, boolean mayWait) {
             SegmentStore.CopyState copy = fetch.filter >= 0 && filter == null ? null : store.find(fetch.segment);
             if (copy == null) {
@@ -214,6 +227,7 @@ public final class FetchLane {
             Answer answer = new Answer(fetch, filter);
             answers.add(answer);
             busyBytes += cost(fetch);
+            quotas.reserve(user, fetch.length);
             answer.begin();
         }
 
@@ -269,6 +283,7 @@ public final class FetchLane {
                 connection.releaseWhenSent(room);
                 answers.remove(this);
                 busyBytes -= cost(fetch);
+                quotas.reserve(user, -fetch.length);
                 serve();
             }
         }
@@ -357,6 +372,7 @@ public final class FetchLane {
             public void onDone(@Nullable IOException failure) {
                 if (failure == null && intact) {
                     servedBytes.increment(frame.readableBytes() - Connection.HEADER_BYTES - Integer.BYTES);
+                    quotas.spend(user, frame.readableBytes());
                     connection.send(frame);
                 } else if (failure != null && failure.getCause() instanceof LinkageError) {
                     frame.release();

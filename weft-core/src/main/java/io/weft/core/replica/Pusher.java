@@ -17,6 +17,9 @@ import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Session;
 import io.weft.protocol.net.ThrottledTask;
+import io.weft.protocol.quota.Accounts;
+import io.weft.protocol.quota.Direction;
+import io.weft.protocol.quota.Throttle;
 import io.weft.protocol.record.Records;
 import io.weft.protocol.segment.FetchMessages;
 import java.io.IOException;
@@ -42,7 +45,7 @@ import org.jspecify.annotations.Nullable;
  * synced and ordered. The loops that serve fetches do the sending, so a writer only hands over a reference. Each passes over
  * the batches once for all its filtered readers, and selects once for all that have the same filter.
  *
- * <p>Nothing waits for a reader. What its loop, its socket or the node's memory has no room for is left out, and the reader
+ * <p>Nothing waits for a reader. What its loop, its socket, its quota or the node's memory has no room for is left out, and the reader
  * fetches that. However many filters there are, a loop holds only a few MiB of selections at a time.
  */
 public final class Pusher {
@@ -61,6 +64,7 @@ public final class Pusher {
     private final Semaphore filteredPlaces;
     private final MemoryShare filters;
     private final MemoryShare unsent;
+    private final Accounts accounts;
     private final Counter servedBytes;
     private final List<Lane> lanes = new CopyOnWriteArrayList<>();
 
@@ -70,6 +74,7 @@ public final class Pusher {
         this.filteredPlaces = new Semaphore(fullReaders == 0 ? 0 : MAX_FILTERED_READERS);
         this.filters = host.memory().share(MemoryUse.FILTERS);
         this.unsent = host.memory().share(MemoryUse.UNSENT_FRAMES);
+        this.accounts = host.accounts();
         this.servedBytes = host.metrics().counter("weft.store.served.bytes");
     }
 
@@ -116,6 +121,7 @@ public final class Pusher {
         private final Queue<Sent> queue = new ConcurrentLinkedQueue<>();
         private final AtomicInteger queuedBytes = new AtomicInteger();
         private final AtomicBoolean notified = new AtomicBoolean();
+        private final Throttle quotas;
         private final ThrottledTask sending;
         private final Set<Session> full = new LinkedHashSet<>();
         private final Map<Session, Audience> filtered = new HashMap<>();
@@ -132,6 +138,7 @@ public final class Pusher {
 
         Lane(Loop loop) {
             this.loop = loop;
+            this.quotas = new Throttle(loop, accounts, Direction.READ);
             this.sending = new ThrottledTask(loop, LONGEST_REST_NS, this::sendQueued);
         }
 
@@ -269,7 +276,12 @@ public final class Pusher {
         private void sendTo(Collection<Session> sessions, long segment, int offset, ByteBuf bytes) {
             for (Session session : sessions) {
                 Connection connection = session.connection();
-                if (session.isOpen() && connection.isWritable() && bytes.readableBytes() <= unsent.spareBytes()) {
+                String user = connection.principal().name();
+                if (session.isOpen()
+                        && connection.isWritable()
+                        && bytes.readableBytes() <= unsent.spareBytes()
+                        && quotas.isAmple(user)) {
+                    quotas.spend(user, bytes.readableBytes());
                     servedBytes.increment(bytes.readableBytes());
                     ByteBuf frame = connection.frame(FrameType.APPEND, FetchMessages.PUSHED_HEADER_BYTES);
                     connection.send(frame.writeLong(segment).writeInt(offset), bytes.retainedSlice());

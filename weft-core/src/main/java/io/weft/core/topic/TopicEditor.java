@@ -38,9 +38,11 @@ final class TopicEditor {
 
     private final RootState root;
     private final TopicStore store;
+    private final OwnerLimit owners;
     private final Settings settings;
 
-    TopicEditor(RootState root, TopicStore store) {
+    TopicEditor(RootState root, TopicStore store, OwnerLimit owners) {
+        this.owners = owners;
         this.root = root;
         this.store = store;
         this.settings = SettingsInForce.of(root.view());
@@ -53,6 +55,9 @@ final class TopicEditor {
             try {
                 Topic changed = changed(changes.get(i));
                 if (!checkOnly) {
+                    if (changes.get(i) instanceof TopicChange.Create create) {
+                        store.setOwner(create.topic(), create.owner());
+                    }
                     put(changed);
                     deletes |= changed.isDeleted();
                 }
@@ -67,9 +72,13 @@ final class TopicEditor {
     }
 
     /** Creates topics for their first messages. Returns whether all exist then, and room is left. */
-    boolean use(List<String> names, int quota) {
+    boolean use(List<String> names, int quota, String owner) {
         for (String name : names) {
-            if (!store.isLive(name) && store.liveTopics() < quota && !store.hasIdOfAnother(name)) {
+            if (!store.isLive(name)
+                    && store.liveTopics() < quota
+                    && !store.hasIdOfAnother(name)
+                    && hasRoom(owner, quota)) {
+                store.setOwner(name, owner);
                 put(created(
                         name,
                         presumedPartitions(settings.get(KafkaSettings.PARTITIONS), store.livePartitions()),
@@ -77,6 +86,11 @@ final class TopicEditor {
             }
         }
         return store.liveTopics() < quota && names.stream().allMatch(store::isLive);
+    }
+
+    private boolean hasRoom(String owner, int topicsMax) {
+        return owner.isEmpty()
+                || owners.allowsTopic(owner, store.ownedBy(owner), topicsMax - store.liveTopics(), topicsMax);
     }
 
     /** A topic that was not created with a number gets one partition if no more fit, since a publisher may need none. */
@@ -136,6 +150,10 @@ final class TopicEditor {
                 store.liveTopics() < settings.get(BrokerSettings.TOPICS_MAX),
                 Reason.FULL,
                 "the cluster has as many topics as topics.max allows: delete some, or raise it");
+        unless(
+                hasRoom(create.owner(), settings.get(BrokerSettings.TOPICS_MAX)),
+                Reason.FULL,
+                "this user has as many topics as it may: delete some, or raise its quota with `weft admin quota`");
         return fitted(created(name, partitions, own));
     }
 

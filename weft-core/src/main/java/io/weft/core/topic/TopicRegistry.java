@@ -53,6 +53,7 @@ public final class TopicRegistry implements RootPart {
     private Supplier<@Nullable Failure> unsettled = () -> null;
     private BiFunction<String, Integer, long[]> earlierLosses = (topic, partitions) -> new long[0];
     private BiConsumer<@Nullable Topic, Topic> observer = (before, after) -> {};
+    private OwnerLimit owners = (user, owned, free, topicsMax) -> true;
     private @Nullable TopicStore store;
 
     /** Takes over the names, and the entries of the listeners' group. Only the first counts. An old cluster may have stored no settings yet. */
@@ -96,6 +97,10 @@ public final class TopicRegistry implements RootPart {
     /** {@code cause} says why a new cluster's settings, which give a topic its partitions, may still change. */
     public void awaitSettings(Supplier<@Nullable Failure> cause) {
         unsettled = cause;
+    }
+
+    public void limitOwners(OwnerLimit limit) {
+        owners = limit;
     }
 
     /** {@code ends} gives, for a topic and its number of partitions, one past the last message that each has lost before the adoption. */
@@ -175,7 +180,8 @@ public final class TopicRegistry implements RootPart {
     }
 
     private TopicRegistration.Registered use(RegisterTopics request) {
-        boolean hasRoom = store == null ? old.add(request) : editor().use(request.topics(), request.quota());
+        boolean hasRoom =
+                store == null ? old.add(request) : editor().use(request.topics(), request.quota(), request.owner());
         List<String> listed = hasRoom ? request.topics() : names().topics();
         return new TopicRegistration.Registered(
                 hasRoom ? List.of() : listed,
@@ -229,7 +235,7 @@ public final class TopicRegistry implements RootPart {
     }
 
     TopicEditor editor() {
-        return new TopicEditor(root, store());
+        return new TopicEditor(root, store(), owners);
     }
 
     private TopicStore store() {

@@ -148,7 +148,13 @@ public final class TopicRoutes {
                 topics.size() <= TOPICS_AT_ONCE && topics.stream().allMatch(Topics::isValid), "bad topics");
         if (topics.stream().allMatch(topic -> sender(reply).may(Right.PUBLISH, topic))) {
             int quota = SettingsInForce.over(own, cluster.view()).get(BrokerSettings.TOPICS_MAX);
-            cluster.askRoot(new RegisterTopics(topics, quota), listed -> reply.send(new Done()), reply::fail);
+            String owner = sender(reply) == Principal.TRUSTED
+                    ? request.owner()
+                    : sender(reply).name();
+            cluster.askRoot(
+                    new RegisterTopics(topics, quota, cluster.view().hasFormat(4) ? owner : ""),
+                    listed -> reply.send(new Done()),
+                    reply::fail);
         } else {
             reply.fail(Failure.Code.DENIED, "creating a topic takes the right to publish to it");
         }

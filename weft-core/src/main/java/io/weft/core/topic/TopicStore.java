@@ -4,6 +4,7 @@ import io.weft.protocol.batch.Topics;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topic.TopicMessages.AskTopics;
 import io.weft.protocol.topic.TopicMessages.Page;
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Sized;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -11,8 +12,10 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -42,6 +45,10 @@ final class TopicStore {
     private final NavigableMap<Long, Topic> byVersion = new TreeMap<>();
     private final NavigableMap<Long, Topic> deletedByVersion = new TreeMap<>();
     private final SortedMap<String, Topic> withRetention = new TreeMap<>();
+    /** Who created each topic, if a user did. */
+    private final SortedMap<String, String> owners = new TreeMap<>();
+
+    private final Map<String, Integer> liveByOwner = new HashMap<>();
     private final LongSet ids = new LongOpenHashSet();
     private final BitSet usedNames = new BitSet();
     private long version = 1;
@@ -52,7 +59,15 @@ final class TopicStore {
     private BiConsumer<@Nullable Topic, Topic> observer = (before, after) -> {};
 
     @Sized
-    record SavedTopics(long version, long dropped, long[] usedNames, List<Topic> topics) {}
+    record SavedTopics(
+            long version,
+            long dropped,
+            long[] usedNames,
+            List<Topic> topics,
+            @Added List<Owned> owners) {}
+
+    @Sized
+    record Owned(String topic, String user) {}
 
     TopicStore() {}
 
@@ -60,11 +75,19 @@ final class TopicStore {
         version = saved.version;
         dropped = saved.dropped;
         usedNames.or(BitSet.valueOf(saved.usedNames));
+        saved.owners.forEach(owned -> owners.put(owned.topic, owned.user));
         saved.topics.forEach(this::add);
     }
 
     SavedTopics save() {
-        return new SavedTopics(version, dropped, usedNames.toLongArray(), List.copyOf(byName.values()));
+        return new SavedTopics(
+                version,
+                dropped,
+                usedNames.toLongArray(),
+                List.copyOf(byName.values()),
+                owners.entrySet().stream()
+                        .map(entry -> new Owned(entry.getKey(), entry.getValue()))
+                        .toList());
     }
 
     /** It may be deleted. */
@@ -89,6 +112,15 @@ final class TopicStore {
 
     int liveTopics() {
         return byName.size() - deletedTopics();
+    }
+
+    int ownedBy(String user) {
+        return liveByOwner.getOrDefault(user, 0);
+    }
+
+    /** For a topic that is about to be created. The user is empty if it is nobody's. */
+    void setOwner(String name, String user) {
+        owners.compute(name, (same, before) -> user.isEmpty() ? null : user);
     }
 
     long livePartitions() {
@@ -149,6 +181,7 @@ final class TopicStore {
         }
         Topic oldest = deletedByVersion.firstEntry().getValue();
         remove(oldest);
+        owners.remove(oldest.name());
         markUsed(oldest.name());
         dropped = oldest.version();
         return true;
@@ -191,6 +224,10 @@ final class TopicStore {
     }
 
     private void count(Topic topic, long sign) {
+        String owner = owners.get(topic.name());
+        if (owner != null && !topic.isDeleted()) {
+            liveByOwner.merge(owner, (int) sign, (before, more) -> before + more == 0 ? null : before + more);
+        }
         partitions += sign * topic.partitions();
         deletedPartitions += topic.isDeleted() ? sign * topic.partitions() : 0;
         bytes += sign * bytes(topic);

@@ -4,19 +4,19 @@ import io.weft.client.Weft;
 import java.util.HashMap;
 import java.util.Map;
 
-/** The connections whose batches one loop is publishing. Its client gets a share of the brokers' credit for each. */
+/** The users, or without users the connections, whose batches one loop is publishing. Its client gets a share of the brokers' credit for each. */
 public final class BusyProducers {
-    private final Map<Origin, Integer> batches = new HashMap<>();
+    private final Map<Object, Integer> batches = new HashMap<>();
 
     public BusyProducers(Weft weft) {
         weft.publishFor(batches::size);
     }
 
     void onPublished(Origin origin) {
-        batches.merge(origin, 1, Integer::sum);
+        batches.merge(origin.sharer, 1, Integer::sum);
     }
 
     void onOutcome(Origin origin) {
-        batches.computeIfPresent(origin, (unused, count) -> count == 1 ? null : count - 1);
+        batches.computeIfPresent(origin.sharer, (unused, count) -> count == 1 ? null : count - 1);
     }
 }

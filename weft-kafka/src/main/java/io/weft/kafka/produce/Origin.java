@@ -18,6 +18,9 @@ public final class Origin {
     /** Whether it has closed, or has had a batch refused as late. No later batch may then overtake that one. */
     volatile boolean closed;
 
+    /** Whose share of the brokers' credit its batches count for: its user's, or else its own. Set before its first batch. */
+    Object sharer = this;
+
     /** When it was last sent a response, or else made. On its own loop. */
     long answeredNs = connectedNs;
 

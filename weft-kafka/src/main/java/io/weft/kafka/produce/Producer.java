@@ -99,6 +99,9 @@ public final class Producer {
 
     /** The request's bytes are in use until the result is complete, which it always becomes. */
     public CompletableFuture<ProduceResponseData> produce(Caller caller, ProduceRequestData request) {
+        origin.sharer = caller.principal().name().isEmpty()
+                ? origin
+                : caller.principal().name();
         return sends.screen(caller, request, () -> store(caller, request));
     }
 

@@ -68,7 +68,7 @@ public final class Discovery {
         // Clients that are looking for a new leader must not wait for the root, which may be electing one.
         CompletableFuture<Void> known = topics.stream().allMatch(table::isResolved)
                 ? table.refreshIfQuick()
-                : table.refresh().thenCompose(fresh -> table.use(creatable));
+                : table.refresh().thenCompose(fresh -> table.use(creatable, principal));
         return known.handle((done, thrown) -> describe(
                 caller,
                 request.data(),

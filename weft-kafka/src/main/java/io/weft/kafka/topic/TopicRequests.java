@@ -140,7 +140,7 @@ public final class TopicRequests {
             check(config.value() != null, Errors.INVALID_CONFIG, "give a value for " + config.name());
             settings.addAll(TopicConfigs.toWeft(cluster, config.name(), config.value()));
         }
-        return new TopicChange.Create(name, topic.numPartitions(), settings);
+        return new TopicChange.Create(name, topic.numPartitions(), settings, principal.name());
     }
 
     /** It goes by the request, since a topic that was only checked has no record. */

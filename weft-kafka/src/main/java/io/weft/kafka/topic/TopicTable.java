@@ -148,9 +148,11 @@ public final class TopicTable {
     }
 
     /** Creates those of the topics that are missing, as far as they fit. */
-    CompletableFuture<Void> use(Collection<String> topics) {
+    CompletableFuture<Void> use(Collection<String> topics, Principal owner) {
         List<String> missing = topics.stream().filter(name -> !isResolved(name)).toList();
-        return missing.isEmpty() ? completedFuture(null) : admin.use(missing).thenCompose(done -> refresh());
+        return missing.isEmpty()
+                ? completedFuture(null)
+                : admin.use(missing, owner.name()).thenCompose(done -> refresh());
     }
 
     TopicAdmin admin() {

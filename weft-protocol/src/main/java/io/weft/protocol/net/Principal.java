@@ -31,6 +31,11 @@ public interface Principal {
     /** A stable number for this principal. A publisher belongs to the principal that opened it. */
     long id();
 
+    /** Whose quota it draws on. It is empty for {@link #TRUSTED}, which has none. */
+    default String name() {
+        return "";
+    }
+
     /** Whether the right is held for one topic or group. */
     boolean may(Right right, String name);
 

@@ -1,6 +1,7 @@
 package io.weft.protocol.topic;
 
 import io.weft.protocol.admin.SettingsMessages.SettingText;
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Sized;
 import io.weft.protocol.wire.Tag;
 import java.util.List;
@@ -15,9 +16,18 @@ public sealed interface TopicChange {
 
     String topic();
 
+    /** {@code owner} is the user against whose quota it counts, or empty. */
     @Sized
     @Tag(0x70C1A001)
-    record Create(String topic, int partitions, List<SettingText> settings) implements TopicChange {}
+    record Create(
+            String topic,
+            int partitions,
+            List<SettingText> settings,
+            @Added String owner) implements TopicChange {
+        public Create(String topic, int partitions, List<SettingText> settings) {
+            this(topic, partitions, settings, "");
+        }
+    }
 
     /** Raises the number of partitions to {@code partitions}. Only later messages fall into the new ones. */
     @Sized

@@ -1,6 +1,7 @@
 package io.weft.protocol.topic;
 
 import io.weft.protocol.admin.AdminChange;
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Sized;
@@ -41,9 +42,9 @@ public final class TopicMessages {
         FULL
     }
 
-    /** Creates those of the topics that are missing and fit, as a first message would. It needs the right to publish to them. */
+    /** Creates those of the topics that are missing and fit, as a first message would. It needs the right to publish to them. Only a node may name their owner. */
     @Tag(0x70C1A011)
-    public record UseTopics(List<String> topics) implements Request<Done> {
+    public record UseTopics(List<String> topics, @Added String owner) implements Request<Done> {
         @Override
         public int release() {
             return FIRST_RELEASE;

@@ -17,6 +17,7 @@ import io.weft.protocol.net.HistoryGate;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.NodeConnectionLimit;
 import io.weft.protocol.net.Service;
+import io.weft.protocol.quota.Accounts;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;
@@ -38,6 +39,7 @@ public final class SimHost implements Host {
     private final Set<SimConnection> connections = new LinkedHashSet<>();
     private final HistoryGate historyGate = new HistoryGate();
     private final BackgroundBudget background = new BackgroundBudget();
+    private final Accounts accounts = new Accounts();
     /** A tail cache takes all that it may, and many machines share this heap. */
     private final MemoryBudget memory = MemoryBudget.unlimited().with(MemoryUse.TAIL_CACHE, 16 << 20);
 
@@ -61,6 +63,11 @@ public final class SimHost implements Host {
     @Override
     public Settings settings() {
         return settings;
+    }
+
+    @Override
+    public Accounts accounts() {
+        return accounts;
     }
 
     @Override

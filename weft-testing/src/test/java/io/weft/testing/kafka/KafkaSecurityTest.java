@@ -137,6 +137,25 @@ class KafkaSecurityTest {
     }
 
     @Test
+    void topicsCountAgainstTheQuotaOfWhoeverCreatesThem() throws Exception {
+        String token = token("maker --publish made.*");
+        assertThat(admin.run("admin quota maker topics=2").expect(0).out()).containsPattern("topics +2 +maker");
+        admin.run("admin quota maker topics=many").expect(2);
+        try (KafkaProducer<String, String> producer = cluster.producer(login(token));
+                Admin tools = cluster.admin(login(token))) {
+            producer.send(new ProducerRecord<>("made.1", "tea")).get();
+            tools.createTopics(List.of(new NewTopic("made.2", 1, (short) 1)))
+                    .all()
+                    .get();
+
+            assertThatThrownBy(() -> tools.createTopics(List.of(new NewTopic("made.3", 1, (short) 1)))
+                            .all()
+                            .get())
+                    .hasMessageContaining("weft admin quota");
+        }
+    }
+
+    @Test
     void aLimitedReaderOfTheWholeLogIsToldOfItsOwnLossesOnly() throws Exception {
         String token = token("limited --read mine");
         TopicPartition whole = new TopicPartition("__weft_log", 0);

@@ -21,6 +21,7 @@ import io.weft.protocol.admin.AdminMessages.Remove;
 import io.weft.protocol.admin.AdminMessages.Reshard;
 import io.weft.protocol.admin.AdminMessages.Trim;
 import io.weft.protocol.admin.DeleteTopics;
+import io.weft.protocol.admin.QuotaMessages.ChangeQuota;
 import io.weft.protocol.admin.SettingsMessages.ChangeSettings;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.group.GroupMessages;
@@ -78,6 +79,7 @@ class LateCopiesTest {
             "AskTopicCounts",
             "Describe",
             "DescribeGroup",
+            "DescribeQuota",
             "Echo",
             "Interest",
             "KeepMember",
@@ -120,6 +122,11 @@ class LateCopiesTest {
                         List.of(ChangeSettings.class),
                         o -> o.await(o.admin.changeSettings(Map.of("retention.time", "1h"))),
                         o -> o.await(o.admin.changeSettings(Map.of("retention.time", "30d")))),
+                new Case(
+                        "a low quota, then none",
+                        List.of(ChangeQuota.class),
+                        o -> o.await(o.admin.changeQuota("*", Map.of("topics", "1"))),
+                        o -> o.await(o.admin.changeQuota("*", Map.of("topics", "default")))),
                 new Case(
                         "a trim past the end, then more messages",
                         List.of(Trim.class),
@@ -298,6 +305,7 @@ class LateCopiesTest {
                         .toList(),
                 status.shards().stream().map(Status.Shard::node).toList(),
                 o.await(o.admin.settings()),
+                o.await(o.admin.quota("*")),
                 o.await(o.weft.topicsAsync()),
                 o.ask(new ListUsers(-1)),
                 o.ask(new OpenPublisher(NAME, 1, -1, true)) instanceof Conflict conflict

@@ -26,11 +26,14 @@ import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.index.IndexMessages.Found;
 import io.weft.protocol.memory.MemoryUse;
+import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
+import io.weft.protocol.quota.Direction;
+import io.weft.protocol.quota.Throttle;
 import io.weft.protocol.segment.Fetcher;
 import io.weft.protocol.topic.TopicFollower;
 import io.weft.protocol.topicindex.Place;
@@ -147,6 +150,7 @@ public final class ArchiveServer implements ArchivedCounts {
 
     private void serve(Sources sources) {
         ItemWriter items = new ItemWriter(sources.loop().allocator());
+        Throttle quotas = new Throttle(sources.loop(), host.accounts(), Direction.READ);
         Routes routes = new Routes()
                 .limitRequests(4 * Filter.MAX_MESSAGE_BYTES, host.memory().share(MemoryUse.REQUESTS))
                 .onRequest(
@@ -159,7 +163,7 @@ public final class ArchiveServer implements ArchivedCounts {
                                 answer(seek.topics(), reply, () -> seek(sources, seek), found -> {}))
                 .onRequest(
                         ReadArchive.class,
-                        (ReadArchive read, Reply<Archived> reply) -> onRead(sources, items, read, reply));
+                        (ReadArchive read, Reply<Archived> reply) -> onRead(sources, items, quotas, read, reply));
         host.serve(Service.ARCHIVE, List.of(new Host.Lane(sources.loop(), routes)));
         sources.loop().every(TICK_NS, () -> {
             lastReaders = readers.size();
@@ -193,7 +197,8 @@ public final class ArchiveServer implements ArchivedCounts {
                 reply::fail);
     }
 
-    private void onRead(Sources sources, ItemWriter items, ReadArchive request, Reply<Archived> reply) {
+    private void onRead(
+            Sources sources, ItemWriter items, Throttle quotas, ReadArchive request, Reply<Archived> reply) {
         Principal reader = reply.session().connection().principal();
         long scope = request.wanted().readScope();
         if (scope != Principal.UNKNOWN_SCOPE
@@ -202,6 +207,10 @@ public final class ArchiveServer implements ArchivedCounts {
             reply.fail(
                     Failure.Code.UNAVAILABLE,
                     "this server knows other rights for the reader than its group does: try again");
+            return;
+        }
+        if (quotas.waiting(reader.name()) >= MOST_OPEN / 16) {
+            reply.fail(Failure.Code.UNAVAILABLE, "too many reads wait for this user's quota: try again");
             return;
         }
         idleTicks = 0;
@@ -217,7 +226,8 @@ public final class ArchiveServer implements ArchivedCounts {
         answer(
                 request.wanted().filter().topics(),
                 reply,
-                () -> budgetTurn(loop)
+                () -> quotaTurn(quotas, reply.session().connection())
+                        .thenCompose(come -> budgetTurn(loop))
                         .thenCompose(come -> new RangeRead(sources, items, request, reader, aheadBytes).run()),
                 sent -> {
                     host.background()
@@ -225,8 +235,15 @@ public final class ArchiveServer implements ArchivedCounts {
                                     BackgroundBudget.Work.CATCHING_UP,
                                     sent.bytes().writerIndex(),
                                     loop.nowNs());
+                    quotas.spend(reader.name(), sent.bytes().writerIndex());
                     sent.bytes().release();
                 });
+    }
+
+    private static CompletableFuture<Void> quotaTurn(Throttle quotas, Connection connection) {
+        CompletableFuture<Void> turn = new CompletableFuture<>();
+        quotas.inTurn(connection.principal().name(), Throttle.waiter(connection, () -> turn.complete(null)));
+        return turn;
     }
 
     private CompletableFuture<Void> budgetTurn(Loop loop) {

@@ -1,0 +1,200 @@
+package io.weft.testing.publish;
+
+import static io.weft.testing.publish.ThinCluster.BATCH_BYTES;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.weft.client.Admin;
+import io.weft.protocol.admin.QuotaMessages.QuotaLimit;
+import io.weft.testing.cluster.NamedUser;
+import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.sim.SimMachine;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** What one user's flood can do to the others. Times are simulated. */
+class UserQuotaTest {
+    private static final int QUOTA = 2_000_000;
+    private static final Map<String, String> LIMITED = Map.of("publish.rate", "2MB");
+
+    static Stream<Arguments> aFloodGetsItsQuotaAndLeavesTheOthersAsQuick() {
+        return LoadedCluster.seeds()
+                .boxed()
+                .flatMap(seed -> Stream.of(
+                        Arguments.of(1, BATCH_BYTES, 0, 4, seed),
+                        Arguments.of(100, BATCH_BYTES, 0, 4, seed),
+                        Arguments.of(1, BATCH_BYTES, 21, 4, seed),
+                        Arguments.of(100, BATCH_BYTES, 21, 4, seed),
+                        Arguments.of(20, 2000, 3, 4, seed),
+                        Arguments.of(20, BATCH_BYTES, 3, 3, seed)));
+    }
+
+    @ParameterizedTest
+    @MethodSource
+    void aFloodGetsItsQuotaAndLeavesTheOthersAsQuick(
+            int publishers, int bytes, int moreBrokers, int release, long seed) {
+        ThinCluster thin = new ThinCluster(seed, 1, moreBrokers);
+        List<Sender> quiet = open(thin, new NamedUser("shop"), 10, 4);
+        List<Sender> flood = open(thin, new NamedUser("logs").addTo(thin.cluster, LIMITED), publishers, release);
+        thin.offer(quiet, QUOTA, ofSeconds(24));
+        thin.world.run(ofSeconds(3));
+        Sender.takeP99Ns(quiet);
+        thin.world.run(ofSeconds(10));
+        long usualNs = Sender.takeP99Ns(quiet);
+
+        flood.forEach(sender -> sender.sendFor(ofSeconds(11), 10.0 * QUOTA / bytes / publishers, bytes));
+        thin.world.run(ofSeconds(1));
+        double share = thin.carried(flood, ofSeconds(10)) / BATCH_BYTES * bytes / QUOTA;
+
+        double slowdown = (double) Sender.takeP99Ns(quiet) / usualNs;
+        System.out.printf(
+                "%d x %d bytes, %d more brokers, release %d, seed %d: %.3f of the quota, p99 %.2f times %.1f ms, %d resent (simulated)%n",
+                publishers, bytes, moreBrokers, release, seed, share, slowdown, usualNs / 1e6, thin.resends());
+        assertThat(share).isBetween(0.9, 1.1);
+        assertThat(slowdown).isLessThan(1.5);
+        Sender.assertAllOrdered(thin.cluster, thin.senders);
+    }
+
+    @Test
+    void batchesThatTakeSecondsOfABrokersShareGetTheQuotaToo() {
+        ThinCluster thin = new ThinCluster(1, 1, 6);
+        List<Sender> flood = open(thin, new NamedUser("logs").addTo(thin.cluster, LIMITED), 10, 4);
+        flood.forEach(sender -> sender.sendFor(ofSeconds(45), 4, 500_000));
+        thin.world.run(ofSeconds(5));
+
+        assertThat(thin.carried(flood, ofSeconds(40)) / BATCH_BYTES * 500_000 / QUOTA)
+                .isBetween(0.9, 1.1);
+        Sender.assertAllOrdered(thin.cluster, thin.senders);
+    }
+
+    @Test
+    void aQuotaReachesRunningClientsOutlivesTheLeaderAndCanBeLifted() {
+        ThinCluster thin = new ThinCluster(1, 1, 2);
+        Admin admin = thin.cluster.client("operator").admin();
+        List<Sender> flood = open(thin, new NamedUser("logs"), 10, 4);
+        thin.offer(flood, 4 * QUOTA, ofSeconds(30));
+        thin.world.run(ofSeconds(2));
+
+        thin.cluster.await(admin.changeQuota("*", LIMITED));
+        thin.world.run(ofSeconds(2));
+        assertThat(thin.carried(flood, ofSeconds(5)) / QUOTA).isBetween(0.9, 1.1);
+
+        thin.cluster.machine(thin.cluster.status().rootLeader()).cutPower();
+        thin.world.run(ofSeconds(5));
+        assertThat(thin.carried(flood, ofSeconds(5)) / QUOTA).isBetween(0.9, 1.1);
+
+        thin.cluster.await(admin.changeQuota("*", Map.of("publish.rate", "default")));
+        thin.world.run(ofSeconds(1));
+        assertThat(thin.carried(flood, ofSeconds(3)) / QUOTA).isGreaterThan(3.5);
+    }
+
+    /** The brokers keep 96 MB together, which the flood would fill in ten seconds. */
+    @ParameterizedTest
+    @CsvSource({"unlimited, true", "2MB, false"})
+    void aQuotaKeepsAFloodFromPushingUnreadMessagesOut(String rate, boolean trimmed) {
+        ThinCluster thin = new ThinCluster(1, 1, 0);
+        open(thin, new NamedUser("shop"), 1, 4).get(0).send();
+        NamedUser logs = new NamedUser("logs").addTo(thin.cluster, Map.of("publish.rate", rate));
+
+        thin.offer(open(thin, logs, 20, 4), 10 * QUOTA, ofSeconds(25));
+        thin.world.run(ofSeconds(25));
+
+        assertThat(thin.cluster.status().start() > 0).isEqualTo(trimmed);
+    }
+
+    @Test
+    void aUserWithinItsQuotaIsAsQuickAsWithoutOne() {
+        ThinCluster thin = new ThinCluster(1, 1, 6);
+        List<Sender> senders = open(thin, new NamedUser("shop"), 10, 4);
+        thin.offer(senders, QUOTA / 2.0, ofSeconds(45));
+        thin.world.run(ofSeconds(20));
+        long usualNs = Sender.takeP99Ns(senders);
+
+        new NamedUser("shop").addTo(thin.cluster, LIMITED);
+        thin.world.run(ofSeconds(2));
+        Sender.takeP99Ns(senders);
+        thin.world.run(ofSeconds(20));
+
+        assertThat((double) Sender.takeP99Ns(senders) / usualNs).isLessThan(1.5);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, 5", "default, 90"})
+    void aUserCannotUseUpTheTopics(String quota, int created) {
+        ThinCluster thin = new ThinCluster(1, 1, 0);
+        Admin admin = thin.cluster.client("operator").admin();
+        thin.cluster.await(admin.changeSettings(Map.of("topics.max", "100")));
+        Sender flood = open(thin, new NamedUser("logs").addTo(thin.cluster, Map.of("topics", quota)), 1, 4)
+                .get(0);
+        Sender other = open(thin, new NamedUser("shop"), 1, 4).get(0);
+
+        for (int i = 0; i < 200; i++) {
+            sendTo(flood, "log-" + i);
+        }
+        thin.world.runUntil("one is refused", ofSeconds(5), () -> !flood.failures.isEmpty());
+        sendTo(other, "orders");
+        thin.world.run(ofSeconds(3));
+        assertThat(flood.positions).hasSize(created);
+        assertThat(flood.failures)
+                .hasSize(200 - created)
+                .allMatch(failure -> failure.getMessage().contains("quota"));
+        assertThat(other.positions).hasSize(1);
+
+        thin.cluster.machines().forEach(SimMachine::cutPower);
+        thin.cluster.ids().forEach(thin.cluster::start);
+        thin.cluster.awaitHealthy();
+        thin.cluster.await(admin.topics()
+                .delete(thin.cluster
+                        .await(thin.cluster.client("operator").topicsAsync())
+                        .get(0)));
+        thin.cluster.await(admin.topics().delete("orders"));
+        sendTo(flood, "one-more");
+        sendTo(flood, "two-more");
+        thin.cluster.await(flood.publisher.flushAsync());
+        assertThat(flood.positions).hasSize(created + 1);
+    }
+
+    @Test
+    void onlyAnAdminSetsAQuotaAndOnlyASoundOne() {
+        SimCluster cluster = new SimCluster(1, 1).start();
+        Admin admin = cluster.client("operator").admin();
+        cluster.clientMachine("app").actAs(new NamedUser("logs").addTo(cluster, LIMITED));
+        Admin user = cluster.client("app").admin();
+        cluster.await(admin.changeQuota("*", Map.of("publish.rate", "1MB", "topics", "7")));
+
+        assertThatThrownBy(() -> cluster.await(user.changeQuota("logs", Map.of("topics", "9"))))
+                .hasMessageContaining("admin right");
+        assertThatThrownBy(() -> cluster.await(admin.changeQuota("lgos", LIMITED)))
+                .hasMessageContaining("no such user");
+        assertThatThrownBy(() -> cluster.await(admin.changeQuota("logs", Map.of("topics", "1", "read.rate", "0"))))
+                .hasMessageContaining("at least 1000");
+        assertThat(cluster.await(admin.quota("logs")).limits())
+                .containsExactly(
+                        new QuotaLimit("publish.rate", QUOTA, "logs"),
+                        new QuotaLimit("read.rate", Long.MAX_VALUE, ""),
+                        new QuotaLimit("topics", 7, "*"));
+    }
+
+    private static void sendTo(Sender sender, String topic) {
+        sender.topic = topic;
+        sender.send();
+    }
+
+    /** Together they hold no more than the quota carries within their timeout. */
+    private static List<Sender> open(ThinCluster thin, NamedUser user, int publishers, int release) {
+        return thin.open(
+                publishers,
+                machine -> {
+                    machine.actAs(user);
+                    machine.speakRelease(release);
+                },
+                builder -> builder.bufferBytes(4L * QUOTA / publishers));
+    }
+}
