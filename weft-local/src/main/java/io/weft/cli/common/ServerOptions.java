@@ -55,6 +55,13 @@ public final class ServerOptions {
             description = "Fails unless the cluster has this history, as `weft status` once showed it.")
     private @Nullable String history;
 
+    @Option(
+            names = "--rack",
+            paramLabel = "NAME",
+            defaultValue = "${env:WEFT_RACK:-}",
+            description = "The zone that it runs in, whose copies it then reads. Default: WEFT_RACK.")
+    private String rack = "";
+
     /** The addresses, with commas between them. */
     public String servers() {
         for (String address : servers.split(",")) {
@@ -79,7 +86,7 @@ public final class ServerOptions {
 
     /** A builder with the servers and the credentials. */
     public WeftBuilder builder() {
-        WeftBuilder builder = Weft.builder(servers()).credentials(credentials());
+        WeftBuilder builder = Weft.builder(servers()).credentials(credentials()).rack(rack);
         return history == null
                 ? builder
                 : builder.history(Caller.parseHistory(history).toString());
