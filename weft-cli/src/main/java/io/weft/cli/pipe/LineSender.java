@@ -9,7 +9,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Turns lines into batches. Every line that is not skipped gets a receipt. */
-final class LineSender implements Lines.Sink {
+final class LineSender implements LineTaker {
     private final Publisher publisher;
     private final Receipts receipts;
     private final Format format;
@@ -20,7 +20,12 @@ final class LineSender implements Lines.Sink {
     private boolean refusing;
 
     /** @param separator what ends a line's key, or empty if lines have none */
-    record Format(String topic, byte[] separator, int maxBytes) {}
+    record Format(String topic, byte[] separator, int maxBytes) {
+        String tooLarge(long length) {
+            return "it is too large, with " + length + " bytes where the limit is " + maxBytes
+                    + ". Split it, or raise --max-bytes";
+        }
+    }
 
     /** With {@code progress}, which a name has, a refused line ends the input, so that a count says where to resume. */
     LineSender(Publisher publisher, Receipts receipts, Format format, @Nullable Progress progress) {
@@ -70,17 +75,23 @@ final class LineSender implements Lines.Sink {
         if (resumption != null) {
             throw Resumption.refusal("a line that would be skipped is too large to have been published");
         }
-        refuse("it is too large, with " + length + " bytes where the limit is " + format.maxBytes
-                + ". Split it, or raise --max-bytes");
+        refuse(format.tooLarge(length));
         refusing |= progress != null;
     }
 
-    boolean hasStopped() {
+    @Override
+    public boolean hasStopped() {
         return refusing || receipts.hasStopped();
     }
 
-    /** Sends the lines that have been gathered. */
-    void send() {
+    @Override
+    public void finish() {
+        endResumption();
+        send();
+    }
+
+    @Override
+    public void send() {
         finishBatch();
         try {
             if (progress != null && !finished.isEmpty()) {
@@ -99,7 +110,7 @@ final class LineSender implements Lines.Sink {
     }
 
     /** Throws if the skipped lines are too few, or not the name's. */
-    void endResumption() {
+    private void endResumption() {
         if (resumption != null) {
             Objects.requireNonNull(progress).resume(resumption.check());
             List<Line> unpublished = resumption.readAhead();
@@ -108,8 +119,8 @@ final class LineSender implements Lines.Sink {
         }
     }
 
-    /** All outcomes are in, and some line was not acknowledged. */
-    void onFailed() {
+    @Override
+    public void onFailed() {
         if (progress != null && !receipts.hasUnknown()) {
             progress.endAt(receipts.ordered());
         }

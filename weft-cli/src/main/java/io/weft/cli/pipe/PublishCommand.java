@@ -61,7 +61,15 @@ public final class PublishCommand implements Callable<Integer> {
             description = "What comes before the first S is the line's key.")
     private String separator = "";
 
-    @Option(names = "--acks", description = "Prints each line's position, or lost, or unknown.")
+    @Option(
+            names = "--if-unchanged-since",
+            paramLabel = "POSITION",
+            description = "For a conditional topic: a line is a conflict if its key has a message at or after this.")
+    private @Nullable Long unchangedSince;
+
+    @Option(
+            names = "--acks",
+            description = "Prints each line's position, lost, unknown, or conflict and the key's last position.")
     private boolean acks;
 
     @Option(names = "--compression", paramLabel = "none|lz4|zstd", description = "Default: none.")
@@ -78,22 +86,47 @@ public final class PublishCommand implements Callable<Integer> {
         UsageException.require(name != null || !resume, "--resume needs --name, which is what the count is kept under");
         UsageException.require(timeoutSeconds > 0, "--timeout must be above 0");
         UsageException.check(() -> Topics.check(topic));
+        PrintWriter out = acks ? new PrintWriter(System.out, false, UTF_8) : null;
+        LineSender.Format format = new LineSender.Format(topic, separator.getBytes(UTF_8), maxBytes);
+        if (unchangedSince != null) {
+            publishIf(unchangedSince, out, format);
+            return 0;
+        }
         try (Weft weft = server.connect();
                 Publisher publisher =
                         UsageException.checked(() -> builder(weft)).open()) {
             long count = publisher.orderedBefore();
-            PrintWriter out = acks ? new PrintWriter(System.out, false, UTF_8) : null;
             Receipts receipts = new Receipts(out, name != null, resume ? count : 0, count);
-            LineSender.Format format = new LineSender.Format(topic, separator.getBytes(UTF_8), maxBytes);
-            LineSender sender = sender(weft, publisher, receipts, format);
-            boolean readAll = pump(sender, format);
-            String failure = receipts.finish();
-            if (failure != null) {
-                sender.onFailed();
-                throw new IOException(failure + (readAll ? "" : ". The rest of the input was not read"));
-            }
+            publishAll(sender(weft, publisher, receipts, format), receipts, format);
         }
         return 0;
+    }
+
+    private void publishIf(long position, @Nullable PrintWriter out, LineSender.Format format)
+            throws IOException, InterruptedException {
+        UsageException.require(position >= 0, "--if-unchanged-since cannot be negative");
+        UsageException.require(
+                !separator.isEmpty(), "--if-unchanged-since needs --key-separator, since a condition is on a key");
+        UsageException.require(
+                name == null && compression == Compression.NONE,
+                "--if-unchanged-since cannot go with --name or --compression");
+        try (Weft weft = server.connect()) {
+            Receipts receipts = new Receipts(out, false, 0, 0);
+            publishAll(
+                    new ConditionalLines(weft, receipts, format, position, Duration.ofSeconds(timeoutSeconds)),
+                    receipts,
+                    format);
+        }
+    }
+
+    private void publishAll(LineTaker sender, Receipts receipts, LineSender.Format format)
+            throws IOException, InterruptedException {
+        boolean readAll = pump(sender, format);
+        String failure = receipts.finish();
+        if (failure != null) {
+            sender.onFailed();
+            throw new IOException(failure + (readAll ? "" : ". The rest of the input was not read"));
+        }
     }
 
     private PublisherBuilder builder(Weft weft) {
@@ -130,7 +163,7 @@ public final class PublishCommand implements Callable<Integer> {
     }
 
     /** Returns whether it came to the end of the input. After a stop, it reads on only to answer lines that are there. */
-    private boolean pump(LineSender sender, LineSender.Format format) throws IOException, InterruptedException {
+    private boolean pump(LineTaker sender, LineSender.Format format) throws IOException, InterruptedException {
         Input input = new Input(new FileInputStream(FileDescriptor.in));
         Lines lines = new Lines(LONGEST_LINE_BYTES + format.separator().length, sender);
         while (!input.hasEnded()) {
@@ -146,8 +179,7 @@ public final class PublishCommand implements Callable<Integer> {
             }
         }
         lines.finish();
-        sender.endResumption();
-        sender.send();
+        sender.finish();
         return true;
     }
 }

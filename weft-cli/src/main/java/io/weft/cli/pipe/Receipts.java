@@ -1,6 +1,7 @@
 package io.weft.cli.pipe;
 
 import io.weft.client.BatchCallback;
+import io.weft.client.Decision;
 import io.weft.client.OutcomeUnknownException;
 import io.weft.client.PublishException;
 import java.io.PrintWriter;
@@ -20,6 +21,9 @@ final class Receipts {
     private static final long LOST = -1;
     private static final long UNKNOWN = -2;
 
+    /** Less the position of the key's last message. */
+    private static final long CONFLICT = -3;
+
     private final BlockingQueue<Receipt> open = new ArrayBlockingQueue<>(MAX_OPEN);
     private final Receipt end = new Receipt(0);
     private final @Nullable PrintWriter out;
@@ -35,8 +39,15 @@ final class Receipts {
     private long failedLines;
     private String firstFailure = "";
 
-    /** The outcome of a run of lines: the first one's position, {@link #LOST} or {@link #UNKNOWN}. */
-    private record Outcome(int lines, long position, String cause) {}
+    /** The outcome of a run of lines: the first one's position, {@link #LOST}, {@link #UNKNOWN} or a {@link #CONFLICT}. */
+    private record Outcome(int lines, long position, String cause) {
+        String text(int line) {
+            if (position <= CONFLICT) {
+                return "conflict " + (CONFLICT - position);
+            }
+            return position == LOST ? "lost" : position == UNKNOWN ? "unknown" : Long.toString(position + line);
+        }
+    }
 
     /** The outcomes of a batch of lines. It has several if the batch was split. */
     static final class Receipt implements BatchCallback {
@@ -57,6 +68,18 @@ final class Receipts {
         public void onFailed(PublishException failure, int messages) {
             long position = failure instanceof OutcomeUnknownException ? UNKNOWN : LOST;
             add(new Outcome(messages, position, String.valueOf(failure.getMessage())));
+        }
+
+        void onDecided(Decision decision) {
+            long position = decision.position();
+            add(
+                    decision.isConflict()
+                            ? new Outcome(
+                                    1,
+                                    CONFLICT - position,
+                                    "conflict: its key's last message is at position " + position
+                                            + ". Read the key, and name a later position")
+                            : new Outcome(1, position, ""));
         }
 
         /** The lines were never sent. */
@@ -171,7 +194,7 @@ final class Receipts {
         count(outcome);
         lines += outcome.lines;
         for (int i = 0; out != null && i < outcome.lines; i++) {
-            out.println(position == LOST ? "lost" : position == UNKNOWN ? "unknown" : Long.toString(position + i));
+            out.println(outcome.text(i));
         }
     }
 }

@@ -31,7 +31,12 @@ public final class ConditionHistory {
     private long highestTold = -1;
 
     /** How many calls had each outcome. Those of a client that crashed are unknown. */
-    public record Totals(long ordered, long conflicts, long lost, long unknown) {}
+    public record Totals(long ordered, long conflicts, long lost, long unknown) {
+        Totals plus(Totals more) {
+            return new Totals(
+                    ordered + more.ordered, conflicts + more.conflicts, lost + more.lost, unknown + more.unknown);
+        }
+    }
 
     private static final class Recorded {
         String key = "";

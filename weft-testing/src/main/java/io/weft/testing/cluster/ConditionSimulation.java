@@ -12,8 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
 /**
  * One seed's run of contended conditions under {@link RandomFaults}. Then the faults heal, every contender must get a decision, and
@@ -44,15 +44,9 @@ public final class ConditionSimulation implements SimClients {
 
     /** Runs the seeds from the first argument to below the second on all cores. */
     public static void main(String[] args) {
-        LongStream.range(Long.parseLong(args[0]), Long.parseLong(args[1]))
-                .parallel()
-                .forEach(seed -> {
-                    try {
-                        System.out.println(seed + ": " + run(seed));
-                    } catch (AssertionError | RuntimeException e) {
-                        System.out.println("FAILED " + seed + ": " + e);
-                    }
-                });
+        AtomicReference<ConditionHistory.Totals> sum = new AtomicReference<>(new ConditionHistory.Totals(0, 0, 0, 0));
+        Simulation.runSeeds(
+                args, seed -> sum.accumulateAndGet(run(seed), ConditionHistory.Totals::plus), sum::toString);
     }
 
     public static ConditionHistory.Totals run(long seed) {

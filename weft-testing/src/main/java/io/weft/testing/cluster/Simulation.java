@@ -6,6 +6,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /**
@@ -27,17 +29,27 @@ public final class Simulation {
 
     /** Runs the seeds from the first argument to below the second on all cores, and prints each failure. */
     public static void main(String[] args) {
+        LongAdder faults = new LongAdder();
+        LongAdder messages = new LongAdder();
+        runSeeds(
+                args,
+                seed -> {
+                    Result result = run(seed);
+                    faults.add(result.faults());
+                    messages.add(result.verdict().acknowledged());
+                },
+                () -> faults + " faults, " + messages + " messages acknowledged");
+    }
+
+    /** It ends the process. */
+    static void runSeeds(String[] args, LongConsumer run, Supplier<String> summary) {
         ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
         long first = Long.parseLong(args[0]);
         long end = args.length > 1 ? Long.parseLong(args[1]) : first + 1;
         LongAdder failed = new LongAdder();
-        LongAdder faults = new LongAdder();
-        LongAdder messages = new LongAdder();
         LongStream.range(first, end).parallel().forEach(seed -> {
             try {
-                Result result = run(seed);
-                faults.add(result.faults());
-                messages.add(result.verdict().acknowledged());
+                run.accept(seed);
             } catch (AssertionError | RuntimeException e) {
                 failed.increment();
                 System.out.println("FAILED " + seed + ": " + String.valueOf(e).replace('\n', ' '));
@@ -46,9 +58,7 @@ public final class Simulation {
                 }
             }
         });
-        System.out.printf(
-                "%d seeds, %d failed, %d faults, %d messages acknowledged%n",
-                end - first, failed.sum(), faults.sum(), messages.sum());
+        System.out.printf("%d seeds, %d failed, %s%n", end - first, failed.sum(), summary.get());
         System.exit(failed.sum() == 0 ? 0 : 1);
     }
 

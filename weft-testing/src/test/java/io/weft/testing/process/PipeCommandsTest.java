@@ -58,6 +58,24 @@ class PipeCommandsTest {
     }
 
     @Test
+    void aConflictPrintsTheKeysLastPositionAndFailsTheCommand() throws IOException {
+        weft.run("topics create loads --set conditional=true").expect(0);
+        String publish = "publish --topic loads --key-separator : --acks --if-unchanged-since ";
+        Cli.Ran ran = weft.feed("a:1\na:2\nkeyless\n", publish + 0).expect(1);
+        long position = Long.parseLong(ran.lines().get(0));
+
+        assertThat(ran.lines()).containsExactly("" + position, "conflict " + position, "lost");
+        assertThat(ran.err()).contains("Line 2: conflict").hasLineCount(1);
+        weft.feed("a:3\n", publish + (position + 1)).expect(0);
+        assertThat(weft.feed("a:4\n", "publish --topic loads --key-separator :")
+                        .expect(1)
+                        .err())
+                .contains("is conditional");
+        assertThat(weft.run("read --topic loads --key a").expect(0).lines()).containsExactly("1", "3");
+        weft.run("publish --topic loads --if-unchanged-since 0").expect(2);
+    }
+
+    @Test
     void anOversizedLineIsLostAndTheOthersGoOn() throws IOException {
         Cli.Ran ran = weft.feed("a\n" + "x".repeat(LIMIT + 1) + "\nb", "publish --topic large --acks")
                 .expect(1);

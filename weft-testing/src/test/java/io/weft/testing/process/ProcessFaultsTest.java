@@ -6,13 +6,25 @@ import io.weft.cli.bench.Result;
 import io.weft.cli.bench.Workload;
 import io.weft.cli.local.Layout;
 import io.weft.cli.local.LocalNode;
+import io.weft.client.Message;
+import io.weft.client.Reader;
+import io.weft.client.Weft;
 import io.weft.protocol.front.Status;
+import io.weft.testing.cluster.ConditionHistory;
+import io.weft.testing.cluster.Contender;
 import io.weft.testing.process.Saboteur.Fault;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
@@ -55,6 +67,65 @@ class ProcessFaultsTest {
             assertThat(drill.replay().messages().delivered()).isEqualTo(acknowledged);
             drill.check().expect(0);
         }
+    }
+
+    @Test
+    void contendedConditionsAreLinearizable(@TempDir Path folder) throws IOException {
+        try (Saboteur saboteur =
+                        new Saboteur(folder, new Layout().faults(1).set("lanes", "1"), 3, Layout.freePorts(6));
+                Weft one = saboteur.drill().cluster().connect();
+                Weft other = saboteur.drill().cluster().connect()) {
+            one.admin()
+                    .topics()
+                    .create("decided", Map.of("conditional", "true"))
+                    .join();
+            ConditionHistory history = new ConditionHistory("decided");
+            AtomicBoolean healed = new AtomicBoolean();
+            List<CompletableFuture<Void>> contenders = IntStream.range(0, 16)
+                    .mapToObj(i -> new Contender(
+                            i % 2 == 0 ? one : other, history, new SplittableRandom(i), 1000, Duration.ofMinutes(2)))
+                    .map(contender -> CompletableFuture.runAsync(
+                            () -> {
+                                while (!healed.get()) {
+                                    contender
+                                            .next()
+                                            .exceptionally(counted -> null)
+                                            .join();
+                                }
+                            },
+                            task -> new Thread(task).start()))
+                    .toList();
+            try {
+                for (Fault fault : List.of(Fault.KILL, Fault.PAUSE, Fault.PARTITION, Fault.HIDE)) {
+                    one.admin().reshard(1 + fault.ordinal()).join();
+                    if (fault == Fault.HIDE) {
+                        saboteur.stage(fault, saboteur.drill().cluster().nodes());
+                        Drill.sleep(Duration.ofSeconds(1));
+                        saboteur.heal();
+                    } else {
+                        surviveWithout(saboteur, fault, 1);
+                    }
+                }
+            } finally {
+                healed.set(true);
+            }
+            contenders.forEach(CompletableFuture::join);
+
+            ConditionHistory.Totals totals = history.check(readAll(one));
+            System.out.println(totals);
+            assertThat(Math.min(totals.ordered(), totals.conflicts())).isPositive();
+            assertThat(totals.lost() + totals.unknown()).isZero();
+        }
+    }
+
+    private static List<Message> readAll(Weft weft) {
+        List<Message> log = new ArrayList<>();
+        try (Reader reader = weft.reader().untilEnd().open()) {
+            while (!reader.isFinished()) {
+                log.addAll(reader.poll(Duration.ofSeconds(1)));
+            }
+        }
+        return log;
     }
 
     /** Heals only once the others have noticed, and have made themselves ready again. */
