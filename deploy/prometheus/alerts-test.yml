@@ -5,6 +5,7 @@ tests:
     input_series:
       - {series: 'up{job="weft",instance="a"}', values: 1x29 0x40}
       - {series: 'weft_cluster_ready{job="weft",instance="a"}', values: 1x29 0x40}
+      - {series: 'weft_root_missing_voters{job="weft",instance="a"}', values: 0x29 1x40}
       - {series: 'weft_cluster_absent_voters{job="weft"}', values: 0x29 1x40}
       - {series: 'weft_cluster_under_replicated_segments{job="weft"}', values: 0x29 7x40}
       - {series: 'weft_cluster_late_indexers{job="weft"}', values: 0x29 1x40}
@@ -28,6 +29,7 @@ tests:
         eval_time: 60m
         exp_samples:
           - {labels: '{alertname="WeftClusterNotReady"}', value: 1}
+          - {labels: '{alertname="WeftColdStartWaits"}', value: 1}
           - {labels: '{alertname="WeftNodeDown"}', value: 1}
           - {labels: '{alertname="WeftVoterAbsent"}', value: 1}
           - {labels: '{alertname="WeftCopiesMissing"}', value: 1}

@@ -9,6 +9,15 @@ groups:
         annotations:
           summary: Nothing can be ordered. `weft status` says what the cluster waits for.
 
+      - alert: WeftColdStartWaits
+        expr: max by (job) (weft_root_missing_voters) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            The root cannot start until every voter has answered. Start those that `weft status` names.
+            If one's process has ended for good, run `weft admin start-without NODE`, which keeps the history.
+
       - alert: WeftNodeDown
         expr: up{job=~"weft.*"} == 0
         for: 2m

@@ -30,11 +30,13 @@ import picocli.CommandLine.Parameters;
             ClusterSettingsCommand.class,
             QuotaCommand.class,
             TrimCommand.class,
+            StartWithoutCommand.class,
             RecoverCommand.class,
             BackupCommand.class
         })
 final class AdminCommand {
-    private static final long POLL_MS = 200;
+    static final long POLL_MS = 200;
+
     private static final Duration ASK_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
     private static final String NO_WAIT = "Returns once the change has begun.";

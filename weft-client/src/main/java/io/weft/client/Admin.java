@@ -5,11 +5,13 @@ import io.weft.client.context.Change;
 import io.weft.client.context.ClientContext;
 import io.weft.protocol.admin.AccessMessages.ListUsers;
 import io.weft.protocol.admin.AdminChange;
+import io.weft.protocol.admin.AdminMessages.Consented;
 import io.weft.protocol.admin.AdminMessages.Drain;
 import io.weft.protocol.admin.AdminMessages.MoveShard;
 import io.weft.protocol.admin.AdminMessages.RecoverAt;
 import io.weft.protocol.admin.AdminMessages.Remove;
 import io.weft.protocol.admin.AdminMessages.Reshard;
+import io.weft.protocol.admin.AdminMessages.StartWithout;
 import io.weft.protocol.admin.AdminMessages.Trim;
 import io.weft.protocol.admin.AdminMessages.Trimmed;
 import io.weft.protocol.admin.ChangeMessages.ChangeCluster;
@@ -46,6 +48,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -206,7 +209,21 @@ public final class Admin {
      * the latest entries, <b>acknowledged messages are lost</b> and their positions are given out again.
      */
     public CompletableFuture<Done> recover() {
-        Call<Done> call = Change.of(context, RecoverAt::new, RECOVER_TIMEOUT_NS, RECOVER_ATTEMPT_NS)
+        return consent(RecoverAt::new);
+    }
+
+    /**
+     * Tells the voters that are waiting in a cold start to go on without these, in the same history. Each counts as one of the f lost
+     * disks. <b>Their processes must have ended:</b> one that is only paused or cut off may still acknowledge messages, which are then lost.
+     * A voter that starts later has not been told, so call again if {@link #status} shows that it waits.
+     */
+    public CompletableFuture<Done> startWithout(List<Integer> nodes) {
+        List<Integer> distinct = nodes.stream().distinct().toList();
+        return consent(revision -> new StartWithout(revision, distinct));
+    }
+
+    private CompletableFuture<Done> consent(LongFunction<Request<Consented>> atRevision) {
+        Call<Done> call = Change.of(context, atRevision, RECOVER_TIMEOUT_NS, RECOVER_ATTEMPT_NS)
                 .map(consented -> new Done());
         return Weft.start(context.loop(), call);
     }

@@ -49,7 +49,7 @@ public final class Authenticator {
 
     private static final int MAX_WAITING = 50_000;
     private static final String WITHOUT_ROOT =
-            ". Users are kept by the root. While that has no leader, `weft status` and `weft admin recover` work with a node's certificate in place of a token: --tls-cert node-1.pem --tls-key node-1.key";
+            ". Users are kept by the root. While that has no leader, `weft status`, `weft admin start-without` and `weft admin recover` work with a node's certificate in place of a token: --tls-cert node-1.pem --tls-key node-1.key";
 
     private static final Failure UNKNOWN = new Failure(
             Failure.Code.DENIED, "the token or certificate is not known here, or was revoked. See `weft tokens list`");

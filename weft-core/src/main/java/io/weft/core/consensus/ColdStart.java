@@ -8,7 +8,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -18,18 +20,22 @@ import org.jspecify.annotations.Nullable;
  * <p>If that log lacks a committed entry, f+1 of its {@linkplain Members#witnesses witnesses} have acknowledged something that
  * it lacks. At most f have an old or empty disk, so one shows a better log, or a later roster if it has retired since.
  *
+ * <p>One of the {@link EndedVoters} counts as a witness that has answered with an empty disk.
+ *
  * <p>Before a cluster has formed, each log is what one node's {@code seeds} made it. Logs with different seats have majorities that
  * need not meet, so none starts while a witness shows another.
  */
 final class ColdStart {
     private final SortedMap<Integer, Standing> heard;
+    private final Set<Integer> ended;
     private final Summary best;
     private final int holder;
 
     /** The best log, or the last of the rosters that lead on from it. */
     private final Summary latest;
 
-    private ColdStart(SortedMap<Integer, Standing> heard, Summary best, int holder) {
+    private ColdStart(SortedMap<Integer, Standing> heard, Set<Integer> ended, Summary best, int holder) {
+        this.ended = ended;
         this.heard = heard;
         this.best = best;
         this.holder = holder;
@@ -46,7 +52,7 @@ final class ColdStart {
     }
 
     /** Null if nobody has a log. */
-    static @Nullable ColdStart of(SortedMap<Integer, Standing> heard) {
+    static @Nullable ColdStart of(SortedMap<Integer, Standing> heard, Set<Integer> ended) {
         Summary best = null;
         int holder = 0;
         for (Standing standing : heard.values()) {
@@ -56,7 +62,7 @@ final class ColdStart {
                 holder = standing.node();
             }
         }
-        return best == null ? null : new ColdStart(heard, best, holder);
+        return best == null ? null : new ColdStart(heard, ended, best, holder);
     }
 
     /** An unused log beside one that has formed stands for a lost disk, on which `weft init` or `restore` was run again. */
@@ -77,8 +83,35 @@ final class ColdStart {
     /** Those who have to answer, and have not. */
     List<Integer> missing() {
         return latest.members().witnesses().stream()
-                .filter(node -> !heard.containsKey(node))
+                .filter(node -> !heard.containsKey(node) && !ended.contains(node))
                 .toList();
+    }
+
+    /** The seats of the voters that it goes on without. */
+    List<Identity> endedSeats() {
+        return best.members().seats().stream()
+                .filter(seat -> !seat.isVacant() && ended.contains(seat.node()))
+                .toList();
+    }
+
+    /** Says why it cannot go on without these ended voters, whoever else may yet answer, or is empty. */
+    String whyNotWithout(List<Integer> nodes) {
+        List<Integer> witnesses = latest.members().witnesses();
+        for (int node : nodes) {
+            if (!witnesses.contains(node)) {
+                return "node " + node + " is not one of the root's voters, which are " + witnesses;
+            }
+        }
+        if (!latest.isFormed()) {
+            return "a new cluster starts only with all its voters";
+        }
+        Set<Integer> lost = new TreeSet<>(withoutLogs());
+        lost.addAll(nodes);
+        return lost.size() <= latest.members().faults()
+                ? ""
+                : "the logs of voters " + lost + " would be missing, which is more than "
+                        + latest.members().faults()
+                        + ", so acknowledged messages could be lost. Bring one back, or see `weft admin recover`";
     }
 
     /** Whether those that run can elect a leader by themselves. A seat is then only ever taken through that leader. */
@@ -124,18 +157,32 @@ final class ColdStart {
         List<Integer> missing = missing();
         if (!missing.isEmpty()) {
             return "root voters " + missing + ". Start them with the role root, if need be with empty folders"
-                    + (isRecoverable() && !latest.isUnused()
-                            ? ", or run `weft admin recover`, which may lose what only they had"
-                            : "");
+                    + otherWayOn(missing);
         }
         if (!latest.equals(best)) {
             return lostLogs(latest.members().voters());
         }
-        List<Integer> empty = answersOf(best).stream()
-                .filter(this::hasLostItsLog)
-                .map(Standing::node)
-                .toList();
+        List<Integer> empty = withoutLogs();
         return empty.size() > best.members().faults() ? lostLogs(empty) : "";
+    }
+
+    private String otherWayOn(List<Integer> missing) {
+        if (!isRecoverable() || latest.isUnused()) {
+            return "";
+        }
+        String recover = "run `weft admin recover`, which may lose what only they had";
+        return whyNotWithout(missing).isEmpty()
+                ? ". If their processes have ended for good, run `weft admin start-without "
+                        + missing.stream().map(String::valueOf).collect(Collectors.joining(" "))
+                        + "`, which keeps the history. If you cannot be sure, " + recover
+                : ", or " + recover;
+    }
+
+    private List<Integer> withoutLogs() {
+        return best.members().witnesses().stream()
+                .filter(node -> heard.containsKey(node) ? hasLostItsLog(heard.get(node)) : ended.contains(node))
+                .sorted()
+                .toList();
     }
 
     /** The witnesses by the seats of their logs, if the cluster has yet to form. */

@@ -3,6 +3,7 @@ package io.weft.core.consensus;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.view.ClusterView;
+import io.weft.protocol.wire.Failure;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -64,6 +65,10 @@ public interface Consensus {
 
     /** Lets a waiting cold start go on without the voters that are missing, at the operator's risk. */
     void recover();
+
+    /** Tells a waiting cold start that these voters' processes have ended. Returns why it cannot go on without them, or null. */
+    @Nullable
+    Failure startWithout(List<Integer> nodes);
 
     /** On the leader: a number that rises whenever committed entries may have been given up. */
     int era();

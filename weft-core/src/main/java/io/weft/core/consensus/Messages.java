@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.weft.core.consensus.Change.Entry;
 import io.weft.core.membership.VoterSearch;
 import io.weft.core.timeline.Origin;
+import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Handwritten;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
@@ -163,6 +164,10 @@ final class Messages {
      * request came, has committed, and a majority has followed the leader since.
      */
     record Admitted(@Nullable Identity identity) {}
+
+    /** Asks the leader to vacate the seats that a cold start has gone on without. No identity gets its seat back, so a late copy does nothing. */
+    @Tag(0x5E1A0C73)
+    record Vacate(List<Identity> seats) implements Request<Done> {}
 
     /** Asks for the changes of an image from number {@code from} on. At 0, the connection gets a new image. */
     @Tag(0x87D5B2E1)

@@ -1,6 +1,7 @@
 package io.weft.core.consensus;
 
 import io.weft.core.consensus.Messages.Standing;
+import io.weft.core.host.Disk;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Settings;
 import io.weft.protocol.net.Endpoint;
@@ -11,6 +12,7 @@ import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -124,5 +126,30 @@ public final class NewLog {
         } else {
             onFailure.accept(refusals.get(0));
         }
+    }
+
+    /** See {@link RaftConsensus#init}. */
+    static boolean create(Disk rootDisk, Settings settings) throws IOException {
+        List<String> seeds = settings.get(NodeSettings.SEEDS);
+        if (seeds.size() % 2 == 0) {
+            throw new IllegalArgumentException(
+                    "seeds names " + seeds.size() + " root voters: expected an odd number, usually 2 * faults + 1");
+        }
+        if (settings.get(NodeSettings.NODE_ID) > seeds.size()) {
+            return false;
+        }
+        Disk folder = rootDisk.folder(LogStore.FOLDER);
+        if (LogFile.exists(folder)) {
+            return false;
+        }
+        String shortage = shortage(settings);
+        if (!shortage.isEmpty()) {
+            throw new IllegalArgumentException(
+                    shortage + ". A node of a cluster that exists starts without `weft init`");
+        }
+        LogFile file = new LogFile(folder, settings.get(NodeSettings.CLUSTER_ID), Image.first(seeds));
+        file.publish(List.of());
+        file.close();
+        return true;
     }
 }

@@ -9,6 +9,7 @@ import io.weft.core.consensus.Messages.FetchImage;
 import io.weft.core.consensus.Messages.JoinVoters;
 import io.weft.core.consensus.Messages.Standing;
 import io.weft.core.consensus.Messages.Survey;
+import io.weft.core.consensus.Messages.Vacate;
 import io.weft.core.host.Disk;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
@@ -26,6 +27,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +66,11 @@ public final class RaftConsensus implements Consensus {
     private final Settings settings;
     private final List<Runnable> listeners = new ArrayList<>();
     private final Replica.Owner owner = new Lifecycle();
+    private final EndedSeats endedSeats;
+
+    /** For the metrics, which any thread reads. */
+    private final AtomicInteger missingVoters = new AtomicInteger();
+
     private @Nullable Restart restart;
     private @Nullable Replica replica;
     private @Nullable Cluster joined;
@@ -90,11 +97,13 @@ public final class RaftConsensus implements Consensus {
                 loop, NodeSettings.address(settings), LINK_PATIENCE_TICKS * tickNs, this::onEnvelope);
         this.context = new RaftContext(loop, store, links, new Applier(machine), tickNs, entries);
         this.consent = new Consent(context);
+        this.endedSeats = new EndedSeats(context);
         this.claims = new SeatClaims(context);
         this.origins = new OriginCheck(
                 host, context, machine, this::image, () -> restart == null ? null : restart.retiredTo());
         this.self = new Voter(settings.get(NodeSettings.NODE_ID), NodeSettings.address(settings));
         links.seen(self.node(), self.address());
+        host.metrics().gauge("weft.root.missing.voters", missingVoters);
     }
 
     /** Starts on a node with the root role, voter or spare. No callback runs before this returns. */
@@ -110,27 +119,7 @@ public final class RaftConsensus implements Consensus {
      * changes nothing, if the node is not one of the seeds or already has a log.
      */
     public static boolean init(Disk rootDisk, Settings settings) throws IOException {
-        List<String> seeds = settings.get(NodeSettings.SEEDS);
-        if (seeds.size() % 2 == 0) {
-            throw new IllegalArgumentException(
-                    "seeds names " + seeds.size() + " root voters: expected an odd number, usually 2 * faults + 1");
-        }
-        if (settings.get(NodeSettings.NODE_ID) > seeds.size()) {
-            return false;
-        }
-        Disk folder = rootDisk.folder(LogStore.FOLDER);
-        if (LogFile.exists(folder)) {
-            return false;
-        }
-        String shortage = NewLog.shortage(settings);
-        if (!shortage.isEmpty()) {
-            throw new IllegalArgumentException(
-                    shortage + ". A node of a cluster that exists starts without `weft init`");
-        }
-        LogFile file = new LogFile(folder, settings.get(NodeSettings.CLUSTER_ID), Image.first(seeds));
-        file.publish(List.of());
-        file.close();
-        return true;
+        return NewLog.create(rootDisk, settings);
     }
 
     private void onRead(Host host, LogFile.Found found, @Nullable Roster roster) {
@@ -147,6 +136,7 @@ public final class RaftConsensus implements Consensus {
                         FaultsCheck.AskFaults.class,
                         (ask, reply) -> reply.send(new FaultsCheck.Faults(settings.get(NodeSettings.FAULTS))))
                 .onRequest(JoinVoters.class, this::onJoin)
+                .onRequest(Vacate.class, this::onVacate)
                 .onRequest(NewLog.Declare.class, this::onDeclare)
                 .onRequest(FetchImage.class, (request, reply) -> ImageCopy.serve(request, reply, this::image));
         context.links().accept(routes, this::isReplaced, node -> {
@@ -167,6 +157,7 @@ public final class RaftConsensus implements Consensus {
 
     private void await(Restart.Holdings own) {
         restart = new Restart(context, settings, consent, origins, own, (image, identity) -> {
+            endedSeats.add(Objects.requireNonNull(restart).endedSeats());
             restart = null;
             run(image, identity, null);
         });
@@ -196,6 +187,16 @@ public final class RaftConsensus implements Consensus {
             LOG.warn("Node {} waits for {}", self.node(), now);
         }
         reported = now;
+        missingVoters.set(restart == null ? 0 : restart.missingVoters());
+        endedSeats.askToVacate(replica);
+    }
+
+    private void onVacate(Vacate request, Reply<Done> reply) {
+        Leader leader = leading();
+        if (leader != null) {
+            leader.seats().vacate(request.seats());
+        }
+        reply.send(new Done());
     }
 
     private @Nullable Image image() {
@@ -396,6 +397,14 @@ public final class RaftConsensus implements Consensus {
     }
 
     @Override
+    public @Nullable Failure startWithout(List<Integer> nodes) {
+        if (restart == null) {
+            return new Failure(Failure.Code.UNAVAILABLE, "node " + self.node() + " waits for no voter");
+        }
+        return restart.startWithout(nodes);
+    }
+
+    @Override
     public @Nullable LogEnd preview(StateMachine blank) {
         Image own = restart == null || restart.isRetired() ? null : restart.image();
         if (own == null) {
@@ -446,6 +455,7 @@ public final class RaftConsensus implements Consensus {
             if (node != 0) {
                 consent.end();
                 claims.clear();
+                endedSeats.askToVacate(replica);
             }
             wasLeader = leads;
             knownLeader = node;

@@ -58,9 +58,6 @@ final class Restart {
      */
     static final int ERA_TERMS = 1 << 20;
 
-    /** A round that misses a voter is followed by a search for its address at most this often. */
-    private static final int SEARCH_TICKS = 2 * TIMEOUT_TICKS;
-
     /** What a node has. With {@code lost}, its log is missing or may lack what it has acknowledged. */
     record Holdings(
             @Nullable Image image, boolean lost, @Nullable Roster roster) {}
@@ -80,8 +77,11 @@ final class Restart {
     private final long boot;
     private final BiConsumer<Image, Identity> onDone;
     private final Sessions sessions;
-    private final SortedMap<Integer, String> contacts = new TreeMap<>();
+    private final Contacts contacts;
     private final Backoff naps;
+    private final EndedVoters endedVoters = new EndedVoters();
+    private List<Identity> endedSeats = List.of();
+    private int missingVoters;
     private SortedMap<Integer, Standing> previous = new TreeMap<>();
     private @Nullable Image image;
     private @Nullable Roster roster;
@@ -97,7 +97,6 @@ final class Restart {
     private String suggested = "";
     private boolean lost;
     private boolean isRosterFresh;
-    private boolean searching;
     private boolean wasCalled;
 
     Restart(
@@ -111,6 +110,7 @@ final class Restart {
         this.loop = context.loop();
         this.self = new Consensus.Voter(settings.get(NodeSettings.NODE_ID), NodeSettings.address(settings));
         this.seeds = settings.get(NodeSettings.SEEDS);
+        this.contacts = new Contacts(context, seeds);
         this.faults = settings.get(NodeSettings.FAULTS);
         this.faultsCheck = new FaultsCheck(self.node(), faults, ANSWER_TICKS * context.tickNs());
         this.listensWhereAdvertised = self.address().equals(settings.get(NodeSettings.LISTEN));
@@ -125,7 +125,7 @@ final class Restart {
         this.origins = origins;
         this.latest = shown();
         if (latest != null) {
-            learnContacts(latest);
+            contacts.learn(latest);
         }
 
         loop.execute(() -> new Round().start());
@@ -155,9 +155,7 @@ final class Restart {
                 self.node(),
                 origins.origin(),
                 latest,
-                seat -> seat.node() == self.node()
-                        ? self.address()
-                        : contacts.getOrDefault(seat.node(), seat.address()));
+                seat -> seat.node() == self.node() ? self.address() : contacts.of(seat));
     }
 
     @Nullable
@@ -169,11 +167,27 @@ final class Restart {
         return waitingFor;
     }
 
+    /** How many voters its last round waited for in vain, for lack of a leader. */
+    int missingVoters() {
+        return missingVoters;
+    }
+
+    /** Once it is done: the seats of the voters that it has gone on without. */
+    List<Identity> endedSeats() {
+        return endedSeats;
+    }
+
+    @Nullable
+    Failure startWithout(List<Integer> nodes) {
+        return endedVoters.add(nodes, previous);
+    }
+
     /** Another node has called, so this one may have a seat after all. */
     void wake(int node, String address) {
         if (node == self.node() && address.equals(self.address())) {
             return;
         }
+        endedVoters.onHeard(node);
         wasCalled |= node != self.node();
         contacts.put(node, address);
         wake();
@@ -207,10 +221,6 @@ final class Restart {
         return refusal;
     }
 
-    private void learnContacts(Summary log) {
-        log.members().all().forEach(member -> contacts.putIfAbsent(member.node(), member.address()));
-    }
-
     private void pause() {
         loop.schedule(PAUSE_TICKS * context.tickNs(), () -> new Round().start());
     }
@@ -235,7 +245,7 @@ final class Restart {
     }
 
     private void join(int leader, Summary leaderLog, @Nullable Descent descent) {
-        Session session = session(Objects.requireNonNull(contacts.get(leader)));
+        Session session = session(contacts.of(leader));
         session.call(
                 new JoinVoters(self.node(), boot, self.address()),
                 ANSWER_TICKS * context.tickNs(),
@@ -282,7 +292,7 @@ final class Restart {
     /** Taking a better log is always safe. The rounds then go on, since it may name other voters. */
     private void copy(int node) {
         waitingFor = "a copy of the root's log from node " + node;
-        ImageCopy.fetch(loop, Objects.requireNonNull(contacts.get(node)), copied -> {
+        ImageCopy.fetch(loop, contacts.of(node), copied -> {
             if (copied != null && (image == null || copied.summary().isBetterThan(image.summary()))) {
                 image = image == null ? copied : copied.withTermAtLeast(image.term());
                 new Round().start();
@@ -299,7 +309,7 @@ final class Restart {
 
     /** No leader has answered. {@code heard} includes this node, and so does {@code before}, the round before it. */
     private void considerColdStart(Map<Integer, Standing> before, SortedMap<Integer, Standing> heard) {
-        ColdStart start = ColdStart.of(heard);
+        ColdStart start = ColdStart.of(heard, endedVoters.inThisRound());
         if (start == null && roster != null) {
             sleep();
             return;
@@ -322,7 +332,9 @@ final class Restart {
         } else if (seat.isVacant() || start.canOthersElect()) {
             waitFor("the other root voters to elect a leader");
         } else if (!start.obstacle().isEmpty() && (consent.leftNs() == 0 || !start.isRecoverable())) {
-            search(start.missing());
+            missingVoters = start.missing().size();
+            // A missing voter's name may have led to another node when its session was opened.
+            contacts.search(start.missing(), sessions::close);
             waitFor(start.obstacle());
         } else if (!disagreement.isEmpty()) {
             waitFor(disagreement);
@@ -333,24 +345,11 @@ final class Restart {
         } else if (image == null || best.isBetterThan(image.summary())) {
             copy(start.holder());
         } else if (start.confirms(before)) {
+            endedSeats = start.endedSeats();
             finish(image.withTermAtLeast(start.term()), seat);
         } else {
             loop.execute(() -> new Round().start());
         }
-    }
-
-    /** The log may have no address for a voter, or an old one, while a node that it has called knows the present one. */
-    private void search(List<Integer> missing) {
-        if (searching || missing.isEmpty()) {
-            return;
-        }
-        searching = true;
-        sessions.close(); // A missing voter's name may have led to another node when its session was opened.
-        VoterSearch.find(loop, seeds, ANSWER_TICKS * context.tickNs(), found -> {
-            found.keySet().retainAll(missing);
-            contacts.putAll(found);
-            loop.schedule(SEARCH_TICKS * context.tickNs(), () -> searching = false);
-        });
     }
 
     /**
@@ -366,6 +365,7 @@ final class Restart {
         private final SortedSet<Integer> doubled = new TreeSet<>();
 
         void start() {
+            endedVoters.onRoundStart();
             if (listensWhereAdvertised) {
                 askOthers();
                 return;
@@ -389,8 +389,7 @@ final class Restart {
         }
 
         private void askOthers() {
-            SortedSet<String> addresses = new TreeSet<>(seeds);
-            addresses.addAll(contacts.values());
+            SortedSet<String> addresses = contacts.all();
             if (latest != null) {
                 latest.members().all().forEach(member -> addresses.add(member.address()));
             }
@@ -408,6 +407,7 @@ final class Restart {
                     new Survey(self.node(), self.address(), consent.leftNs()),
                     ANSWER_TICKS * context.tickNs(),
                     standing -> {
+                        endedVoters.onHeard(standing.node());
                         faultsCheck.onAnswer(session, standing);
                         origins.check(
                                 session,
@@ -455,12 +455,13 @@ final class Restart {
                 consent.adopt(standing.consentNs());
                 context.links().seen(node, address);
                 if (standing.log() != null) {
-                    learnContacts(standing.log());
+                    contacts.learn(standing.log());
                     lost |= ColdStart.replacesLostLog(shown(), standing.log());
                 }
                 if (standing.leads()) {
                     ended = true;
                     previous = new TreeMap<>();
+                    missingVoters = 0;
                     latest = standing.log();
                     join(node, Objects.requireNonNull(standing.log()), descent);
                 }
@@ -474,6 +475,7 @@ final class Restart {
                 heard.put(self.node(), standing());
                 Map<Integer, Standing> before = previous;
                 previous = heard;
+                missingVoters = 0;
                 latest = heard.values().stream()
                         .map(Standing::log)
                         .filter(Objects::nonNull)

@@ -5,6 +5,7 @@ import static io.weft.core.consensus.RaftContext.TIMEOUT_TICKS;
 import io.weft.core.consensus.Messages.JoinVoters;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
@@ -37,6 +38,9 @@ final class Seats {
     /** The nodes for whose seats no spare is wanted any more. */
     private final Set<Integer> kept = new HashSet<>();
 
+    /** The seats that a cold start has gone on without. */
+    private final Set<Identity> ended = new LinkedHashSet<>();
+
     Seats(RaftInstance instance, Leader leader) {
         this.instance = instance;
         this.leader = leader;
@@ -63,6 +67,12 @@ final class Seats {
     void keep(int node) {
         invited.remove(node);
         kept.add(node);
+    }
+
+    /** Should such a process run after all, it then has to come back by the restart rule, which compares its log with the leader's. */
+    void vacate(List<Identity> seats) {
+        ended.addAll(seats);
+        ended.remove(instance.self());
     }
 
     /** Returns the identity that the node is to run as, or null if there is no seat for it. */
@@ -98,6 +108,13 @@ final class Seats {
         if (members.overlaps()) {
             endOverlap(members);
             return;
+        }
+        ended.retainAll(members.seats());
+        for (Identity seat : ended) {
+            if (liveBeside(seat, members) >= members.majority()) {
+                instance.changeMembers(members.withSeat(seat, seat.vacated()));
+                return;
+            }
         }
         if (!admitted.isEmpty()) {
             instance.changeMembers(
@@ -139,6 +156,12 @@ final class Seats {
         return seat.node() != learner.node() && kept.contains(seat.node()) && !seat.isVacant() && leader.isLive(seat);
     }
 
+    private long liveBeside(Identity seat, Members members) {
+        return members.seats().stream()
+                .filter(voter -> !voter.equals(seat) && leader.isLive(voter))
+                .count();
+    }
+
     private @Nullable Members stepFor(Identity learner, Members members) {
         Identity seat = members.seatFor(learner);
         if (seat == null
@@ -154,9 +177,7 @@ final class Seats {
         if (seat.isVacant()) {
             return members.withSeat(seat, learner);
         }
-        long others = members.seats().stream()
-                .filter(voter -> !voter.equals(seat) && leader.isLive(voter))
-                .count();
+        long others = liveBeside(seat, members);
         if (seat.node() != learner.node() && leader.isLive(seat)) {
             return others < members.faults() ? null : members.withOverlap(seat, learner);
         }

@@ -17,6 +17,7 @@ import io.weft.protocol.admin.AdminMessages.Drain;
 import io.weft.protocol.admin.AdminMessages.MoveShard;
 import io.weft.protocol.admin.AdminMessages.RecoverAt;
 import io.weft.protocol.admin.AdminMessages.Reshard;
+import io.weft.protocol.admin.AdminMessages.StartWithout;
 import io.weft.protocol.admin.RecoveryMessages.AskRootRemains;
 import io.weft.protocol.admin.RecoveryMessages.RootRemains;
 import io.weft.protocol.front.AskPin;
@@ -64,6 +65,11 @@ public final class Front implements FrontRoutes {
                 RecoverAt.class,
                 (RecoverAt request, Reply<Consented> reply) ->
                         whenRestarted(reply, voters -> new ColdStarts(loop(), voters).take(request, reply)));
+        routes.onRequest(StartWithout.class, (StartWithout request, Reply<Consented> reply) -> {
+            if (FrontRoutes.isAdmin(reply)) {
+                status.findVoters(voters -> new ColdStarts(loop(), voters).take(request, reply));
+            }
+        });
         routes.onRequest(
                 AskRootRemains.class,
                 (AskRootRemains ask, Reply<RootRemains> reply) ->

@@ -4,6 +4,8 @@ import io.weft.core.consensus.Consensus;
 import io.weft.core.front.ColdStarts;
 import io.weft.core.front.ColdStarts.AskWait;
 import io.weft.core.front.ColdStarts.EndWaits;
+import io.weft.core.front.ColdStarts.SkipVoters;
+import io.weft.core.front.ColdStarts.Skipped;
 import io.weft.core.front.ColdStarts.Wait;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Reply;
@@ -30,6 +32,11 @@ final class VoterWait {
         routes.onRequest(
                 EndWaits.class,
                 (end, reply) -> consentIf(present != null && end.waits().contains(present), reply));
+        routes.onRequest(SkipVoters.class, (skip, reply) -> {
+            boolean meant = present != null && skip.waits().contains(present);
+            present = meant ? null : present;
+            reply.send(new Skipped(meant ? consensus.startWithout(skip.nodes()) : NOT_WAITING));
+        });
     }
 
     void onConsensusChange() {

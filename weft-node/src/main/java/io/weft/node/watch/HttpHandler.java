@@ -151,7 +151,9 @@ public final class HttpHandler implements Consumer<Channel> {
         @Override
         public void refuse(Failure why) {
             answer.complete(
-                    Answer.line(why.code() == Failure.Code.DENIED ? UNAUTHORIZED : SERVICE_UNAVAILABLE, why.message()));
+                    why.code() == Failure.Code.DENIED
+                            ? Answer.line(UNAUTHORIZED, why.message())
+                            : site.withoutUsers(path).orElseGet(() -> Answer.line(SERVICE_UNAVAILABLE, why.message())));
         }
 
         @Override

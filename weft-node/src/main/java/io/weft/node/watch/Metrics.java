@@ -130,6 +130,18 @@ public final class Metrics {
         return registry.scrape();
     }
 
+    /** All that a watcher with unchecked credentials may see. Empty unless this node waits for missing voters. */
+    static Optional<String> scrapeColdStart(MeterRegistry own) {
+        Gauge missing = own.find("weft.root.missing.voters").gauge();
+        if (missing == null || missing.value() == 0) {
+            return Optional.empty();
+        }
+        PrometheusMeterRegistry registry = newRegistry();
+        constant(registry, "weft.cluster.ready", Tags.empty(), 0);
+        constant(registry, missing.getId().getName(), Tags.empty(), (long) missing.value());
+        return Optional.of(registry.scrape());
+    }
+
     private static Properties readHelp() {
         try (InputStream in = Metrics.class.getResourceAsStream("help.properties")) {
             Properties help = new Properties();

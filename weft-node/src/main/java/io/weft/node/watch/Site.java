@@ -36,6 +36,8 @@ public final class Site {
     /** In a larger cluster only the voters report groups and topics, since each scrape of those asks about all of them. */
     private static final int MOST_SURVEYING_NODES = 64;
 
+    private static final String METRICS_TYPE = "text/plain; version=0.0.4";
+
     private final PrometheusMeterRegistry metrics;
     private final Node node;
     private final Loop loop;
@@ -112,6 +114,13 @@ public final class Site {
         };
     }
 
+    /** No token can be checked while a cold start waits, and yet an alert must tell of that wait. */
+    Optional<Answer> withoutUsers(String path) {
+        return path.equals("/metrics")
+                ? Metrics.scrapeColdStart(metrics).map(text -> Answer.ok(METRICS_TYPE, text))
+                : Optional.empty();
+    }
+
     CompletableFuture<Answer> get(String path, Principal watcher) {
         return onLoop(() -> switch (path) {
             case "/" -> file("page.html", "text/html");
@@ -149,7 +158,7 @@ public final class Site {
             watchesJvm = true;
             Metrics.watchJvm(metrics);
         }
-        return Answer.ok("text/plain; version=0.0.4", metrics.scrape() + Metrics.scrapeCluster(status, consumption));
+        return Answer.ok(METRICS_TYPE, metrics.scrape() + Metrics.scrapeCluster(status, consumption));
     }
 
     private CompletableFuture<Answer> overview(Principal watcher) {

@@ -5,6 +5,7 @@ import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Guarded;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
+import java.util.List;
 
 /** What an operator asks of any node's {@code FRONT} service. All need the admin right. */
 public final class AdminMessages {
@@ -40,6 +41,10 @@ public final class AdminMessages {
     /** Lets a cold start go on without the voters that it waits for. The revision stands for the running voters' present waits. */
     @Tag(0x6C1A7E05)
     public record RecoverAt(long revision) implements Request<Consented>, Guarded {}
+
+    /** Says that these voters' processes have ended. The revision is as for {@link RecoverAt}. */
+    @Tag(0x6C1A7E21)
+    public record StartWithout(long revision, List<Integer> nodes) implements Request<Consented>, Guarded {}
 
     public record Consented(boolean made, long revision) implements Guarded.Answer {}
 }

@@ -29,12 +29,18 @@ class RandomFaultsTest {
     }
 
     @Test
+    void norIsAnythingLostWhenColdStartsGoOnWithoutAVoter() {
+        LongStream.range(0, Long.getLong("weft.seeds", 60)).forEach(seed -> new Run(seed).play(Run.START_WITHOUT));
+    }
+
+    @Test
     void aSeedReplaysExactly() {
         assertThat(new Run(1).play()).isEqualTo(new Run(1).play());
     }
 
     private static final class Run {
         private static final int KINDS = 21;
+        private static final int START_WITHOUT = KINDS;
         private static final int HEALING_KINDS_FROM = 19;
 
         private final Group group;
@@ -51,10 +57,12 @@ class RandomFaultsTest {
             group.setEntryBytes(seed % 10 == 7 || seed % 10 == 8 ? 20_000 : Long.BYTES);
         }
 
-        long play() {
+        long play(int... moreKinds) {
             // Each run leaves some kinds of fault out, so that the others meet more often.
-            int[] kinds = IntStream.range(0, KINDS)
-                    .filter(kind -> kind >= HEALING_KINDS_FROM || random.nextInt(3) == 0)
+            int[] kinds = IntStream.concat(
+                            IntStream.range(0, KINDS)
+                                    .filter(kind -> kind >= HEALING_KINDS_FROM || random.nextInt(3) == 0),
+                            IntStream.of(moreKinds))
                     .toArray();
             for (int step = 0; step < 80; step++) {
                 forgetful.removeIf(Node::votes);
@@ -102,10 +110,33 @@ class RandomFaultsTest {
                     group.nodes.forEach(
                             each -> each.machine.disk().setSyncTime(Duration.ofMillis(1 << random.nextInt(7))));
                 case 17 -> shuffleLinks();
+                case START_WITHOUT -> startWithout(node);
                 case 19 -> heal();
                 case 18 -> revive(node);
                 default -> group.nodes.forEach(this::revive);
             }
+        }
+
+        /** Others may run through the outage, or miss the operator's word. */
+        private void startWithout(Node dead) {
+            if (!countAsLost(dead)) {
+                return;
+            }
+            group.nodes.stream().filter(any -> random.nextInt(4) > 0).forEach(node -> node.machine.cutPower());
+            forget(other());
+            dead.machine.cutPower();
+            List<Node> others =
+                    group.nodes.stream().filter(node -> node != dead).toList();
+            others.forEach(this::revive);
+            group.world.run(Duration.ofMillis(random.nextInt(2000)));
+            others.stream()
+                    .filter(node -> node.isRunning() && random.nextInt(8) > 0)
+                    .forEach(node -> node.tell(consensus -> consensus.startWithout(List.of(dead.id))));
+            group.world.run(Duration.ofMillis(random.nextInt(2000)));
+        }
+
+        private boolean countAsLost(Node node) {
+            return forgetful.contains(node) || (forgetful.size() < faults && forgetful.add(node));
         }
 
         /** Cuts a new third of the links, one way each. */
@@ -125,11 +156,8 @@ class RandomFaultsTest {
         }
 
         private void forget(Node node) {
-            if (!forgetful.contains(node)) {
-                if (forgetful.size() == faults) {
-                    return;
-                }
-                forgetful.add(node);
+            if (!countAsLost(node)) {
+                return;
             }
             node.machine.cutPower();
             SimDisk.Backup backup = backups.get(node.id);

@@ -101,7 +101,8 @@ class LateCopiesTest {
      * The first only wraps others. A recovery ends the history, and with it every client: see {@code LossRecoveryTest}. Consent to a
      * cold start is in {@link LateConsentTest}. {@code UseTopics} does what a late message would.
      */
-    private static final Set<String> WITHOUT_A_CASE = Set.of("ChangeCluster", "UseTopics", "PlanRecovery", "RecoverAt");
+    private static final Set<String> WITHOUT_A_CASE =
+            Set.of("ChangeCluster", "UseTopics", "PlanRecovery", "RecoverAt", "StartWithout");
 
     /** {@code call} sends the requests, and {@code later} does what they must not undo. */
     record Case(String name, List<Class<?>> requests, Consumer<Operator> call, Consumer<Operator> later) {

@@ -11,6 +11,7 @@ import io.weft.protocol.admin.AdminMessages.MoveShard;
 import io.weft.protocol.admin.AdminMessages.RecoverAt;
 import io.weft.protocol.admin.AdminMessages.Remove;
 import io.weft.protocol.admin.AdminMessages.Reshard;
+import io.weft.protocol.admin.AdminMessages.StartWithout;
 import io.weft.protocol.front.Describe;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.net.Principal;
@@ -188,6 +189,7 @@ class OperationsTest {
                 new Remove(1),
                 new Reshard(2),
                 new MoveShard(0, 1),
+                new StartWithout(Guarded.NO_REVISION, List.of(3)),
                 new RecoverAt(Guarded.NO_REVISION))) {
             assertThat(((Failure) cluster.ask(1, request)).code()).isEqualTo(Failure.Code.DENIED);
         }
