@@ -29,7 +29,7 @@ import picocli.CommandLine.Option;
         name = "links",
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
-        description = "Publishes single messages of one byte in the simulator, and shows who sends what.")
+        description = "Publishes single messages in the simulator, and shows who sends what.")
 public final class LinkCensus implements Runnable {
     private static final int STEPS_IN_MS = 10;
     private static final int PUBLISHERS_OF_A_CLIENT = 1_000;
@@ -39,6 +39,9 @@ public final class LinkCensus implements Runnable {
 
     @Option(names = "--shards", description = "Each has a sequencer of its own")
     private int shards = 4;
+
+    @Option(names = "--voters-sequence", description = "The voters are the sequencers, so the leader may have all shards")
+    private boolean votersSequence;
 
     @Option(names = "--clients")
     private int clients = 24;
@@ -51,6 +54,9 @@ public final class LinkCensus implements Runnable {
 
     @Option(names = "--rate", description = "Messages a second")
     private int rate = 660_000;
+
+    @Option(names = "--size", description = "Bytes in a message. A load of few bytes goes to few brokers")
+    private int size = 1;
 
     @Option(names = "--set", paramLabel = "KEY=VALUE")
     private Map<String, String> settings = new HashMap<>();
@@ -86,8 +92,11 @@ public final class LinkCensus implements Runnable {
         publish(rate / 10, ofMillis(2_500));
         publish(rate, ofMillis(700));
         world.network().intercept(this::count);
-        Duration time = ofMillis(500);
+        Duration time = ofMillis(1_000);
+        Map<SimMachine, Long> turns = new HashMap<>();
+        cluster.machines().forEach(machine -> turns.put(machine, machine.turns()));
         List<Long> waitsNs = publish(rate, time);
+        turns.replaceAll((machine, before) -> (machine.turns() - before) * 1000 / time.toMillis());
 
         System.out.printf("%-30s%19s%19s%19s%n", "MB/s and packets/s sent by", "all", "the leader", "the busiest");
         SimMachine leader = cluster.machine(cluster.status().rootLeader());
@@ -99,6 +108,12 @@ public final class LinkCensus implements Runnable {
                 Collections.max(senders.values(), Comparator.comparingLong(Sent::bytes))
                         .over(time)));
         System.out.printf(
+                "%-30s%19d%19d%19d%n",
+                "wake-ups of nodes",
+                turns.values().stream().mapToLong(Long::longValue).sum(),
+                turns.get(leader),
+                Collections.max(turns.values()));
+        System.out.printf(
                 "%d acknowledged a second, p50 %.1f ms, p99 %.1f ms%n",
                 waitsNs.size() * 1000L / time.toMillis(),
                 waitsNs.get(waitsNs.size() / 2) / 1e6,
@@ -109,8 +124,9 @@ public final class LinkCensus implements Runnable {
         cluster.set("segment.bytes", "4MiB").set("index.cache.bytes", "16MiB").set("shard.checkpoint.time", "10s");
         cluster.set("root.snapshot.entries", "8192").set("shards", String.valueOf(shards));
         settings.forEach(cluster::set);
-        cluster.ids().forEach(voter -> cluster.set(voter, "roles", "root"));
-        IntStream.range(0, shards + brokers).forEach(i -> cluster.addNode(i < shards ? "sequencer" : "broker"));
+        cluster.ids().forEach(voter -> cluster.set(voter, "roles", votersSequence ? "root,sequencer" : "root"));
+        IntStream.range(0, votersSequence ? 0 : shards).forEach(i -> cluster.addNode("sequencer"));
+        IntStream.range(0, brokers).forEach(i -> cluster.addNode("broker"));
         world.network().setDelay(ofMillis(1));
         cluster.start();
         for (int i = 0; i < readerCount; i++) {
@@ -136,7 +152,7 @@ public final class LinkCensus implements Runnable {
             for (; sent < step * messagesPerS / 1000 / STEPS_IN_MS; sent++) {
                 publishers
                         .get(world.random().nextInt(publishers.size()))
-                        .publish("topic-" + world.random().nextInt(topics), new byte[1])
+                        .publish("topic-" + world.random().nextInt(topics), new byte[size])
                         .thenRun(() -> waitsNs.add(world.nowNs() - sentNs));
             }
             readers.forEach(reader -> reader.poll(Duration.ZERO));
@@ -155,6 +171,7 @@ public final class LinkCensus implements Runnable {
             for (String kind : List.of(frame.service() + " " + frame.type(), "all")) {
                 byKind.computeIfAbsent(kind, first -> new HashMap<>()).merge(frame.from(), sent, Sent::plus);
             }
+            byKind.computeIfAbsent("all, received", first -> new HashMap<>()).merge(frame.to(), sent, Sent::plus);
         }
         return SimNetwork.Verdict.DELIVER;
     }

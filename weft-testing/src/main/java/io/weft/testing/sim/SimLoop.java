@@ -111,6 +111,7 @@ final class SimLoop implements Loop {
             return;
         }
         world.setRunning(this);
+        host.machine().countTurn();
         try {
             for (int left = inbox.size(); left > 0; left--) {
                 inbox.remove().run();

@@ -32,6 +32,7 @@ public final class SimMachine {
     private long clockStepMs;
     private long runningNs = 1;
     private long periodNs = 1;
+    private long turns;
 
     SimMachine(SimWorld world, String address) {
         this.world = world;
@@ -120,6 +121,15 @@ public final class SimMachine {
     public void starve(Duration running, Duration period) {
         runningNs = running.toNanos();
         periodNs = period.toNanos();
+    }
+
+    /** How often its threads have woken. Work takes no time here, so real threads wake less often. */
+    public long turns() {
+        return turns;
+    }
+
+    void countTurn() {
+        turns++;
     }
 
     /** When a thread that is ready at a time gets a processor. */
