@@ -33,6 +33,7 @@ A leader whose process ended does not count, nor one that is elected again: coun
 | After | 4, three of them at the start | The first 4 | 3,739 and 5,506 | 9.6 and 0.9 s | 0 |
 
 Both runs offered several times what those cores can carry, so both ended with a backlog, which the benchmark gives up and counts as unknown: 286,716 and 213,808 messages.
+At a load that fits (`--shares 0.04:20,0.1:10`), the run before had 19 leaders, a stall of 30 s and 10,572 unknown outcomes. The run after had 7 leaders, 5 s and none.
 In `StarvedVotersTest`, whoever leads stalls for up to 0.4, 0.9 or 2.5 s. The lead changed 13 to 15 times a minute, and now once at most.
 
 **Cost.** While the lead churns, and for 15 s after, a frozen leader is replaced after 0.5 to 4 s.
