@@ -12,6 +12,7 @@ import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
+import io.weft.protocol.net.Pacer;
 import io.weft.protocol.net.Receiver;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
@@ -40,6 +41,7 @@ final class ShardLink implements Receiver {
     private final Listener listener;
     private final @Nullable Endpoint endpoint;
     private final OncePerTurn flush;
+    private final Pacer pacer;
     private final LongArrayList deferred = new LongArrayList();
     private @Nullable Connection connection;
     private @Nullable ByteBuf frame;
@@ -64,7 +66,8 @@ final class ShardLink implements Receiver {
         this.ring = ring;
         this.listener = listener;
         this.endpoint = endpoint;
-        this.flush = new OncePerTurn(loop, this::flush);
+        this.flush = new OncePerTurn(loop, this::flushIfDue);
+        this.pacer = new Pacer(loop, flush::request);
     }
 
     /** How many descriptors it has yet to answer. */
@@ -97,6 +100,8 @@ final class ShardLink implements Receiver {
         if (frame == null) {
             frame = connection.frame(
                     FrameType.DESCRIPTORS, Math.max(lastFrameBytes, Descriptors.BYTES + DigestHeader.BYTES));
+            pacer.setPeers(cluster.view().members().size());
+            pacer.onWork(unanswered() > 1);
             flush.request();
         }
         Descriptors.write(
@@ -221,6 +226,13 @@ final class ShardLink implements Receiver {
             }
         }
         deferred.clear();
+    }
+
+    /** A shard hears from every broker, so each sends it less often in a larger cluster. */
+    private void flushIfDue() {
+        if (frame != null && pacer.tryStart()) {
+            flush();
+        }
     }
 
     private void flush() {

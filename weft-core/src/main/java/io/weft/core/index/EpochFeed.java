@@ -60,10 +60,6 @@ final class EpochFeed {
         }
     }
 
-    boolean owesAny() {
-        return followers.values().stream().anyMatch(follower -> follower.nextEpoch < follower.owedEnd());
-    }
-
     void heartbeat() {
         dueEnd = window.endEpoch();
         push();

@@ -36,9 +36,6 @@ import org.jspecify.annotations.Nullable;
  * the shards and indexers on this node. All that it holds is a cache of committed epochs, so it can be late but never wrong.
  */
 public final class IndexServer {
-    private static final long REST_FOR_EACH_MEMBER_NS = 40_000;
-    private static final long LONGEST_REST_NS = 5_000_000;
-
     private final Cluster cluster;
     private final EpochWindow window;
     private final Routes readerRoutes = new Routes().limitMessages(Filter.MAX_MESSAGE_BYTES);
@@ -55,8 +52,6 @@ public final class IndexServer {
     private final TagScan filteredReaders;
     private final MemoryShare filters;
     private final BackgroundBudget background;
-
-    private boolean resting;
 
     private IndexServer(Host host, Cluster cluster) {
         this.cluster = cluster;
@@ -230,7 +225,7 @@ public final class IndexServer {
     }
 
     private void pump() {
-        feedChildren();
+        children.push();
         feedReaders();
         scans.forEach(scan -> scan.pump(epochs));
         questions.pump();
@@ -249,22 +244,5 @@ public final class IndexServer {
             filteredReaders.pass(found.epochs(), front);
         }
         readers.values().forEach(EntryFollower::pump);
-    }
-
-    /** In a large cluster epochs travel a few at a time, so that no node's messages grow with the rate of epochs. */
-    private void feedChildren() {
-        int members = cluster.view().members().size();
-        if (!resting) {
-            children.push();
-            resting = members > Tree.FANOUT;
-            if (resting) {
-                cluster.loop().schedule(Math.min(LONGEST_REST_NS, members * REST_FOR_EACH_MEMBER_NS), () -> {
-                    resting = false;
-                    if (children.owesAny()) {
-                        feedChildren();
-                    }
-                });
-            }
-        }
     }
 }

@@ -24,7 +24,7 @@ final class GatherPolicy {
     private static final int MOST_SHARDS = 4;
 
     /** Beyond this the leader would spend its time on the brokers' sockets. */
-    private static final int MOST_MEMBERS = 64;
+    private static final int MOST_MEMBERS = 20;
 
     private static final int PERIODS_AFTER_LOAD = 30;
 

@@ -12,10 +12,11 @@ import org.jspecify.annotations.Nullable;
  * cluster, where changes come faster, they go in larger lots, so that the number of messages in the tree stays level.
  *
  * <p>Each lot wakes every loop of every node. Most changes of a busy log only end segments, for which no message waits, so
- * those wait for company.
+ * those wait for company. Nearly all others open spare segments, and wait less.
  */
 final class ViewFeed {
     private static final long GAP_FOR_EACH_MEMBER_NS = 25_000;
+    private static final int OPENING_GAPS = 16;
     private static final long UNHURRIED_GAP_NS = 50_000_000;
 
     private final Loop loop;
@@ -24,7 +25,7 @@ final class ViewFeed {
     private final List<ViewChange> waiting = new ArrayList<>();
     private long lastSentNs;
     private Loop.@Nullable Timer timer;
-    private boolean hurried;
+    private long gapNs = Long.MAX_VALUE;
 
     ViewFeed(Loop loop, RootState state, NodeAgent agent) {
         this.loop = loop;
@@ -39,31 +40,35 @@ final class ViewFeed {
             waiting.clear();
         }
         waiting.addAll(changes);
-        boolean urgent = changes.isEmpty() || !changes.stream().allMatch(ViewFeed::endsSegment);
-        if (hurried || (timer != null && !urgent)) {
+        long leastNs = changes.stream().mapToLong(this::gapNs).min().orElse(0);
+        if (leastNs >= gapNs) {
             return;
         } else if (timer != null) {
             timer.cancel();
         }
-        hurried = urgent;
-        long gapNs = state.view().members().size() * GAP_FOR_EACH_MEMBER_NS + (urgent ? 0 : UNHURRIED_GAP_NS);
+        gapNs = leastNs;
         long waitNs = lastSentNs + gapNs - loop.nowNs();
         if (waitNs > 0) {
             timer = loop.schedule(waitNs, this::send);
         } else {
-            hurried = true;
+            gapNs = 0;
             loop.afterTurn(this::send);
         }
     }
 
-    private static boolean endsSegment(ViewChange change) {
-        return change instanceof ViewChange.SegmentClosed
-                || (change instanceof ViewChange.SegmentSet set && set.segment().closing());
+    /** How long after the last lot a change may go. */
+    private long gapNs(ViewChange change) {
+        long leastNs = state.view().members().size() * GAP_FOR_EACH_MEMBER_NS;
+        if (change instanceof ViewChange.SegmentSet set && !set.segment().closing()) {
+            return Math.max(leastNs, Math.min(OPENING_GAPS * leastNs, UNHURRIED_GAP_NS / 2));
+        }
+        boolean endsSegment = change instanceof ViewChange.SegmentSet || change instanceof ViewChange.SegmentClosed;
+        return leastNs + (endsSegment ? UNHURRIED_GAP_NS : 0);
     }
 
     private void send() {
         timer = null;
-        hurried = false;
+        gapNs = Long.MAX_VALUE;
         lastSentNs = loop.nowNs();
         agent.onApplied(List.copyOf(waiting), state.view());
         waiting.clear();

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It keeps true that a publisher's batches get their outcomes in sequence and once; that only a give-up makes a batch
  * lost; that nothing is released from a segment that is not known to be open; and that every descriptor is answered.
- * Final answers go into the open slice and leave with its grant. Hints leave at once.
+ * Final answers go into the open slice and leave with its grant. Hints leave at once, but on a busy shard the news of a hold waits for the next
+ * grant. It then shares a packet, or is left out if the batch has been released meanwhile.
  *
  * <p>A publisher may hold and keep a window of batches. When the holds or a bucket's outcomes near their total bound,
  * only publishers with few of them get more, and the rest are told to retry.
@@ -75,6 +76,7 @@ final class Orderer {
         this.conditions = new Conditions(context, buckets, memory, slices, segments, hints);
         this.startNs = startNs;
         this.firstId = context.firstIdentity();
+        slices.beforeAnswers(() -> hints.sendHolds(this::isEarly));
     }
 
     int holds() {
@@ -97,7 +99,9 @@ final class Orderer {
                 }
             }
         }
-        hints.send();
+        if (!hints.areAllHolds() || !slices.awaitsGrant()) {
+            hints.send();
+        }
         scheduleSweep();
         metrics.held().increment(heldInFrame);
         metrics.repeated().increment(repeatedInFrame);
@@ -221,6 +225,11 @@ final class Orderer {
         table.setHolds(row, holds.add(table.holds(row), descriptor, ageNs));
         hints.add(descriptor, Outcomes.HELD, table.next(row));
         heldInFrame++;
+    }
+
+    private boolean isEarly(long publisher, long sequence) {
+        int row = table.find(publisher);
+        return row < 0 || sequence >= table.next(row);
     }
 
     private boolean isSegmentOpen() {

@@ -20,8 +20,13 @@ final class ShardOutcomeFrames {
     private @Nullable Session[] cachedSessions = {};
     private ByteBuf[] cachedFrames = {};
     private int size;
+    private int holds;
     /** Frames start at the size that the last ones came to, since growing one copies it. */
     private int expectedBytes = LEAST_BYTES;
+
+    interface HoldCheck {
+        boolean test(long publisher, long sequence);
+    }
 
     ShardOutcomeFrames(SessionNumbers brokers) {
         this.brokers = brokers;
@@ -46,6 +51,29 @@ final class ShardOutcomeFrames {
         ShardOutcomes.write(
                 cachedFrames[broker], code, descriptor.token, descriptor.publisher, descriptor.sequence, value);
         size++;
+        holds += code == Outcomes.HELD ? 1 : 0;
+    }
+
+    boolean areAllHolds() {
+        return holds == size;
+    }
+
+    /** Sends the answers, without the news of those holds, by publisher and sequence, that have ended. */
+    void sendHolds(HoldCheck lasts) {
+        for (ByteBuf frame : frames.values()) {
+            int end = frame.writerIndex();
+            int kept = Connection.HEADER_BYTES;
+            for (int at = kept; at < end; at += ShardOutcomes.BYTES) {
+                if (ShardOutcomes.code(frame, at) != Outcomes.HELD
+                        || lasts.test(ShardOutcomes.publisher(frame, at), ShardOutcomes.sequence(frame, at))) {
+                    frame.setBytes(kept, frame, at, ShardOutcomes.BYTES);
+                    kept += ShardOutcomes.BYTES;
+                }
+            }
+            frame.writerIndex(kept);
+        }
+        frames.values().removeIf(frame -> frame.writerIndex() == Connection.HEADER_BYTES && frame.release());
+        send();
     }
 
     /** Sends final answers, now that all the provisional positions in them have grants. */

@@ -13,6 +13,7 @@ import io.weft.core.view.Shortage;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
+import io.weft.protocol.net.Pacer;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.publish.NameNote;
 import io.weft.protocol.publish.Outcomes;
@@ -27,7 +28,7 @@ import java.util.function.Supplier;
  * One generation's slices: it fills the open one, seals it, and lets its answers go when it has been granted.
  *
  * <p>It keeps true that nothing which was put in a slice is said to anyone before that slice, and all before it, have
- * committed. Slices are clocked by load: the open one is sealed at the end of a turn if the pipeline has room, and
+ * committed. Slices are clocked by load: the open one is sealed at the end of a turn if the pipeline has room and the {@link Pacer} allows, and
  * otherwise grows until a grant makes room or it is full. With {@link #MAX_SEALED} waiting, the shard takes no more work.
  * A shard on the root's loop seals just before each epoch instead, so it has one slice in each.
  */
@@ -47,6 +48,8 @@ final class Slices {
     private final OpenSegments segments;
     private final Proposer proposer;
     private final OncePerTurn sealIfRoom;
+    private final Pacer pacer;
+    private final boolean gathered;
     private final Grants grants = new Grants();
 
     private final SliceWriter open = new SliceWriter();
@@ -67,6 +70,7 @@ final class Slices {
 
     private long granted;
     private long grantedBelowEpoch;
+    private Runnable beforeAnswers = () -> {};
     private boolean stopped;
     private Shortage.Level shortage;
 
@@ -82,6 +86,17 @@ final class Slices {
         this.proposer = new Proposer(context, shard, this::onGranted, this::onRoom);
         LocalRoot root = context.root();
         this.sealIfRoom = new OncePerTurn(root == null ? loop::afterTurn : root::beforeEpoch, this::sealIfRoom);
+        this.pacer = new Pacer(loop, this::onRoom);
+        this.gathered = root != null;
+    }
+
+    /** Has a task run before the answers of each granted slice leave. */
+    void beforeAnswers(Runnable task) {
+        beforeAnswers = task;
+    }
+
+    boolean awaitsGrant() {
+        return wanted || proposer.waiting() > 0;
     }
 
     Grants grants() {
@@ -211,9 +226,20 @@ final class Slices {
     }
 
     private void sealIfRoom() {
-        if (wanted && !stopped && proposer.waiting() < Propose.MAX_IN_FLIGHT && !proposer.isStoringInBulk()) {
+        if (wanted
+                && !stopped
+                && proposer.waiting() < Propose.MAX_IN_FLIGHT
+                && !proposer.isStoringInBulk()
+                && isDue()) {
             seal();
         }
+    }
+
+    /** The leader hears from every shard, and paces those on its own loop itself. */
+    private boolean isDue() {
+        pacer.setPeers(cluster.view().shards().size());
+        pacer.onWork(proposer.waiting() > 0);
+        return gathered || pacer.tryStart();
     }
 
     private void seal() {
@@ -243,6 +269,7 @@ final class Slices {
         granted = slice.number() + 1;
         grantedBelowEpoch = grant.epoch() + 1;
         grants.add(grant.firstPosition(), slice.messages());
+        beforeAnswers.run();
         slice.answers().sendCommitted(grants, grant.leaderTerm(), grant.firstPosition() + slice.messages());
         sentAnswers.push(slice.answers());
         slice.waiters().forEach(waiter -> waiter.onGranted().accept(grant));

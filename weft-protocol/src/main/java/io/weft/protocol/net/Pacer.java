@@ -9,7 +9,10 @@ package io.weft.protocol.net;
  */
 public final class Pacer {
     private static final long PERIOD_NS = 2_000_000;
-    private static final long BURST_NS = 4 * PERIOD_NS;
+    private static final int BURST_PERIODS = 4;
+
+    /** About what a packet costs on a virtual network, with its answer and the wake-ups. */
+    private static final long PERIOD_FOR_EACH_PEER_NS = PERIOD_NS / 20;
 
     private final Loop loop;
     private final Runnable release;
@@ -17,6 +20,7 @@ public final class Pacer {
     /** When the rounds so far would have ended if each had taken a period. */
     private long paidUntilNs;
 
+    private long periodNs = PERIOD_NS;
     private boolean queued;
     private boolean holding;
 
@@ -28,6 +32,14 @@ public final class Pacer {
             holding = false;
             onDue.run();
         };
+    }
+
+    /**
+     * Has the period grow with the peers that each round reaches, or whose rounds reach one thread, so that nobody's packets grow with them.
+     * It grows fourfold at most. Beyond that, trees and more shards must divide the peers.
+     */
+    public void setPeers(int peers) {
+        periodNs = Math.max(PERIOD_NS, Math.min(4 * PERIOD_NS, peers * PERIOD_FOR_EACH_PEER_NS));
     }
 
     /** Notes work for the next round. */
@@ -42,12 +54,12 @@ public final class Pacer {
         }
         long nowNs = loop.nowNs();
         long debtNs = Math.max(0, paidUntilNs - nowNs);
-        if (debtNs > BURST_NS) {
+        if (debtNs > BURST_PERIODS * periodNs) {
             holding = true;
-            loop.schedule(debtNs - BURST_NS, release);
+            loop.schedule(debtNs - BURST_PERIODS * periodNs, release);
             return false;
         }
-        paidUntilNs = nowNs + debtNs + (queued ? PERIOD_NS : 0);
+        paidUntilNs = nowNs + debtNs + (queued ? periodNs : 0);
         queued = false;
         return true;
     }

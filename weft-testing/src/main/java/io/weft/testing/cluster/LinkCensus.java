@@ -40,7 +40,9 @@ public final class LinkCensus implements Runnable {
     @Option(names = "--shards", description = "Each has a sequencer of its own")
     private int shards = 4;
 
-    @Option(names = "--voters-sequence", description = "The voters are the sequencers, so the leader may have all shards")
+    @Option(
+            names = "--voters-sequence",
+            description = "The voters are the sequencers, so the leader may have all shards")
     private boolean votersSequence;
 
     @Option(names = "--clients")

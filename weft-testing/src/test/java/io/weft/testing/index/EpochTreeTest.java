@@ -86,9 +86,11 @@ class EpochTreeTest {
         });
     }
 
+    /** A voter may follow its own root, for which it needs no connection. */
     private static long following(SimCluster cluster) {
-        return cluster.machines().stream()
-                .filter(machine -> machine.traffic().connections(Service.EPOCHS) > 0)
+        return cluster.ids().stream()
+                .filter(id -> id <= 2 * cluster.faults() + 1
+                        || cluster.machine(id).traffic().connections(Service.EPOCHS) > 0)
                 .count();
     }
 }
