@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class ConditionalCalls {
     private static final int BUFFER_BYTES = 32 << 20;
     private static final int CALL_BYTES = 768;
+private static final long FIRST_PATIENCE_NS = 5 * KeyedSender.TICK_NS;
 
     private final Weft weft;
     private final PublishLoop publishing;
@@ -60,7 +61,7 @@ final class ConditionalCalls {
         this.publishing = publishing;
         this.reading = reading;
         this.loop = publishing.loop();
-        this.searches = new KeySearches(weft, reading);
+        this.searches = new KeySearches(weft, loop);
         this.end = new RecentPosition(
                 loop,
                 (onEnd, onFailure) ->
@@ -142,7 +143,8 @@ final class ConditionalCalls {
                 .filter(call -> nowNs - call.startNs >= call.timeoutNs)
                 .toList()
                 .forEach(OpenCall::timeOut);
-        sender().onTick(nowNs);
+        open.forEach(call -> call.askAgainIfDue(nowNs));
+sender().onTick(nowNs);
         searches.dropUnwanted();
         keepTicking();
     }
@@ -170,7 +172,7 @@ final class ConditionalCalls {
                 onFailure);
     }
 
-    /** One call. It does one thing at a time, and once it has ended it does nothing more. */
+    /** One call. Once it has ended it does nothing more. */
     private final class OpenCall implements KeyedBatch.Listener {
         final CompletableFuture<Decision> result = new CompletableFuture<>();
         final long startNs = loop.nowNs();
@@ -184,6 +186,13 @@ final class ConditionalCalls {
         /** No copy of it lies below this position. */
         private long sentAfter;
 
+/** Where the log ended shortly before that. */
+private long recentFrom;
+
+        /** Whether it is searching below its shard's floor. */
+        private boolean belowFloor;
+
+        private long askAgainNs = Long.MAX_VALUE;
         private boolean ended;
 
         OpenCall(ConditionalBatch messages, int reservedBytes) {
@@ -221,6 +230,7 @@ final class ConditionalCalls {
 
         private void sendFirst(long origin) {
             sentAfter = end.get();
+recentFrom = end.lately();
             if (unchangedSince > sentAfter) {
                 fail(new Failure(
                         Failure.Code.INVALID,
@@ -234,6 +244,8 @@ final class ConditionalCalls {
         private void send(long position) {
             if (!ended) {
                 unchangedSince = Math.max(unchangedSince, position);
+askAgainNs = Long.MAX_VALUE;
+sender().withdraw(batch);
                 sender().send(batch, unchangedSince);
             }
         }
@@ -246,13 +258,25 @@ final class ConditionalCalls {
 
         @Override
         public void onBelowFloor(long floor) {
-            // The further it looks, the longer the floor takes to pass it again.
-            long to = Math.max(floor, end.get());
-            search(
-                    KeyQuery.ANY_SEQUENCE,
-                    unchangedSince,
-                    to,
-                    last -> last.ifPresentOrElse(this::onConflict, () -> send(to)));
+            long nowNs = loop.nowNs();
+            askAgainNs = nowNs + Math.max(FIRST_PATIENCE_NS, (nowNs - startNs) / 2);
+            if (!belowFloor) {
+                belowFloor = true;
+                // The further it looks, the longer the floor takes to pass it again.
+                long to = Math.max(floor, end.get());
+                search(KeyQuery.ANY_SEQUENCE, unchangedSince, to, last -> {
+                    belowFloor = false;
+                    askAgainNs = Long.MAX_VALUE;
+                    last.ifPresentOrElse(this::onConflict, () -> send(to));
+                });
+            }
+        }
+
+        /** A new owner loads its keys, and may be done before a long search is. */
+        void askAgainIfDue(long nowNs) {
+            if (nowNs >= askAgainNs) {
+                send(unchangedSince);
+            }
         }
 
         @Override
@@ -301,8 +325,7 @@ final class ConditionalCalls {
                     onFound,
                     cause -> retryOrFail(
                             cause.code() == Failure.Code.TRIMMED ? tooOld(from) : cause,
-                            () -> search(sequence, from, to, onFound)),
-                    true));
+                            () -> search(sequence, from, to, onFound)), from >= recentFrom));
         }
 
         private static Failure tooOld(long position) {

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
  *
  * @param sequence the one that the message must have, or {@link #ANY_SEQUENCE}. Such a message is also found if it has been hidden
  *     or compacted away
+ * @param mayShare whether its range is short enough to be scanned
  */
 record KeyQuery(
         String topic,
@@ -23,7 +24,10 @@ record KeyQuery(
         boolean mayShare) {
     static final long ANY_SEQUENCE = -1;
 
-    KeyQuery alone() {
+    /** Queries share a read only with those of their kind. */
+record Kind(String topic, boolean asStored, boolean mayShare) {}
+
+KeyQuery alone() {
         return new KeyQuery(topic, key, sequence, from, to, wanted, onFound, onFailure, false);
     }
 
@@ -31,15 +35,11 @@ record KeyQuery(
         return wanted.getAsBoolean();
     }
 
-    boolean readsAsStored() {
-        return sequence != ANY_SEQUENCE;
-    }
+    Kind kind() {
+return new Kind(topic, sequence != ANY_SEQUENCE, mayShare);
+}
 
-    boolean canShareReadWith(KeyQuery other) {
-        return mayShare && other.mayShare && topic.equals(other.topic) && readsAsStored() == other.readsAsStored();
-    }
-
-    /** For a message of its key. */
+/** For a message of its key. */
     boolean matches(MessageView message) {
         return message.position() >= from
                 && message.position() < to

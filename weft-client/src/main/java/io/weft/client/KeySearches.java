@@ -1,79 +1,54 @@
 package io.weft.client;
 
-import io.weft.client.read.ReadLoop;
-import io.weft.protocol.net.OncePerTurn;
+import java.util.Map;
+import java.util.ArrayDeque;
+import java.util.stream.Stream;
 import java.util.ArrayList;
-import java.util.Comparator;
+import io.weft.protocol.net.Loop;
+import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.function.Predicate;
-
+import io.weft.protocol.net.OncePerTurn;
 /**
- * Answers {@link KeyQuery}s with a bounded number of reads, on one loop. A takeover brings thousands at once, all about the last
- * moments of the log. So queries share one scan wherever that is cheaper than a read by key for each.
+ * Answers {@link KeyQuery}s with a bounded number of reads, on one loop. A takeover brings thousands at once, about the last
+ * moments of the log. Those share one scan, and more that come meanwhile share the next. Others are read by key.
  */
 final class KeySearches {
-    private static final int MOST_READS = 16;
-
-    /** A read by key costs about as much as a scan of so many positions. */
-    private static final long POSITIONS_FOR_A_KEY = 1 << 13;
-
-    private static final long LONGEST_SCAN = 1 << 24;
+    private static final int MOST_READS = 32;
 
     private final Weft weft;
-    private final ReadLoop home;
     private final OncePerTurn start;
     private final List<KeySearch> running = new ArrayList<>();
-    private final List<KeyQuery> waiting = new ArrayList<>();
+    private final Map<KeyQuery.Kind, Deque<KeyQuery>> waiting = new LinkedHashMap<>();
 
-    KeySearches(Weft weft, ReadLoop home) {
+    KeySearches(Weft weft, Loop loop) {
         this.weft = weft;
-        this.home = home;
-        this.start = new OncePerTurn(home.loop(), this::start);
+        this.start = new OncePerTurn(loop, () -> waiting.forEach(this::start));
     }
 
     void add(KeyQuery query) {
-        waiting.add(query);
+        waiting.computeIfAbsent(query.kind(), kind -> new ArrayDeque<>()).add(query);
         start.request();
     }
 
     void dropUnwanted() {
-        waiting.removeIf(query -> !query.isWanted());
-        List.copyOf(running).forEach(KeySearch::endIfUnwanted);
-    }
-
-    private void start() {
-        while (running.size() < MOST_READS && !waiting.isEmpty()) {
-            List<KeyQuery> queries =
-                    takeNext().stream().filter(KeyQuery::isWanted).toList();
-            if (!queries.isEmpty()) {
-                KeySearch search = new KeySearch(home, queries, this::add, ended -> {
-                    running.remove(ended);
-                    start.request();
-                });
-                running.add(search);
-                search.open(weft.reader());
-            }
+        waiting.values().forEach(queue -> queue.removeIf(query -> !query.isWanted()));
+        waiting.values().removeIf(Deque::isEmpty);
+        if (running.removeIf(KeySearch::endIfUnwanted)) {
+            start.request();
         }
     }
 
-    /** Takes the queries of the longest scan that pays, among those like the oldest. If none does, it takes the oldest alone. */
-    private List<KeyQuery> takeNext() {
-        List<KeyQuery> alike = waiting.stream()
-                .filter(waiting.get(0)::canShareReadWith)
-                .sorted(Comparator.comparingLong(KeyQuery::from).reversed())
-                .toList();
-        int count = 0;
-        long to = 0;
-        for (int i = 0; i < alike.size(); i++) {
-            to = Math.max(to, alike.get(i).to());
-            count = to - alike.get(i).from() <= Math.min(LONGEST_SCAN, i * POSITIONS_FOR_A_KEY) ? i + 1 : count;
+    private void start(KeyQuery.Kind kind, Deque<KeyQuery> queue) {
+        // Reads by key leave half of the places to scans.
+        int most = kind.mayShare() ? MOST_READS : MOST_READS / 2;
+        while (!queue.isEmpty() && running.size() < most && running.stream().noneMatch(search -> search.isSharedBy(kind))) {
+            KeySearch search = new KeySearch(Stream.generate(queue::remove).limit(kind.mayShare() ? queue.size() : 1).toList());
+            running.add(search);
+            search.start(weft, this::add, () -> {
+                running.remove(search);
+                start.request();
+            });
         }
-        if (count == 0) {
-            return List.of(waiting.remove(0));
-        }
-        KeyQuery lowest = alike.get(count - 1);
-        Predicate<KeyQuery> covered = query -> query.canShareReadWith(lowest) && query.from() >= lowest.from();
-        waiting.removeIf(covered);
-        return alike.stream().filter(covered).toList();
     }
 }

@@ -1,5 +1,6 @@
 package io.weft.client;
 
+import io.weft.client.read.ReadBounds;
 import io.weft.client.read.Floors;
 import io.weft.client.read.ReadLoop;
 import io.weft.client.read.ReadOptions;
@@ -31,6 +32,7 @@ public final class ReaderBuilder {
     private String group = "";
     private byte @Nullable [] key;
     private boolean shared;
+private boolean filesFirst;
     private @Nullable GroupListener listener;
     private int sessionTimeoutMs = 5_000;
     private RelayUse relays = RelayUse.IF_SHARED;
@@ -51,6 +53,12 @@ public final class ReaderBuilder {
         this.topics = filter.topics();
         this.slots = filter.slots();
         this.partitions = filter.partitions();
+        return this;
+    }
+
+    /** Reads its topics' files in the archive as far as they reach, also where the brokers have the log. */
+    ReaderBuilder filesFirst(boolean first) {
+        this.filesFirst = first;
         return this;
     }
 
@@ -204,7 +212,7 @@ public final class ReaderBuilder {
         Floors floors = new Floors(home, asStored ? List.of() : topics);
         log.boundsFor(floors.topics())
                 .thenCombine(Weft.start(home.loop(), floors.load()), (found, loaded) -> {
-                    floors.beginWithin(found);
+                    floors.beginWithin(filesFirst && found.hasArchive() ? new ReadBounds(found.start(), found.end(), found.end(), found.gone(), true) : found);
                     return new Bounds(found.start(), found.end());
                 })
                 .thenCompose(bounds -> first.find(log, floors.topics(), bounds)

@@ -18,9 +18,15 @@ final class RecentPosition {
     private long learntNs;
     private boolean asking;
 
+// The position at the last two of some moments that lie at least half of GOOD_FOR_NS apart.
+private long mark;
+private long earlierMark;
+private long markedNs;
+
     RecentPosition(Loop loop, Call<Long> ask) {
         this.loop = loop;
         this.learntNs = loop.nowNs() - GOOD_FOR_NS;
+this.markedNs = learntNs;
         this.question = new SharedQuestion<>(onAnswer -> {
             asking = true;
             ask.start(
@@ -43,6 +49,16 @@ final class RecentPosition {
     void learn(long reached) {
         position = Math.max(position, reached);
         learntNs = loop.nowNs();
+        if (learntNs - markedNs >= GOOD_FOR_NS / 2) {
+            earlierMark = learntNs - markedNs < GOOD_FOR_NS ? mark : position;
+            mark = position;
+            markedNs = learntNs;
+        }
+    }
+
+    /** What it was up to a few seconds before it was last learnt. */
+    long lately() {
+        return earlierMark;
     }
 
     /** Goes on at once if the position is recent and at least the expected one, and otherwise after asking. */

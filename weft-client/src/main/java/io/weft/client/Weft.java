@@ -310,6 +310,11 @@ public final class Weft implements AutoCloseable {
         return readLoops.get(Math.floorMod(nextReadLoop.getAndIncrement(), readLoops.size()));
     }
 
+    /** Its first, also while it closes. */
+    ReadLoop homeLoop() {
+        return readLoops.get(0);
+    }
+
     private ReadLoop firstReadLoop() {
         checkOpen();
         return readLoops.get(0);

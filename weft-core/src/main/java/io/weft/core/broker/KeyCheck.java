@@ -35,10 +35,7 @@ final class KeyCheck {
             admission.refuse(client, batch, BrokerOutcomes.DENIED, 0);
             return null;
         }
-        sha.update(batch.topicName(0).getBytes(UTF_8));
-        sha.update((byte) '/');
-        ByteBuffer hash = ByteBuffer.wrap(sha.digest(key));
-        return new SentKey(new KeyHash(hash.getLong(), hash.getLong()));
+        return new SentKey(KeyHash.of(sha, batch.topicName(0), ByteBuffer.wrap(key)));
     }
 
     /** A search for the key reads only its slot, so the routing numbers must be the key's too. */

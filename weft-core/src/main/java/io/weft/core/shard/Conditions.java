@@ -1,5 +1,8 @@
 package io.weft.core.shard;
 
+import io.weft.core.epoch.Propose;
+import io.micrometer.core.instrument.Counter;
+import java.util.function.Consumer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -19,28 +22,29 @@ import org.jspecify.annotations.Nullable;
  * Decides one generation's conditional batches. It keeps true that such a batch is released only if its key has no message at or
  * after the position that it names.
  *
- * <p>All of its state is soft. Earlier owners' messages lie below this generation's first grant, where every {@link KeyTable} has
- * its first floor. It does not recognize a repeat: a batch that has been ordered fails its own condition from then on.
+ * <p>All of its state is soft. It does not recognize a repeat: a batch that has been ordered fails its own condition from then on.
  */
 final class Conditions {
     private static final int MOST_WAITING = Slices.MAX_ANSWERS;
-    private static final long NO_GRANT = -1;
+    
 
     private final Loop loop;
     private final SessionNumbers brokers;
     private final Slices slices;
     private final OpenSegments segments;
     private final ShardOutcomeFrames hints;
-    private final MemoryShare memory;
-    private final long bytesForBucket;
-    private final @Nullable KeyTable[] tables = new KeyTable[Buckets.COUNT];
+    private final Counter ordered;
+private final Counter conflicts;
+private final Counter belowFloor;
 
     /** The keys whose last batch has no grant yet, with what waits for that. A reader may have seen its position already. */
     private final Map<KeyHash, List<Waiting>> pending = new HashMap<>();
 
     private final Descriptor resumed = new Descriptor();
-    private long firstPosition = NO_GRANT;
-    private long countedBytes;
+    
+/** Null until the first grant, below which lie all messages of earlier owners. */
+private @Nullable KnownKeys known;
+
     private int waiting;
     private boolean stopped;
 
@@ -58,9 +62,10 @@ final class Conditions {
         this.slices = slices;
         this.segments = segments;
         this.hints = hints;
-        this.memory = context.host().memory().share(MemoryUse.CONDITION_KEYS);
-        this.bytesForBucket = shares.quota(memory) / buckets.size();
-        slices.await(new SealedSlice.Waiter(grant -> firstPosition = grant.firstPosition(), () -> {}));
+        this.ordered = context.metrics().conditionsMet();
+this.conflicts = context.metrics().conflicts();
+this.belowFloor = context.metrics().conditionsBelowFloor();
+        slices.await(new SealedSlice.Waiter(grant -> known = new KnownKeys(context, buckets, shares, grant.firstPosition()), () -> {}));
     }
 
     /** Answers the descriptor that has been read from an index, or has it wait. The caller sends the hints. */
@@ -68,7 +73,7 @@ final class Conditions {
         int next = Descriptors.next(frame, at);
         KeyHash key = KeyHash.read(frame, next - KeyHash.BYTES);
         List<Waiting> queue = pending.get(key);
-        if (firstPosition == NO_GRANT
+        if (known == null
                 || !segments.isKnown(batch.segment)
                 || (queue != null && waiting >= MOST_WAITING)) {
             hints.add(batch, ShardOutcomes.NOT_NOW, 0);
@@ -77,37 +82,46 @@ final class Conditions {
             queue.add(new Waiting(batch.broker, ByteBufUtil.getBytes(frame, at, next - at)));
             waiting++;
         } else {
-            check(batch, key);
+            check(known, batch, key);
         }
     }
 
     void stop() {
         stopped = true;
-        memory.giveBack(countedBytes);
-    }
-
-    private void check(Descriptor batch, KeyHash key) {
-        KeyTable table = table(Buckets.ofPublisher(batch.publisher));
-        long end = table.end(key);
-        if (end == KeyTable.ABSENT && unchangedSince(batch) < table.floor(key)) {
-            slices.answer(batch, Outcomes.BELOW_FLOOR, table.floor(key));
-        } else if (unchangedSince(batch) < end) {
-            slices.answer(batch, Outcomes.CONFLICT, end - 1);
-        } else if (!segments.isOpen(batch.segment)) {
-            hints.add(batch, Outcomes.RESEND, 0);
-        } else {
-            long last = Grants.plus(slices.order(batch, 0), batch.messages - 1);
-            pending.put(key, new ArrayList<>());
-            slices.await(new SealedSlice.Waiter(
-                    grant -> onGranted(table, key, slices.grants().resolve(last) + 1), () -> endWait(key, 0)));
+        if (known != null) {
+            known.stop();
         }
     }
 
-    private void onGranted(KeyTable table, KeyHash key, long end) {
-        long bytesBefore = table.bytes();
-        table.put(key, end);
-        count(table.bytes() - bytesBefore);
-        endWait(key, end);
+    private void check(KnownKeys keys, Descriptor batch, KeyHash key) {
+        int bucket = Buckets.ofPublisher(batch.publisher);
+        KnownKeys.End end = keys.end(batch.digest.topic(), bucket, key);
+        if (unchangedSince(batch) >= end.position()) {
+            release(keys, batch, bucket, key);
+        } else if (end.isExact()) {
+            conflicts.increment();
+slices.answer(batch, Outcomes.CONFLICT, end.position() - 1);
+        } else {
+            belowFloor.increment();
+slices.answer(batch, Outcomes.BELOW_FLOOR, end.position());
+            keys.want(batch.digest.topic(), unchangedSince(batch));
+        }
+    }
+
+    private void release(KnownKeys keys, Descriptor batch, int bucket, KeyHash key) {
+        if (!segments.isOpen(batch.segment)) {
+            hints.add(batch, Outcomes.RESEND, 0);
+            return;
+        }
+        long last = Grants.plus(slices.order(batch, 0), batch.messages - 1);
+        ordered.increment();
+pending.put(key, new ArrayList<>());
+        Consumer<Propose.Grant> onGranted = grant -> {
+            long end = slices.grants().resolve(last) + 1;
+            keys.put(bucket, key, end);
+            endWait(key, end);
+        };
+        slices.await(new SealedSlice.Waiter(onGranted, () -> endWait(key, 0)));
     }
 
     /** A decision may seal a slice, which must not happen within a grant. */
@@ -129,28 +143,12 @@ final class Conditions {
         if (stopped || slices.isFull()) {
             hints.add(resumed, ShardOutcomes.NOT_NOW, 0);
         } else if (unchangedSince(resumed) < end) {
-            slices.answer(resumed, Outcomes.CONFLICT, end - 1);
+            conflicts.increment();
+slices.answer(resumed, Outcomes.CONFLICT, end - 1);
         } else {
             decide(resumed, bytes, 0);
         }
         brokers.release(batch.broker);
-    }
-
-    private KeyTable table(int bucket) {
-        KeyTable table = tables[bucket];
-        if (table == null) {
-            table = new KeyTable(firstPosition, bytesForBucket);
-            tables[bucket] = table;
-            count(table.bytes());
-        }
-        return table;
-    }
-
-    private void count(long addedBytes) {
-        if (addedBytes > 0) {
-            countedBytes += addedBytes;
-            memory.take(addedBytes);
-        }
     }
 
     private static long unchangedSince(Descriptor batch) {

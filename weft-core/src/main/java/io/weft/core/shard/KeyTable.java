@@ -4,7 +4,7 @@ package io.weft.core.shard;
  * Where the recent keys of one bucket end. A key's <em>end</em> is the position after its last message.
  *
  * <p>Keys hash into sets of a fixed size. A full set doubles the table, or at the table's bound forgets its oldest key and raises
- * its <em>floor</em>. It keeps true that a key which is not in its set ends at or below that set's floor.
+ * its <em>floor</em>. It keeps true that a key which is not in its set has only been put with ends at or below that set's floor.
  */
 final class KeyTable {
     static final long ABSENT = 0;
@@ -23,14 +23,12 @@ final class KeyTable {
     private long[] words;
 
     /** It has one set at least, whatever the bound. */
-    KeyTable(long floor, long mostBytes) {
+    KeyTable(long mostBytes) {
         mostSets = (int) Math.max(1, Math.min(MOST_SETS, mostBytes / Long.BYTES / SET_WORDS));
         // The bound's three leading bits, so that doubling ends near it.
         sets = mostSets / Math.max(1, Integer.highestOneBit(mostSets) / 4);
         words = new long[sets * SET_WORDS];
-        for (int set = 0; set < words.length; set += SET_WORDS) {
-            words[set + FLOOR] = floor;
-        }
+        
     }
 
     long bytes() {
@@ -47,27 +45,34 @@ final class KeyTable {
         return words[setOf(key) + FLOOR];
     }
 
-    void put(KeyHash key, long end) {
+    /** Notes that a key ends at a position or later. Returns false if that is too old to be kept. */
+    boolean put(KeyHash key, long end) {
         int way = find(key);
-        if (way < 0) {
-            way = makeRoom(key);
+        if (way >= 0) {
+            words[way + END] = Math.max(words[way + END], end);
+            return true;
+        }
+        int set = setOf(key);
+        way = oldestIn(set);
+        if (words[way + END] != ABSENT && 2 * sets <= mostSets) {
+            grow();
+            return put(key, end);
+        }
+        words[set + FLOOR] = Math.max(words[set + FLOOR], Math.min(words[way + END], end));
+        if (end <= words[set + FLOOR]) {
+            return false;
         }
         words[way] = key.high();
         words[way + LOW] = key.low();
         words[way + END] = end;
+        return true;
     }
 
-    private int makeRoom(KeyHash key) {
-        int set = setOf(key);
+    private int oldestIn(int set) {
         int oldest = set;
         for (int way = set + 1; way < set + WAYS; way++) {
             oldest = words[way + END] < words[oldest + END] ? way : oldest;
         }
-        if (words[oldest + END] != ABSENT && 2 * sets <= mostSets) {
-            grow();
-            return makeRoom(key);
-        }
-        words[set + FLOOR] = Math.max(words[set + FLOOR], words[oldest + END]);
         return oldest;
     }
 

@@ -52,7 +52,8 @@ public final class Sequencer<S extends Tenant.State<S>> implements Tenant.Lane<S
             Host host, Agent agent, EpochSource epochs, Tenant<S> tenant, @Nullable LocalRoot root) {
         ShardSettings settings = ShardSettings.of(host.settings());
         ShardMetrics metrics = ShardMetrics.in(host.metrics());
-        int loops = settings.loops();
+        KeyLoader keyLoader = new KeyLoader(host);
+int loops = settings.loops();
         List<Host.Lane> lanes = new ArrayList<>();
         for (int i = 0; i < (root == null ? loops : loops + 1); i++) {
             int lane = i;
@@ -66,7 +67,7 @@ public final class Sequencer<S extends Tenant.State<S>> implements Tenant.Lane<S
                 SettingsInForce.follow(
                         cluster, host.settings(), inForce -> sequencer.settings = ShardSettings.of(inForce));
                 SequencerContext context = new SequencerContext(
-                        host, cluster, epochs, tenant, () -> sequencer.settings, metrics, sequencer.brokers, shared);
+                        host, cluster, epochs, tenant, () -> sequencer.settings, metrics, sequencer.brokers, keyLoader, shared);
                 sequencer.placements = new ShardRunner(context, shard -> shard % loops == lane);
                 sequencer.placements.reconcile();
             });

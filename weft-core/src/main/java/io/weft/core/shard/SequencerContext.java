@@ -19,7 +19,7 @@ record SequencerContext(
         Tenant<?> tenant,
         Supplier<ShardSettings> settingsInForce,
         ShardMetrics metrics,
-        SessionNumbers brokers,
+        SessionNumbers brokers, KeyLoader keyLoader,
         @Nullable LocalRoot root) {
     /** The lowest identity of this history. A new history gives every shard a new generation. */
     long firstIdentity() {

@@ -139,7 +139,7 @@ public final class Producer {
                     append.follows = origin.follows(request.acks());
                     append.isAwaited = request.acks() != 0;
                     append.timeoutMs = request.timeoutMs();
-                    context.topics().checkSize(topic.name(), append.batch.sizeInBytes());
+                    context.topics().checkBatch(topic.name(), append.batch.sizeInBytes());
                     Consumer<Append> queue =
                             append.batch.hasProducerId() ? sequence(caller, append)::add : writer(caller, append);
                     append.followsRefusal =

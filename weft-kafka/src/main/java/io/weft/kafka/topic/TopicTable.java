@@ -93,10 +93,13 @@ public final class TopicTable {
         return topic == null || topic.hasForebear();
     }
 
-    /** As in Kafka, a topic's limit is on the batch as it was sent. */
-    public void checkSize(String name, int batchBytes) {
+    /** Throws unless a topic takes a producer's batch. As in Kafka, its limit is on the batch as it was sent. */
+    public void checkBatch(String name, int batchBytes) {
         Topic topic = topic(name);
-        long most = topic == null ? TopicSettings.UNLIMITED : topic.settings().maxBatchBytes();
+        if (topic != null && topic.settings().conditional()) {
+ throw Errors.INVALID_RECORD.exception("the topic " + name + " is conditional: publish to it with Weft's publishIf");
+ }
+ long most = topic == null ? TopicSettings.UNLIMITED : topic.settings().maxBatchBytes();
         if (batchBytes > most) {
             throw Errors.MESSAGE_TOO_LARGE.exception(
                     "the batch has " + batchBytes + " bytes, and the topic's max.message.bytes is " + most);

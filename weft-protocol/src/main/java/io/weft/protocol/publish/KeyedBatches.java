@@ -1,5 +1,6 @@
 package io.weft.protocol.publish;
 
+import io.weft.protocol.feed.Slots;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.wire.Failure;
 
@@ -12,11 +13,22 @@ public final class KeyedBatches {
     /** The last slot with the serial 0, which no opened publisher has. */
     private static final int STANDING_SERIAL = Buckets.SLOTS - 1;
 
-    private KeyedBatches() {}
+    private static final int BUCKETS_IN_SLOT = Buckets.COUNT / Slots.COUNT;
 
-    /** The publisher for a key with this routing number. */
+private KeyedBatches() {}
+
+    /** The publisher for a key with this routing number. The buckets of a slot are neighbours, so a shard can read just its own keys. */
     public static long publisher(int routing) {
-        return Buckets.publisher(routing % Buckets.COUNT, STANDING_SERIAL);
+        return Buckets.publisher(bucket(routing), STANDING_SERIAL);
+    }
+
+    public static int bucket(int routing) {
+        return Slots.ofRouting(routing) * BUCKETS_IN_SLOT + routing / Slots.COUNT % BUCKETS_IN_SLOT;
+    }
+
+    /** The slots that have keys of a range of buckets. */
+    public static Slots slots(int firstBucket, int endBucket) {
+        return Slots.where(slot -> slot >= firstBucket / BUCKETS_IN_SLOT && slot * BUCKETS_IN_SLOT < endBucket);
     }
 
     public static Failure notConditional(String topic) {

@@ -1,5 +1,6 @@
 package io.weft.testing.cluster;
 
+import io.weft.protocol.memory.MemoryUse;
 import io.weft.client.Message;
 import io.weft.client.Reader;
 import io.weft.client.ReaderBuilder;
@@ -17,7 +18,7 @@ import java.util.stream.IntStream;
 
 /**
  * One seed's run of contended conditions under {@link RandomFaults}. Then the faults heal, every contender must get a decision, and
- * the {@link ConditionHistory} must hold. Seeds differ in the number of keys, and in whether the topic is compacted.
+ * the {@link ConditionHistory} must hold. Seeds differ in the number of keys, in the shards' memory for them, and in whether the topic is compacted.
  */
 public final class ConditionSimulation implements SimClients {
     private static final String TOPIC = "decided";
@@ -29,7 +30,7 @@ public final class ConditionSimulation implements SimClients {
     private final SimWorld world;
     private final SplittableRandom random;
     private final Duration timeout;
-    private final int keys;
+    private final List<String> keys;
     private final ConditionHistory history = new ConditionHistory(TOPIC);
     private boolean finishing;
     private int finished;
@@ -39,7 +40,7 @@ public final class ConditionSimulation implements SimClients {
         this.world = cluster.world();
         this.random = random;
         this.timeout = Duration.ofMillis(random.nextInt(4) > 0 ? 60_000 : 100 + random.nextInt(1000));
-        this.keys = random.nextBoolean() ? 8 : 1_000_000;
+        this.keys = Contender.keys(random.nextInt(3) == 0 ? 8 : 1000, 4);
     }
 
     /** Runs the seeds from the first argument to below the second on all cores. */
@@ -52,7 +53,10 @@ public final class ConditionSimulation implements SimClients {
     public static ConditionHistory.Totals run(long seed) {
         SplittableRandom random = new SplittableRandom(~seed);
         SimCluster cluster = Simulation.shape(seed, random);
-        return new ConditionSimulation(cluster.start(), random).run(random.nextBoolean());
+        if (random.nextBoolean()) {
+cluster.machines().forEach(machine -> machine.limitMemory(MemoryUse.CONDITION_KEYS, 1));
+}
+return new ConditionSimulation(cluster.start(), random).run(random.nextBoolean());
     }
 
     private ConditionHistory.Totals run(boolean compacts) {

@@ -1,5 +1,11 @@
 package io.weft.testing.cluster;
 
+import io.weft.protocol.front.Buckets;
+import io.weft.protocol.batch.Routing;
+import io.weft.protocol.publish.KeyedBatches;
+import java.util.List;
+import java.util.stream.Stream;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import io.weft.client.Bounds;
 import io.weft.client.Weft;
 import java.time.Duration;
@@ -13,11 +19,11 @@ public final class Contender {
     private final Weft weft;
     private final ConditionHistory history;
     private final SplittableRandom random;
-    private final int keys;
+    private final List<String> keys;
     private final Duration timeout;
     private final Map<String, Long> knownEnds = new HashMap<>();
 
-    public Contender(Weft weft, ConditionHistory history, SplittableRandom random, int keys, Duration timeout) {
+    public Contender(Weft weft, ConditionHistory history, SplittableRandom random, List<String> keys, Duration timeout) {
         this.weft = weft;
         this.history = history;
         this.random = random;
@@ -25,9 +31,16 @@ public final class Contender {
         this.timeout = timeout;
     }
 
+    /** So many keys that lie in so many buckets. */
+    public static List<String> keys(int count, int buckets) {
+        return Stream.iterate(0, i -> i + 1).map(i -> "key-" + i)
+                .filter(key -> KeyedBatches.bucket(Routing.ofKey(key.getBytes(UTF_8))) % (Buckets.COUNT / buckets) == 0)
+                .limit(count).toList();
+    }
+
     /** Mostly it names what it last heard of the key. Now and then it names the log's end, which the key's shard may not know yet. */
     public CompletableFuture<?> next() {
-        String key = "key-" + (int) Math.pow(keys, random.nextDouble());
+        String key = keys.get((int) Math.pow(keys.size(), random.nextDouble()));
         int messages = random.nextInt(4) == 0 ? 3 : 1;
         CompletableFuture<Long> condition = random.nextInt(4) == 0
                 ? weft.log().boundsAsync().thenApply(Bounds::end)

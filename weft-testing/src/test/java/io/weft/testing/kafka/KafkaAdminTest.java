@@ -23,6 +23,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.GroupState;
+import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
@@ -99,6 +100,16 @@ class KafkaAdminTest extends OnThreeListeners {
             }
         }
         assertThat(cluster.values(topic)).containsExactly("fits", "fits", "fits");
+    }
+
+    @Test
+    void aConditionalTopicRefusesProducersWithTheCause() {
+        cluster.weft.admin().topics().create("decided", Map.of("conditional", "true")).join();
+        try (KafkaProducer<String, String> producer = cluster.producer()) {
+            assertThatThrownBy(() -> producer.send(new ProducerRecord<>("decided", "key", "value")).get())
+                    .hasCauseInstanceOf(InvalidRecordException.class)
+                    .hasMessageContaining("is conditional");
+        }
     }
 
     @Test

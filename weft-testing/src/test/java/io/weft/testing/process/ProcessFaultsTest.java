@@ -1,5 +1,6 @@
 package io.weft.testing.process;
 
+import io.weft.protocol.front.Buckets;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.cli.bench.Result;
@@ -83,7 +84,7 @@ class ProcessFaultsTest {
             AtomicBoolean healed = new AtomicBoolean();
             List<CompletableFuture<Void>> contenders = IntStream.range(0, 16)
                     .mapToObj(i -> new Contender(
-                            i % 2 == 0 ? one : other, history, new SplittableRandom(i), 1000, Duration.ofMinutes(2)))
+                            i % 2 == 0 ? one : other, history, new SplittableRandom(i), Contender.keys(1000, Buckets.COUNT), Duration.ofMinutes(2)))
                     .map(contender -> CompletableFuture.runAsync(
                             () -> {
                                 while (!healed.get()) {

@@ -1,5 +1,6 @@
 package io.weft.testing.topic;
 
+import io.weft.testing.cluster.Contender;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -129,6 +130,23 @@ class ConditionsTest {
     }
 
     @Test
+    void aNewOwnerLoadsItsKeysOnceItIsAskedForAnOldOne() {
+        start(Map.of("conditional", "true", "retention.time", "unlimited"));
+        IntStream.range(0, 100).forEach(i -> publishIf("key-" + i, 0));
+        trim(50);
+        replaceShards(3);
+        IntStream.range(0, 20).forEach(i -> publishIf("key-" + i, 0));
+        cluster.world().run(Duration.ofSeconds(2));
+        double answers = cluster.metric("weft.shard.conditions");
+
+        for (int i = 0; i < 100; i++) {
+            assertThat(publishIf("key-" + i, 0)).isEqualTo(conflict(i));
+            assertThat(publishIf("new-" + i, 0)).isEqualTo(ordered(100 + i));
+        }
+        assertThat(cluster.metric("weft.shard.conditions")).as("one answer for each call").isEqualTo(answers + 200);
+    }
+
+    @Test
     void aConditionBelowWhatIsKeptIsTooOldAndFailsNoOther() {
         start(CONDITIONAL);
         List.of("a", "b", "c").forEach(key -> publishIf(key, 0));
@@ -146,11 +164,7 @@ class ConditionsTest {
     void keysThatAShardHasForgottenStillConflict() {
         cluster.machines().forEach(machine -> machine.limitMemory(MemoryUse.CONDITION_KEYS, 1));
         start(CONDITIONAL);
-        List<String> keys = IntStream.iterate(0, i -> i + 1)
-                .mapToObj(i -> "key-" + i)
-                .filter(key -> Routing.ofKey(bytes(key)) % Buckets.COUNT == 0)
-                .limit(50)
-                .toList();
+        List<String> keys = Contender.keys(50, 1);
 
         for (int i = 0; i < keys.size(); i++) {
             assertThat(publishIf(keys.get(i), 0)).isEqualTo(ordered(i));
