@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class ConditionalCalls {
     private static final int BUFFER_BYTES = 32 << 20;
     private static final int CALL_BYTES = 768;
-private static final long FIRST_PATIENCE_NS = 5 * KeyedSender.TICK_NS;
+    private static final long FIRST_PATIENCE_NS = 5 * KeyedSender.TICK_NS;
 
     private final Weft weft;
     private final PublishLoop publishing;
@@ -144,7 +144,7 @@ private static final long FIRST_PATIENCE_NS = 5 * KeyedSender.TICK_NS;
                 .toList()
                 .forEach(OpenCall::timeOut);
         open.forEach(call -> call.askAgainIfDue(nowNs));
-sender().onTick(nowNs);
+        sender().onTick(nowNs);
         searches.dropUnwanted();
         keepTicking();
     }
@@ -186,8 +186,8 @@ sender().onTick(nowNs);
         /** No copy of it lies below this position. */
         private long sentAfter;
 
-/** Where the log ended shortly before that. */
-private long recentFrom;
+        /** Where the log ended shortly before that. */
+        private long recentFrom;
 
         /** Whether it is searching below its shard's floor. */
         private boolean belowFloor;
@@ -230,7 +230,7 @@ private long recentFrom;
 
         private void sendFirst(long origin) {
             sentAfter = end.get();
-recentFrom = end.lately();
+            recentFrom = end.lately();
             if (unchangedSince > sentAfter) {
                 fail(new Failure(
                         Failure.Code.INVALID,
@@ -244,8 +244,8 @@ recentFrom = end.lately();
         private void send(long position) {
             if (!ended) {
                 unchangedSince = Math.max(unchangedSince, position);
-askAgainNs = Long.MAX_VALUE;
-sender().withdraw(batch);
+                askAgainNs = Long.MAX_VALUE;
+                sender().withdraw(batch);
                 sender().send(batch, unchangedSince);
             }
         }
@@ -325,7 +325,8 @@ sender().withdraw(batch);
                     onFound,
                     cause -> retryOrFail(
                             cause.code() == Failure.Code.TRIMMED ? tooOld(from) : cause,
-                            () -> search(sequence, from, to, onFound)), from >= recentFrom));
+                            () -> search(sequence, from, to, onFound)),
+                    from >= recentFrom));
         }
 
         private static Failure tooOld(long position) {

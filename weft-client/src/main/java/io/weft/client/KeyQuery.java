@@ -25,9 +25,9 @@ record KeyQuery(
     static final long ANY_SEQUENCE = -1;
 
     /** Queries share a read only with those of their kind. */
-record Kind(String topic, boolean asStored, boolean mayShare) {}
+    record Kind(String topic, boolean asStored, boolean mayShare) {}
 
-KeyQuery alone() {
+    KeyQuery alone() {
         return new KeyQuery(topic, key, sequence, from, to, wanted, onFound, onFailure, false);
     }
 
@@ -36,10 +36,10 @@ KeyQuery alone() {
     }
 
     Kind kind() {
-return new Kind(topic, sequence != ANY_SEQUENCE, mayShare);
-}
+        return new Kind(topic, sequence != ANY_SEQUENCE, mayShare);
+    }
 
-/** For a message of its key. */
+    /** For a message of its key. */
     boolean matches(MessageView message) {
         return message.position() >= from
                 && message.position() < to

@@ -1,15 +1,16 @@
 package io.weft.client;
 
-import io.weft.protocol.wire.Failure;
 import io.weft.protocol.feed.Slots;
-import java.util.function.Consumer;
-import java.util.Map;
-import java.util.OptionalLong;
-import java.util.BitSet;
+import io.weft.protocol.wire.Failure;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+
 /** One read of a topic for some {@link KeyQuery}s of one kind. It reads only their keys' slots, and for a single key uses the archive's index. */
 final class KeySearch {
     private final List<KeyQuery> queries;
@@ -39,7 +40,8 @@ final class KeySearch {
         long from = first.from();
         long to = first.to();
         for (KeyQuery query : queries) {
-            byKey.computeIfAbsent(ByteBuffer.wrap(query.key()), key -> new ArrayList<>(1)).add(new Finding(query));
+            byKey.computeIfAbsent(ByteBuffer.wrap(query.key()), key -> new ArrayList<>(1))
+                    .add(new Finding(query));
             slots.set(Message.slotOf(query.key()));
             from = Math.min(from, query.from());
             to = Math.max(to, query.to());
@@ -50,18 +52,24 @@ final class KeySearch {
         } else if (byKey.size() == 1) {
             scan.readOnly(first.key());
         }
-        cancel = scan.start(this::onMessage, weft.homeLoop().loop()::afterTurn, () -> {
-            onEnded.run();
-            byKey.values().forEach(findings -> findings.forEach(each -> each.query.onFound().accept(each.position)));
-        }, cause -> {
-            onEnded.run();
-            if (queries.size() > 1 && cause.code() == Failure.Code.TRIMMED) {
-                // What is gone may concern only some of them.
-                queries.forEach(query -> askAgain.accept(query.alone()));
-            } else {
-                queries.forEach(query -> query.onFailure().accept(cause));
-            }
-        });
+        cancel = scan.start(
+                this::onMessage,
+                weft.homeLoop().loop()::afterTurn,
+                () -> {
+                    onEnded.run();
+                    byKey.values()
+                            .forEach(findings -> findings.forEach(
+                                    each -> each.query.onFound().accept(each.position)));
+                },
+                cause -> {
+                    onEnded.run();
+                    if (queries.size() > 1 && cause.code() == Failure.Code.TRIMMED) {
+                        // What is gone may concern only some of them.
+                        queries.forEach(query -> askAgain.accept(query.alone()));
+                    } else {
+                        queries.forEach(query -> query.onFailure().accept(cause));
+                    }
+                });
     }
 
     /** Returns whether it has ended. */

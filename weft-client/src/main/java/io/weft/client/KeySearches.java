@@ -1,20 +1,21 @@
 package io.weft.client;
 
-import java.util.Map;
-import java.util.ArrayDeque;
-import java.util.stream.Stream;
-import java.util.ArrayList;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.OncePerTurn;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
-import io.weft.protocol.net.OncePerTurn;
+import java.util.Map;
+import java.util.stream.Stream;
+
 /**
  * Answers {@link KeyQuery}s with a bounded number of reads, on one loop. A takeover brings thousands at once, about the last
  * moments of the log. Those share one scan, and more that come meanwhile share the next. Others are read by key.
  */
 final class KeySearches {
-    private static final int MOST_READS = 32;
+    private static final int MOST_READS = 16;
 
     private final Weft weft;
     private final OncePerTurn start;
@@ -42,8 +43,12 @@ final class KeySearches {
     private void start(KeyQuery.Kind kind, Deque<KeyQuery> queue) {
         // Reads by key leave half of the places to scans.
         int most = kind.mayShare() ? MOST_READS : MOST_READS / 2;
-        while (!queue.isEmpty() && running.size() < most && running.stream().noneMatch(search -> search.isSharedBy(kind))) {
-            KeySearch search = new KeySearch(Stream.generate(queue::remove).limit(kind.mayShare() ? queue.size() : 1).toList());
+        while (!queue.isEmpty()
+                && running.size() < most
+                && running.stream().noneMatch(search -> search.isSharedBy(kind))) {
+            KeySearch search = new KeySearch(Stream.generate(queue::remove)
+                    .limit(kind.mayShare() ? queue.size() : 1)
+                    .toList());
             running.add(search);
             search.start(weft, this::add, () -> {
                 running.remove(search);

@@ -1,7 +1,7 @@
 package io.weft.client;
 
-import io.weft.client.read.ReadBounds;
 import io.weft.client.read.Floors;
+import io.weft.client.read.ReadBounds;
 import io.weft.client.read.ReadLoop;
 import io.weft.client.read.ReadOptions;
 import io.weft.client.read.RelayUse;
@@ -32,7 +32,7 @@ public final class ReaderBuilder {
     private String group = "";
     private byte @Nullable [] key;
     private boolean shared;
-private boolean filesFirst;
+    private boolean filesFirst;
     private @Nullable GroupListener listener;
     private int sessionTimeoutMs = 5_000;
     private RelayUse relays = RelayUse.IF_SHARED;
@@ -212,7 +212,10 @@ private boolean filesFirst;
         Floors floors = new Floors(home, asStored ? List.of() : topics);
         log.boundsFor(floors.topics())
                 .thenCombine(Weft.start(home.loop(), floors.load()), (found, loaded) -> {
-                    floors.beginWithin(filesFirst && found.hasArchive() ? new ReadBounds(found.start(), found.end(), found.end(), found.gone(), true) : found);
+                    floors.beginWithin(
+                            filesFirst && found.hasArchive()
+                                    ? new ReadBounds(found.start(), found.end(), found.end(), found.gone(), true)
+                                    : found);
                     return new Bounds(found.start(), found.end());
                 })
                 .thenCompose(bounds -> first.find(log, floors.topics(), bounds)

@@ -18,15 +18,15 @@ final class RecentPosition {
     private long learntNs;
     private boolean asking;
 
-// The position at the last two of some moments that lie at least half of GOOD_FOR_NS apart.
-private long mark;
-private long earlierMark;
-private long markedNs;
+    // The position at the last two of some moments that lie at least half of GOOD_FOR_NS apart.
+    private long mark;
+    private long earlierMark;
+    private long markedNs;
 
     RecentPosition(Loop loop, Call<Long> ask) {
         this.loop = loop;
         this.learntNs = loop.nowNs() - GOOD_FOR_NS;
-this.markedNs = learntNs;
+        this.markedNs = learntNs;
         this.question = new SharedQuestion<>(onAnswer -> {
             asking = true;
             ask.start(

@@ -1,17 +1,16 @@
 package io.weft.client;
 
-import io.weft.protocol.feed.Slots;
-import java.util.concurrent.atomic.AtomicBoolean;
 import io.weft.client.read.ReadLoop;
 import io.weft.protocol.batch.Batches;
-import java.util.concurrent.Executor;
-import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 import io.weft.protocol.feed.Filter;
-import java.util.List;
-import java.util.function.Consumer;
+import io.weft.protocol.feed.Slots;
 import io.weft.protocol.wire.Failure;
-import java.util.concurrent.CompletionException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 
 /** For Weft's own use: one read of a range of some slots of a topic, which runs on a client's loop and never blocks it. */
 public final class TopicScan {
@@ -27,7 +26,11 @@ public final class TopicScan {
     /** It runs on the client's first loop. */
     public TopicScan(Weft weft, String topic, Slots slots, long from, long to) {
         this.home = weft.homeLoop();
-        this.builder = weft.reader().filter(new Filter(List.of(topic), slots)).from(from).until(to).bufferBytes(Batches.MAX_BYTES / 4);
+        this.builder = weft.reader()
+                .filter(new Filter(List.of(topic), slots))
+                .from(from)
+                .until(to)
+                .bufferBytes(Batches.MAX_BYTES / 4);
     }
 
     /** Reads the log itself, with what floors hide and compaction drops. */
@@ -48,18 +51,22 @@ public final class TopicScan {
         builder.filesFirst(!asStored)
                 .openAsync(home, asStored)
                 .thenAcceptAsync(reader -> follow(reader, onMessage, pace), home.loop())
-                .exceptionallyAsync(thrown -> {
-                    done.completeExceptionally(thrown.getCause());
-                    return null;
-                }, home.loop());
-        done.whenCompleteAsync((finished, thrown) -> {
-            if (thrown != null) {
-                Failure.Code code = thrown instanceof WeftException known ? known.code() : Failure.Code.INVALID;
-                onFailure.accept(new Failure(code, String.valueOf(thrown.getMessage())));
-            } else if (finished) {
-                onEnd.run();
-            }
-        }, home.loop());
+                .exceptionallyAsync(
+                        thrown -> {
+                            done.completeExceptionally(thrown.getCause());
+                            return null;
+                        },
+                        home.loop());
+        done.whenCompleteAsync(
+                (finished, thrown) -> {
+                    if (thrown != null) {
+                        Failure.Code code = thrown instanceof WeftException known ? known.code() : Failure.Code.INVALID;
+                        onFailure.accept(new Failure(code, String.valueOf(thrown.getMessage())));
+                    } else if (finished) {
+                        onEnd.run();
+                    }
+                },
+                home.loop());
         return () -> done.complete(false);
     }
 

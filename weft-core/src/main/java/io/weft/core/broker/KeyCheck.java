@@ -1,7 +1,5 @@
 package io.weft.core.broker;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.weft.core.shard.KeyHash;
 import io.weft.protocol.batch.BatchReader;
 import io.weft.protocol.batch.Compression;

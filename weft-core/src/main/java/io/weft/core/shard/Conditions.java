@@ -1,14 +1,11 @@
 package io.weft.core.shard;
 
-import io.weft.core.epoch.Propose;
 import io.micrometer.core.instrument.Counter;
-import java.util.function.Consumer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.weft.core.epoch.Propose;
 import io.weft.protocol.front.Buckets;
-import io.weft.protocol.memory.MemoryShare;
-import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.publish.Outcomes;
 import java.util.ArrayList;
@@ -16,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Conditions {
     private static final int MOST_WAITING = Slices.MAX_ANSWERS;
-    
 
     private final Loop loop;
     private final SessionNumbers brokers;
@@ -34,16 +31,16 @@ final class Conditions {
     private final OpenSegments segments;
     private final ShardOutcomeFrames hints;
     private final Counter ordered;
-private final Counter conflicts;
-private final Counter belowFloor;
+    private final Counter conflicts;
+    private final Counter belowFloor;
 
     /** The keys whose last batch has no grant yet, with what waits for that. A reader may have seen its position already. */
     private final Map<KeyHash, List<Waiting>> pending = new HashMap<>();
 
     private final Descriptor resumed = new Descriptor();
-    
-/** Null until the first grant, below which lie all messages of earlier owners. */
-private @Nullable KnownKeys known;
+
+    /** Null until the first grant, below which lie all messages of earlier owners. */
+    private @Nullable KnownKeys known;
 
     private int waiting;
     private boolean stopped;
@@ -63,9 +60,10 @@ private @Nullable KnownKeys known;
         this.segments = segments;
         this.hints = hints;
         this.ordered = context.metrics().conditionsMet();
-this.conflicts = context.metrics().conflicts();
-this.belowFloor = context.metrics().conditionsBelowFloor();
-        slices.await(new SealedSlice.Waiter(grant -> known = new KnownKeys(context, buckets, shares, grant.firstPosition()), () -> {}));
+        this.conflicts = context.metrics().conflicts();
+        this.belowFloor = context.metrics().conditionsBelowFloor();
+        slices.await(new SealedSlice.Waiter(
+                grant -> known = new KnownKeys(context, buckets, shares, grant.firstPosition()), () -> {}));
     }
 
     /** Answers the descriptor that has been read from an index, or has it wait. The caller sends the hints. */
@@ -73,9 +71,7 @@ this.belowFloor = context.metrics().conditionsBelowFloor();
         int next = Descriptors.next(frame, at);
         KeyHash key = KeyHash.read(frame, next - KeyHash.BYTES);
         List<Waiting> queue = pending.get(key);
-        if (known == null
-                || !segments.isKnown(batch.segment)
-                || (queue != null && waiting >= MOST_WAITING)) {
+        if (known == null || !segments.isKnown(batch.segment) || (queue != null && waiting >= MOST_WAITING)) {
             hints.add(batch, ShardOutcomes.NOT_NOW, 0);
         } else if (queue != null) {
             brokers.retain(batch.broker);
@@ -100,10 +96,10 @@ this.belowFloor = context.metrics().conditionsBelowFloor();
             release(keys, batch, bucket, key);
         } else if (end.isExact()) {
             conflicts.increment();
-slices.answer(batch, Outcomes.CONFLICT, end.position() - 1);
+            slices.answer(batch, Outcomes.CONFLICT, end.position() - 1);
         } else {
             belowFloor.increment();
-slices.answer(batch, Outcomes.BELOW_FLOOR, end.position());
+            slices.answer(batch, Outcomes.BELOW_FLOOR, end.position());
             keys.want(batch.digest.topic(), unchangedSince(batch));
         }
     }
@@ -115,7 +111,7 @@ slices.answer(batch, Outcomes.BELOW_FLOOR, end.position());
         }
         long last = Grants.plus(slices.order(batch, 0), batch.messages - 1);
         ordered.increment();
-pending.put(key, new ArrayList<>());
+        pending.put(key, new ArrayList<>());
         Consumer<Propose.Grant> onGranted = grant -> {
             long end = slices.grants().resolve(last) + 1;
             keys.put(bucket, key, end);
@@ -144,7 +140,7 @@ pending.put(key, new ArrayList<>());
             hints.add(resumed, ShardOutcomes.NOT_NOW, 0);
         } else if (unchangedSince(resumed) < end) {
             conflicts.increment();
-slices.answer(resumed, Outcomes.CONFLICT, end - 1);
+            slices.answer(resumed, Outcomes.CONFLICT, end - 1);
         } else {
             decide(resumed, bytes, 0);
         }

@@ -1,9 +1,10 @@
 package io.weft.core.shard;
 
-import java.security.MessageDigest;
-import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
 
 /** Stands for a topic and a key: 128 bits of a hash for which nobody can find another's value. It ends a conditional order's descriptor. */
 public record KeyHash(long high, long low) {

@@ -1,23 +1,24 @@
 package io.weft.core.shard;
 
-import io.weft.protocol.feed.Slots;
-import io.weft.protocol.publish.KeyedBatches;
-import org.jspecify.annotations.Nullable;
+import io.weft.client.TopicScan;
 import io.weft.client.Weft;
-import java.util.ArrayDeque;
-import io.weft.core.host.NodeSettings;
-import java.util.Objects;
-import java.util.ArrayList;
-import java.security.MessageDigest;
-import io.weft.protocol.batch.Topics;
-import java.util.function.BooleanSupplier;
 import io.weft.core.host.Host;
+import io.weft.core.host.NodeSettings;
+import io.weft.protocol.batch.Topics;
+import io.weft.protocol.feed.Slots;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.publish.KeyedBatches;
+import io.weft.protocol.wire.Failure;
+import java.security.MessageDigest;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import io.weft.protocol.wire.Failure;
-import io.weft.client.TopicScan;
-import io.weft.protocol.net.Loop;
+import org.jspecify.annotations.Nullable;
+
 /** Reads the keys of conditional topics for a node's shards, one range at a time. Its loop starts when it is first needed. */
 final class KeyLoader {
     private final Host host;
@@ -31,7 +32,16 @@ final class KeyLoader {
     record Found(int bucket, KeyHash key, long end) {}
 
     /** The callbacks run on the shard's loop. More is read only when it has taken the last keys. */
-    record Load(Loop shard, String topic, Slots slots, long from, long to, BooleanSupplier wanted, Consumer<List<Found>> onKeys, Runnable onEnd, Consumer<Failure> onFailure) {}
+    record Load(
+            Loop shard,
+            String topic,
+            Slots slots,
+            long from,
+            long to,
+            BooleanSupplier wanted,
+            Consumer<List<Found>> onKeys,
+            Runnable onEnd,
+            Consumer<Failure> onFailure) {}
 
     KeyLoader(Host host) {
         this.host = host;
@@ -61,18 +71,22 @@ final class KeyLoader {
     private void start(Load load) {
         weft = weft != null ? weft : Weft.inNode(List.of(loop()), NodeSettings.address(host.settings()));
         List<Found> found = new ArrayList<>();
-        cancelFirst = new TopicScan(weft, load.topic, load.slots, load.from, load.to).start(
-                message -> found.add(new Found(KeyedBatches.bucket(message.routing()), KeyHash.of(sha, load.topic, Objects.requireNonNull(message.key())), message.position() + 1)),
-                goOn -> {
-                    List<Found> turn = List.copyOf(found);
-                    found.clear();
-                    load.shard.execute(() -> {
-                        load.onKeys.accept(turn);
-                        goOn.run();
-                    });
-                },
-                () -> end(load, load.onEnd),
-                cause -> end(load, () -> load.onFailure.accept(cause)));
+        cancelFirst = new TopicScan(weft, load.topic, load.slots, load.from, load.to)
+                .start(
+                        message -> found.add(new Found(
+                                KeyedBatches.bucket(message.routing()),
+                                KeyHash.of(sha, load.topic, Objects.requireNonNull(message.key())),
+                                message.position() + 1)),
+                        goOn -> {
+                            List<Found> turn = List.copyOf(found);
+                            found.clear();
+                            load.shard.execute(() -> {
+                                load.onKeys.accept(turn);
+                                goOn.run();
+                            });
+                        },
+                        () -> end(load, load.onEnd),
+                        cause -> end(load, () -> load.onFailure.accept(cause)));
     }
 
     private void end(Load load, Runnable outcome) {

@@ -28,7 +28,6 @@ final class KeyTable {
         // The bound's three leading bits, so that doubling ends near it.
         sets = mostSets / Math.max(1, Integer.highestOneBit(mostSets) / 4);
         words = new long[sets * SET_WORDS];
-        
     }
 
     long bytes() {

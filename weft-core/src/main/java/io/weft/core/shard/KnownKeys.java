@@ -1,16 +1,17 @@
 package io.weft.core.shard;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import io.weft.protocol.publish.KeyedBatches;
-import java.util.Arrays;
-import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.batch.Topics;
-import io.weft.protocol.publish.ListTopics;
 import io.weft.protocol.front.Buckets;
+import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
-import java.util.List;
+import io.weft.protocol.publish.KeyedBatches;
+import io.weft.protocol.publish.ListTopics;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /**
  * What one generation of a shard knows of where its keys end: its own messages, and what it has loaded of earlier owners'.
  *
@@ -119,12 +120,20 @@ final class KnownKeys {
             }
             long from = Math.max(0, floor - span);
             keptSurplus = 0;
-            context.keyLoader().add(new KeyLoader.Load(context.loop(), name, KeyedBatches.slots(buckets.first(), buckets.end()), from, floor, () -> !stopped, this::onKeys,
-                    () -> {
-                        floor = from;
-                        goOnWith(2 * span);
-                    },
-                    failure -> goOnWith(failure.isPassing() ? span : span / 2)));
+            context.keyLoader()
+                    .add(new KeyLoader.Load(
+                            context.loop(),
+                            name,
+                            KeyedBatches.slots(buckets.first(), buckets.end()),
+                            from,
+                            floor,
+                            () -> !stopped,
+                            this::onKeys,
+                            () -> {
+                                floor = from;
+                                goOnWith(2 * span);
+                            },
+                            failure -> goOnWith(failure.isPassing() ? span : span / 2)));
         }
 
         private void goOnWith(long nextSpan) {
@@ -134,7 +143,10 @@ final class KnownKeys {
         }
 
         private void onNames(ListTopics.Names all) {
-            name = all.topics().stream().filter(each -> Topics.id(each) == topic).findAny().orElse("");
+            name = all.topics().stream()
+                    .filter(each -> Topics.id(each) == topic)
+                    .findAny()
+                    .orElse("");
             goOnWith(name.isEmpty() ? 0 : span);
         }
 
@@ -142,7 +154,7 @@ final class KnownKeys {
             for (KeyLoader.Found found : keys) {
                 if (!stopped && buckets.has(found.bucket())) {
                     int weight = table(found.bucket()).end(found.key()) == KeyTable.ABSENT ? 1 : 0;
- keptSurplus += put(found.bucket(), found.key(), found.end()) ? weight : -weight;
+                    keptSurplus += put(found.bucket(), found.key(), found.end()) ? weight : -weight;
                 }
             }
         }

@@ -53,7 +53,7 @@ public final class Sequencer<S extends Tenant.State<S>> implements Tenant.Lane<S
         ShardSettings settings = ShardSettings.of(host.settings());
         ShardMetrics metrics = ShardMetrics.in(host.metrics());
         KeyLoader keyLoader = new KeyLoader(host);
-int loops = settings.loops();
+        int loops = settings.loops();
         List<Host.Lane> lanes = new ArrayList<>();
         for (int i = 0; i < (root == null ? loops : loops + 1); i++) {
             int lane = i;
@@ -67,7 +67,15 @@ int loops = settings.loops();
                 SettingsInForce.follow(
                         cluster, host.settings(), inForce -> sequencer.settings = ShardSettings.of(inForce));
                 SequencerContext context = new SequencerContext(
-                        host, cluster, epochs, tenant, () -> sequencer.settings, metrics, sequencer.brokers, keyLoader, shared);
+                        host,
+                        cluster,
+                        epochs,
+                        tenant,
+                        () -> sequencer.settings,
+                        metrics,
+                        sequencer.brokers,
+                        keyLoader,
+                        shared);
                 sequencer.placements = new ShardRunner(context, shard -> shard % loops == lane);
                 sequencer.placements.reconcile();
             });

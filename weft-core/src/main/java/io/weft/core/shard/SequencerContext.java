@@ -19,7 +19,8 @@ record SequencerContext(
         Tenant<?> tenant,
         Supplier<ShardSettings> settingsInForce,
         ShardMetrics metrics,
-        SessionNumbers brokers, KeyLoader keyLoader,
+        SessionNumbers brokers,
+        KeyLoader keyLoader,
         @Nullable LocalRoot root) {
     /** The lowest identity of this history. A new history gives every shard a new generation. */
     long firstIdentity() {

@@ -21,7 +21,10 @@ record ShardMetrics(
         Counter lost,
         Counter inlineSlices,
         Counter storedSlices,
-        Counter checkpointBytes, Counter conditionsMet, Counter conflicts, Counter conditionsBelowFloor,
+        Counter checkpointBytes,
+        Counter conditionsMet,
+        Counter conflicts,
+        Counter conditionsBelowFloor,
         Timer commit,
         Timer takeover,
         ShardGauges gauges) {
@@ -33,7 +36,10 @@ record ShardMetrics(
                 registry.counter("weft.shard.lost"),
                 registry.counter("weft.shard.slices", "form", "inline"),
                 registry.counter("weft.shard.slices", "form", "stored"),
-                registry.counter("weft.shard.checkpoint.bytes"),registry.counter("weft.shard.conditions", "outcome", "met"),registry.counter("weft.shard.conditions", "outcome", "conflict"),registry.counter("weft.shard.conditions", "outcome", "below_floor"),
+                registry.counter("weft.shard.checkpoint.bytes"),
+                registry.counter("weft.shard.conditions", "outcome", "met"),
+                registry.counter("weft.shard.conditions", "outcome", "conflict"),
+                registry.counter("weft.shard.conditions", "outcome", "below_floor"),
                 registry.timer("weft.shard.commit"),
                 registry.timer("weft.shard.takeover"),
                 new ShardGauges(registry));

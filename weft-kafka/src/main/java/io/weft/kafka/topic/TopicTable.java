@@ -97,9 +97,10 @@ public final class TopicTable {
     public void checkBatch(String name, int batchBytes) {
         Topic topic = topic(name);
         if (topic != null && topic.settings().conditional()) {
- throw Errors.INVALID_RECORD.exception("the topic " + name + " is conditional: publish to it with Weft's publishIf");
- }
- long most = topic == null ? TopicSettings.UNLIMITED : topic.settings().maxBatchBytes();
+            throw Errors.INVALID_RECORD.exception(
+                    "the topic " + name + " is conditional: publish to it with Weft's publishIf");
+        }
+        long most = topic == null ? TopicSettings.UNLIMITED : topic.settings().maxBatchBytes();
         if (batchBytes > most) {
             throw Errors.MESSAGE_TOO_LARGE.exception(
                     "the batch has " + batchBytes + " bytes, and the topic's max.message.bytes is " + most);

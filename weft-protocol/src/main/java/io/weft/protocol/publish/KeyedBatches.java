@@ -15,7 +15,7 @@ public final class KeyedBatches {
 
     private static final int BUCKETS_IN_SLOT = Buckets.COUNT / Slots.COUNT;
 
-private KeyedBatches() {}
+    private KeyedBatches() {}
 
     /** The publisher for a key with this routing number. The buckets of a slot are neighbours, so a shard can read just its own keys. */
     public static long publisher(int routing) {

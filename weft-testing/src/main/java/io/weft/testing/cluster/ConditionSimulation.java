@@ -1,10 +1,10 @@
 package io.weft.testing.cluster;
 
-import io.weft.protocol.memory.MemoryUse;
 import io.weft.client.Message;
 import io.weft.client.Reader;
 import io.weft.client.ReaderBuilder;
 import io.weft.client.Weft;
+import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Loop;
 import io.weft.testing.sim.SimMachine;
 import io.weft.testing.sim.SimWorld;
@@ -54,9 +54,9 @@ public final class ConditionSimulation implements SimClients {
         SplittableRandom random = new SplittableRandom(~seed);
         SimCluster cluster = Simulation.shape(seed, random);
         if (random.nextBoolean()) {
-cluster.machines().forEach(machine -> machine.limitMemory(MemoryUse.CONDITION_KEYS, 1));
-}
-return new ConditionSimulation(cluster.start(), random).run(random.nextBoolean());
+            cluster.machines().forEach(machine -> machine.limitMemory(MemoryUse.CONDITION_KEYS, 1));
+        }
+        return new ConditionSimulation(cluster.start(), random).run(random.nextBoolean());
     }
 
     private ConditionHistory.Totals run(boolean compacts) {

@@ -1,18 +1,19 @@
 package io.weft.testing.cluster;
 
-import io.weft.protocol.front.Buckets;
-import io.weft.protocol.batch.Routing;
-import io.weft.protocol.publish.KeyedBatches;
-import java.util.List;
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.weft.client.Bounds;
 import io.weft.client.Weft;
+import io.weft.protocol.batch.Routing;
+import io.weft.protocol.front.Buckets;
+import io.weft.protocol.publish.KeyedBatches;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Makes one compare-and-set after another on keys that others use too. A few keys are busy, and most are seldom used. */
 public final class Contender {
@@ -23,7 +24,8 @@ public final class Contender {
     private final Duration timeout;
     private final Map<String, Long> knownEnds = new HashMap<>();
 
-    public Contender(Weft weft, ConditionHistory history, SplittableRandom random, List<String> keys, Duration timeout) {
+    public Contender(
+            Weft weft, ConditionHistory history, SplittableRandom random, List<String> keys, Duration timeout) {
         this.weft = weft;
         this.history = history;
         this.random = random;
@@ -33,9 +35,11 @@ public final class Contender {
 
     /** So many keys that lie in so many buckets. */
     public static List<String> keys(int count, int buckets) {
-        return Stream.iterate(0, i -> i + 1).map(i -> "key-" + i)
+        return Stream.iterate(0, i -> i + 1)
+                .map(i -> "key-" + i)
                 .filter(key -> KeyedBatches.bucket(Routing.ofKey(key.getBytes(UTF_8))) % (Buckets.COUNT / buckets) == 0)
-                .limit(count).toList();
+                .limit(count)
+                .toList();
     }
 
     /** Mostly it names what it last heard of the key. Now and then it names the log's end, which the key's shard may not know yet. */

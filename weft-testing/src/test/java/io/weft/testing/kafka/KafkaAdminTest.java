@@ -104,9 +104,14 @@ class KafkaAdminTest extends OnThreeListeners {
 
     @Test
     void aConditionalTopicRefusesProducersWithTheCause() {
-        cluster.weft.admin().topics().create("decided", Map.of("conditional", "true")).join();
+        cluster.weft
+                .admin()
+                .topics()
+                .create("decided", Map.of("conditional", "true"))
+                .join();
         try (KafkaProducer<String, String> producer = cluster.producer()) {
-            assertThatThrownBy(() -> producer.send(new ProducerRecord<>("decided", "key", "value")).get())
+            assertThatThrownBy(() -> producer.send(new ProducerRecord<>("decided", "key", "value"))
+                            .get())
                     .hasCauseInstanceOf(InvalidRecordException.class)
                     .hasMessageContaining("is conditional");
         }

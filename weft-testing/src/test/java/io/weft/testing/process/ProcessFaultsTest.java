@@ -1,6 +1,5 @@
 package io.weft.testing.process;
 
-import io.weft.protocol.front.Buckets;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.cli.bench.Result;
@@ -10,6 +9,7 @@ import io.weft.cli.local.LocalNode;
 import io.weft.client.Message;
 import io.weft.client.Reader;
 import io.weft.client.Weft;
+import io.weft.protocol.front.Buckets;
 import io.weft.protocol.front.Status;
 import io.weft.testing.cluster.ConditionHistory;
 import io.weft.testing.cluster.Contender;
@@ -84,7 +84,11 @@ class ProcessFaultsTest {
             AtomicBoolean healed = new AtomicBoolean();
             List<CompletableFuture<Void>> contenders = IntStream.range(0, 16)
                     .mapToObj(i -> new Contender(
-                            i % 2 == 0 ? one : other, history, new SplittableRandom(i), Contender.keys(1000, Buckets.COUNT), Duration.ofMinutes(2)))
+                            i % 2 == 0 ? one : other,
+                            history,
+                            new SplittableRandom(i),
+                            Contender.keys(1000, Buckets.COUNT),
+                            Duration.ofMinutes(2)))
                     .map(contender -> CompletableFuture.runAsync(
                             () -> {
                                 while (!healed.get()) {

@@ -1,21 +1,37 @@
 package io.weft.testing.topic;
 
-import io.weft.testing.cluster.Contender;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.buffer.ByteBuf;
 import io.weft.client.ConditionalBatch;
 import io.weft.client.Decision;
 import io.weft.client.LostException;
 import io.weft.client.Publisher;
 import io.weft.client.TopicAdmin;
 import io.weft.client.Weft;
+import io.weft.protocol.batch.BatchBuilder;
+import io.weft.protocol.batch.Batches;
+import io.weft.protocol.batch.Compression;
 import io.weft.protocol.batch.Routing;
-import io.weft.protocol.front.Buckets;
 import io.weft.protocol.memory.MemoryUse;
+import io.weft.protocol.net.Connection;
+import io.weft.protocol.net.Endpoint;
+import io.weft.protocol.net.FrameType;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Principal;
+import io.weft.protocol.net.Principal.Right;
+import io.weft.protocol.net.Routes;
+import io.weft.protocol.net.Service;
+import io.weft.protocol.net.Session;
+import io.weft.protocol.publish.BrokerOutcomes;
+import io.weft.protocol.publish.KeyedBatches;
+import io.weft.protocol.publish.Submissions;
+import io.weft.protocol.record.Records;
 import io.weft.testing.cluster.ConditionHistory;
 import io.weft.testing.cluster.ConditionSimulation;
+import io.weft.testing.cluster.Contender;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimMachine;
 import java.time.Duration;
@@ -26,6 +42,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -81,6 +98,52 @@ class ConditionsTest {
         assertLost(weft.publishIf("loads", bytes("a"), 0, new byte[2 << 20]), "batch.max.bytes");
         assertThat(cluster.await(weft.topicsAsync())).containsExactly("loads", "plain");
         assertThat(publishIf("a", 0)).isEqualTo(ordered(0));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"PUBLISH", "READ"})
+    void aCallTakesBothRights(Principal.Right only) {
+        start(CONDITIONAL);
+        cluster.clientMachine("guest").actAs(new WithOneRight(only));
+
+        assertLost(cluster.client("guest").publishIf("loads", bytes("a"), 0, null), "credentials that have both");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"key", "topic", "routing", "bucket"})
+    void aBrokerRefusesABatchThatWouldPassItsKeysShardUnseen(String other) {
+        start(CONDITIONAL);
+        Loop loop = cluster.clientMachine("odd").newLoop();
+        CompletableFuture<Byte> report = new CompletableFuture<>();
+        loop.execute(() -> {
+            int routing = Routing.ofKey(bytes("a"));
+            BatchBuilder builder = new BatchBuilder(loop.allocator(), 0);
+            builder.add("loads", routing, 0, bytes("a"), List.of(), null, 0, 0);
+            builder.add(
+                    other.equals("topic") ? "plain" : "loads",
+                    other.equals("routing") ? 0 : routing,
+                    0,
+                    bytes(other.equals("key") ? "b" : "a"),
+                    List.of(),
+                    null,
+                    0,
+                    0);
+            ByteBuf batch = builder.finish(Compression.NONE);
+            Batches.stamp(batch, 0, KeyedBatches.publisher(other.equals("bucket") ? routing + 1 : routing), 0);
+            Routes routes = new Routes().onFrame(FrameType.OUTCOMES, (session, body) -> {
+                if (body.readableBytes() > BrokerOutcomes.HEADER_BYTES) {
+                    report.complete(BrokerOutcomes.code(body, body.readerIndex() + BrokerOutcomes.HEADER_BYTES));
+                }
+            });
+            Connection broker = Session.connect(loop, new Endpoint("n1:7400", Service.BROKER), routes)
+                    .connection();
+            ByteBuf frame = broker.frame(FrameType.BATCHES, 0);
+            Submissions.writeBatchPrefix(
+                    frame, 0, batch.readableBytes(), new Records().crc(batch, 0, batch.readableBytes()));
+            broker.send(frame, batch);
+        });
+
+        assertThat(cluster.await(report)).isEqualTo(BrokerOutcomes.MALFORMED);
     }
 
     @Test
@@ -143,7 +206,9 @@ class ConditionsTest {
             assertThat(publishIf("key-" + i, 0)).isEqualTo(conflict(i));
             assertThat(publishIf("new-" + i, 0)).isEqualTo(ordered(100 + i));
         }
-        assertThat(cluster.metric("weft.shard.conditions")).as("one answer for each call").isEqualTo(answers + 200);
+        assertThat(cluster.metric("weft.shard.conditions"))
+                .as("one answer for each call")
+                .isEqualTo(answers + 200);
     }
 
     @Test
@@ -201,6 +266,23 @@ class ConditionsTest {
 
     static LongStream seeds() {
         return LongStream.range(0, Long.getLong("weft.seeds", 8));
+    }
+
+    private record WithOneRight(Right only) implements Principal {
+        @Override
+        public long id() {
+            return 1;
+        }
+
+        @Override
+        public boolean may(Right right, String name) {
+            return mayAll(right);
+        }
+
+        @Override
+        public boolean mayAll(Right right) {
+            return right == only;
+        }
     }
 
     private void replaceShards(int count) {
