@@ -13,6 +13,7 @@ import io.weft.protocol.net.netty.Gate;
 import io.weft.protocol.net.netty.Transport;
 import io.weft.protocol.wire.Failure;
 import java.io.IOException;
+import java.lang.ref.Reference;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -24,6 +25,7 @@ import org.slf4j.LoggerFactory;
 public final class NodeProcess {
     private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
     private static final long HAND_OVER_SECONDS = 10;
+    private static final long MOST_TOUCHED_BYTES = 128 << 20;
     private static final long INIT_NS = 120_000_000_000L;
 
     private NodeProcess() {}
@@ -62,6 +64,7 @@ public final class NodeProcess {
 
     /** Starts the node on daemon threads. On SIGTERM it hands its work over, and the process ends with status 0. */
     public static void start(Configuration configuration) throws IOException {
+        touchHeap();
         ProcessHost host = new ProcessHost(configuration);
         Node node = new Node(host);
         Gate gate = configuration.isSecure()
@@ -81,6 +84,15 @@ public final class NodeProcess {
                 host.settings().get(NodeSettings.NODE_ID),
                 host.settings().get(NodeSettings.CLUSTER_ID),
                 host.settings().get(NodeSettings.LISTEN));
+    }
+
+    /**
+     * A collection that copies into untouched memory takes several times as long. The JVM's own {@code AlwaysPreTouch} would also
+     * touch each later growth of the heap, within a pause.
+     */
+    private static void touchHeap() {
+        Reference.reachabilityFence(
+                new byte[(int) Math.min(MOST_TOUCHED_BYTES, Runtime.getRuntime().freeMemory() / 4 * 3)]);
     }
 
     /** The next start tries again. Until then the root refuses an earlier release, only later than the folder would. */

@@ -26,18 +26,31 @@ final class CopyReader implements Disk.Reader {
     private final CopyTable table;
     private final ByteBufAllocator allocator;
     private final Copy copy;
+    private final Route route;
     private final boolean fromMedium;
     private Disk.@Nullable Reader file;
 
     /** The extent that {@link #file} is of, or null for the copy's own file. */
     private @Nullable Extent opened;
 
-    CopyReader(Disk folder, CopyTable table, ByteBufAllocator allocator, Copy copy, boolean fromMedium) {
+    /** Which caches a read of the log may use. */
+    enum Route {
+        CACHED,
+
+        /** The tail cache alone. The page cache would read ahead through the other copies in an extent, for nobody. */
+        ONCE,
+
+        /** None, and it checks what a start would need. */
+        MEDIUM
+    }
+
+    CopyReader(Disk folder, CopyTable table, ByteBufAllocator allocator, Copy copy, Route route) {
         this.folder = folder;
         this.table = table;
         this.allocator = allocator;
         this.copy = copy;
-        this.fromMedium = fromMedium;
+        this.route = route;
+        this.fromMedium = route == Route.MEDIUM;
     }
 
     /** Whether the tail cache has a copy's byte at an offset, and so all later ones that are in the log. */
@@ -190,7 +203,9 @@ final class CopyReader implements Disk.Reader {
     private Disk.Reader open(Extent extent) throws IOException {
         if (file == null || opened != extent) {
             close();
-            file = extent.hasFooter && !fromMedium ? folder.openToRead(extent.name) : folder.openUncached(extent.name);
+            file = extent.hasFooter && route == Route.CACHED
+                    ? folder.openToRead(extent.name)
+                    : folder.openUncached(extent.name);
             opened = extent;
         }
         return file;

@@ -77,7 +77,7 @@ public final class DiskStore implements SegmentStore {
         evacuator = new Evacuator(
                 loop,
                 keeper,
-                this,
+                segment -> open(segment, CopyReader.Route.ONCE),
                 table,
                 files,
                 space,
@@ -103,7 +103,7 @@ public final class DiskStore implements SegmentStore {
         return new LogHead(
                 loop,
                 use,
-                new TailCache(folder, memory, bytes),
+                new TailCache(folder, new DiskLoops(host, loop, "store-memory", 1), memory, bytes),
                 new LogHead.Shared(table, pool, space, health, Objects.requireNonNull(evacuator)::wake));
     }
 
@@ -119,12 +119,16 @@ public final class DiskStore implements SegmentStore {
 
     @Override
     public Disk.Reader read(long segment) {
-        return new CopyReader(folder, table, allocator, copyOrEmpty(segment), false);
+        return open(segment, CopyReader.Route.CACHED);
     }
 
     @Override
     public Disk.Reader readMedium(long segment) {
-        return new CopyReader(folder, table, allocator, copyOrEmpty(segment), true);
+        return open(segment, CopyReader.Route.MEDIUM);
+    }
+
+    private Disk.Reader open(long segment, CopyReader.Route route) {
+        return new CopyReader(folder, table, allocator, copyOrEmpty(segment), route);
     }
 
     @Override

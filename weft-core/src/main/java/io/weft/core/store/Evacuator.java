@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,7 +49,7 @@ final class Evacuator {
 
     private final Loop loop;
     private final DiskLoops keeper;
-    private final SegmentStore store;
+    private final LongFunction<Disk.Reader> readers;
     private final CopyTable table;
     private final CopyFiles files;
     private final DiskSpace space;
@@ -64,7 +65,7 @@ final class Evacuator {
     Evacuator(
             Loop loop,
             DiskLoops keeper,
-            SegmentStore store,
+            LongFunction<Disk.Reader> readers,
             CopyTable table,
             CopyFiles files,
             DiskSpace space,
@@ -72,7 +73,7 @@ final class Evacuator {
             LongConsumer onSuspect) {
         this.loop = loop;
         this.keeper = keeper;
-        this.store = store;
+        this.readers = readers;
         this.table = table;
         this.files = files;
         this.space = space;
@@ -176,7 +177,7 @@ final class Evacuator {
     private void write(Copy copy, List<Move> moves) throws IOException {
         ByteBuf bytes = loop.allocator().directBuffer();
         try (Disk.File file = files.openToWrite(copy);
-                Disk.Reader log = store.read(copy.segment)) {
+                Disk.Reader log = readers.apply(copy.segment)) {
             if (file.size() < copy.fileBytes) {
                 // Somebody has deleted or shortened it, which its length will no longer show.
                 copy.mayHaveHoles = true;

@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -45,6 +47,11 @@ final class ExtentPool {
 
     private static final long BUSY_NS = 15 * IDLE_NS;
 
+    /** A file system that discards holds up every write while it frees blocks. So it is given this much at a time. */
+    private static final int SHRINK_BYTES = 1 << 20;
+
+    private static final long SHRINK_NS = LogHead.TICK_NS / 32;
+
     private final Disk folder;
     private final MarkKeeper mark;
     private final Loop loop;
@@ -53,6 +60,10 @@ final class ExtentPool {
     private final List<Spare> spares = new ArrayList<>();
 
     private final List<Extent> freed = new ArrayList<>();
+
+    /** The spare that is on its way out. A disk that needs room takes it first. */
+    private final AtomicReference<@Nullable Spare> shrinking = new AtomicReference<>();
+
     private volatile long fittingBytes;
     private volatile long roomBytes = Long.MAX_VALUE;
 
@@ -62,7 +73,7 @@ final class ExtentPool {
     private boolean started;
     private long heavyNs;
 
-    /** @param amidLoad whether a heavy load freed it. Such files go one at a time, to spare the load that follows */
+    /** @param amidLoad whether a heavy load freed it. Such files go bit by bit, to spare the load that follows */
     record Spare(Extent extent, BlockFile file, long sinceNs, boolean amidLoad) {
         boolean isLarge() {
             return extent.fileBytes > LARGE_BYTES;
@@ -138,12 +149,14 @@ final class ExtentPool {
     }
 
     synchronized long spareBytes() {
-        return spares.stream().mapToLong(spare -> spare.extent.fileBytes).sum();
+        return Stream.concat(spares.stream(), Stream.ofNullable(shrinking.get()))
+                .mapToLong(spare -> spare.extent.fileBytes)
+                .sum();
     }
 
     /** Makes room on the disk, if there is a spare to delete. It blocks. */
     boolean deleteOne() {
-        return delete(pollLast(Spare::isUsed));
+        return delete(shrinking.getAndSet(null)) || delete(pollLast(Spare::isUsed));
     }
 
     private @Nullable IOException tend() {
@@ -221,11 +234,36 @@ final class ExtentPool {
     private void deleteUnwanted() {
         long beforeNs = loop.nowNs() - (isBusy() ? BUSY_NS : IDLE_NS);
         Predicate<Spare> isOld = spare -> spare.isUsed() && spare.sinceNs - beforeNs < 0;
-        Spare spare;
-        do {
-            spare = pollLast(isOld);
+        Stream.generate(() -> pollLast(isOld.and(spare -> !(spare.amidLoad && spare.isLarge()))))
+                .takeWhile(Objects::nonNull)
+                .forEach(this::delete);
+        if (shrinking.get() == null) {
+            shrinking.set(pollLast(isOld));
+            shrink(shrinking.get());
+        }
+    }
+
+    /** Nothing has been written under a spare's key, so a start may find it at any length. */
+    private void shrink(@Nullable Spare spare) {
+        if (spare != null
+                && spare.equals(shrinking.get())
+                && spare.extent.fileBytes > SHRINK_BYTES
+                && tryCut(spare.extent)) {
+            loop.schedule(SHRINK_NS, () -> shrink(spare));
+        } else {
+            shrinking.compareAndSet(spare, null);
             delete(spare);
-        } while (spare != null && !(spare.amidLoad && spare.isLarge()));
+        }
+    }
+
+    private boolean tryCut(Extent extent) {
+        try (Disk.File file = folder.open(extent.name)) {
+            file.truncate(extent.fileBytes - SHRINK_BYTES);
+            extent.fileBytes = file.size();
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
     }
 
     private boolean delete(@Nullable Spare spare) {

@@ -118,7 +118,7 @@ final class JournalReplay {
         }
         try (Disk.File file = folder.open(name);
                 Disk.Reader medium = folder.openUncached(name);
-                Disk.Reader records = new CopyReader(folder, table, ALLOCATOR, copy, true)) {
+                Disk.Reader records = new CopyReader(folder, table, ALLOCATOR, copy, CopyReader.Route.MEDIUM)) {
             long end = copy.sealed ? file.size() : Long.MAX_VALUE;
             for (Piece run : runs) {
                 int length = (int) Math.max(0, Math.min(run.bytes().readableBytes(), end - run.fileOffset()));

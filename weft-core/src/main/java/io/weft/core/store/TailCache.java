@@ -3,6 +3,7 @@ package io.weft.core.store;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.host.Disk;
 import io.weft.protocol.memory.MemoryShare;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.Objects;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It grows by slabs until it holds a few seconds or reaches its limit, and shrinks when the load falls. Any loop may read.
  * The rest belongs to the head's loop.
+ *
+ * <p>Memory that has never been touched can be slower than the disk, above all on a virtual machine. So another thread touches each large
+ * slab first, and until it has, the cache makes do with a shorter time.
  */
 final class TailCache {
     private static final int LEAST_SLAB_BYTES = 128 << 10;
@@ -24,7 +28,11 @@ final class TailCache {
     /** A reader that is further behind is catching up, which is paced anyway. */
     private static final long KEEP_NS = 4 * LogHead.TICK_NS;
 
+    /** It holds at least this much, even if the head has to wait for new memory. */
+    private static final long LEAST_KEEP_NS = KEEP_NS / 20;
+
     private final Disk disk;
+    private final DiskLoops toucher;
     private final MemoryShare memory;
     private final long limitBytes;
     private final int mostSlabBytes;
@@ -33,6 +41,8 @@ final class TailCache {
     private final ConcurrentSkipListMap<Long, Slab> slabs = new ConcurrentSkipListMap<>();
 
     private @Nullable Slab current;
+    private @Nullable ByteBuf touched;
+    private boolean touching;
     private long heldBytes;
     private long end;
 
@@ -54,8 +64,9 @@ final class TailCache {
         }
     }
 
-    TailCache(Disk disk, MemoryShare memory, long limitBytes) {
+    TailCache(Disk disk, DiskLoops toucher, MemoryShare memory, long limitBytes) {
         this.disk = disk;
+        this.toucher = toucher;
         this.memory = memory;
         this.limitBytes = limitBytes;
         this.mostSlabBytes =
@@ -96,7 +107,7 @@ final class TailCache {
     /** Gives back a slab that the load no longer needs, if there is one. */
     void shrink(long nowNs) {
         if (oldestIsOver(2 * KEEP_NS, nowNs)) {
-            release(takeOldest());
+            release(touched == null ? takeOldest() : takeTouched());
         }
     }
 
@@ -123,13 +134,58 @@ final class TailCache {
     private ByteBuf nextBuffer(int leastBytes, long nowNs) {
         long wanted = Math.max(LEAST_SLAB_BYTES, Math.max(8L * leastBytes, heldBytes / 2));
         int bytes = (int) Math.min(mostSlabBytes, Long.highestOneBit(wanted));
-        while (oldestIsOver(heldBytes + bytes > limitBytes ? 0 : KEEP_NS, nowNs)) {
+        if (touched != null) {
+            return takeTouched();
+        }
+        ByteBuf reused = reuse(heldBytes + bytes > limitBytes ? 0 : KEEP_NS, leastBytes, nowNs);
+        if (reused == null && bytes > ExtentFormat.MAX_COMMIT_BYTES) {
+            touchAnother(bytes);
+            reused = reuse(LEAST_KEEP_NS, leastBytes, nowNs);
+        }
+        return reused == null ? allocate(bytes) : reused;
+    }
+
+    private @Nullable ByteBuf reuse(long ageNs, int leastBytes, long nowNs) {
+        while (oldestIsOver(ageNs, nowNs)) {
             ByteBuf oldest = takeOldest();
             if (oldest.capacity() >= leastBytes) {
                 return oldest;
             }
             release(oldest);
         }
+        return null;
+    }
+
+    private void touchAnother(int bytes) {
+        if (!touching) {
+            touching = true;
+            ByteBuf fresh = allocate(bytes);
+            toucher.submit(
+                    () -> touch(fresh),
+                    done -> {
+                        touching = false;
+                        touched = done;
+                    },
+                    failure -> {
+                        throw new UncheckedIOException(failure);
+                    });
+        }
+    }
+
+    private static ByteBuf touch(ByteBuf buffer) {
+        for (int at = 0; at < buffer.capacity(); at += Disk.BLOCK_BYTES) {
+            buffer.setByte(at, 0);
+        }
+        return buffer;
+    }
+
+    private ByteBuf takeTouched() {
+        ByteBuf taken = Objects.requireNonNull(touched);
+        touched = null;
+        return taken;
+    }
+
+    private ByteBuf allocate(int bytes) {
         ByteBuf fresh = disk.blockBuffer(bytes);
         heldBytes += fresh.capacity();
         memory.take(fresh.capacity());

@@ -8,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import io.weft.core.host.Disk;
 import io.weft.core.host.StoredRecords;
 import io.weft.core.store.SegmentStore.Use;
+import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.testing.formats.StoredCluster;
 import io.weft.testing.sim.SimDisk;
@@ -104,6 +105,43 @@ class DiskStoreTest {
         assertThat(usedExtents(large)).hasSize(2);
         large.restart();
         large.assertConfirmedBytesAreThere();
+    }
+
+    @Test
+    void theFilesOfAHeavyLoadThatHasEndedAreGivenBackBitByBit() {
+        LoneStore large = new LoneStore(1, "2MiB");
+        large.start();
+        large.append(23, 1 << 20, 1);
+        large.seal(1);
+        large.idle(3000);
+        large.delete(1);
+
+        long mostFreed = 0;
+        for (int step = 0; step < 2000; step++) {
+            long before = large.disk.usedBytes();
+            large.idle(10);
+            mostFreed = Math.max(mostFreed, before - large.disk.usedBytes());
+        }
+
+        assertThat(mostFreed).isBetween(1L, 2L << 20);
+        assertThat(large.disk.usedBytes()).isZero();
+    }
+
+    @Test
+    void aTailCacheThatGrowsInTheBackgroundServesTheRightBytesAndIsGivenBack() {
+        LoneStore large = new LoneStore(1, "32MiB");
+        large.machine.limitMemory(MemoryUse.TAIL_CACHE, 128 << 20);
+        large.start();
+        MemoryShare memory = large.machine.host().memory().share(MemoryUse.TAIL_CACHE);
+        for (int step = 0; step < 100; step++) {
+            large.append(1, 1 << 20, 1 + step / 20);
+            large.idle(10);
+        }
+
+        assertThat(memory.usedBytes()).isBetween(48L << 20, 128L << 20);
+        large.assertConfirmedBytesAreThere();
+        large.idle(15_000);
+        assertThat(memory.usedBytes()).isLessThanOrEqualTo(16 << 20);
     }
 
     @Test

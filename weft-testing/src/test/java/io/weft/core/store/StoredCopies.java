@@ -68,8 +68,8 @@ public final class StoredCopies {
         SortedMap<Long, ByteBuf> copies = new TreeMap<>();
         for (long segment : table.segments()) {
             ByteBuf bytes = Unpooled.buffer();
-            try (Disk.Reader reader =
-                    new CopyReader(folder, table, ByteBufAllocator.DEFAULT, table.find(segment), false)) {
+            try (Disk.Reader reader = new CopyReader(
+                    folder, table, ByteBufAllocator.DEFAULT, table.find(segment), CopyReader.Route.CACHED)) {
                 for (int read = 1; read > 0; ) {
                     read = reader.read(bytes.writerIndex(), bytes.ensureWritable(64 << 10), 64 << 10);
                 }
