@@ -15,6 +15,7 @@ import io.weft.core.repair.DiskWatch;
 import io.weft.core.repair.KeptCheckpoints;
 import io.weft.core.repair.PublishersRoom;
 import io.weft.core.repair.Repairer;
+import io.weft.core.repair.RoomReporter;
 import io.weft.core.repair.Scrubber;
 import io.weft.core.replica.AppendLane;
 import io.weft.core.replica.FetchLane;
@@ -160,6 +161,7 @@ public final class Store {
         KeptCheckpoints kept = new KeptCheckpoints(cluster, copies);
         CopyManager manager = new CopyManager(cluster, copies, checker, managerDisk, kept, retentionBytes);
         new PublishersRoom(cluster, copies, manager, managerDisk).start(host.settings());
+        new RoomReporter(cluster, copies, manager, managerDisk).start();
         new CopyOfferer(host, cluster, manager, checker, managerDisk, bulkDisk).start();
         Scrubber scrubber = new Scrubber(host, loop, copies, manager, checker, bulkDisk);
         LongConsumer onSuspect = segment -> loop.execute(() -> scrubber.suspect(segment));

@@ -66,6 +66,7 @@ public final class Catalog implements RootPart {
     private final UncountedCopies uncounted;
     private final Copies copies;
     private final Losses losses;
+    private final Rooms rooms;
     /** Each guess at a segment's holders names other brokers. It is no part of the replicated state. */
     private int guesses;
 
@@ -78,6 +79,7 @@ public final class Catalog implements RootPart {
         this.retention = new Retention(root, closed);
         this.uncounted = new UncountedCopies(root, closed, retention);
         this.copies = new Copies(root, closed, unclosed, retention, uncounted);
+        this.rooms = new Rooms(root, closed, copies, retention);
         this.losses = new Losses(root, closed, unclosed, copies);
     }
 
@@ -161,6 +163,7 @@ public final class Catalog implements RootPart {
         });
         requests.query(Locate.class, this::locate);
         requests.query(AskFates.class, this::fates);
+        rooms.register(requests);
         copies.register(requests);
         uncounted.register(requests);
         retention.register(requests);
@@ -267,8 +270,12 @@ public final class Catalog implements RootPart {
     @Override
     public void lead(Leadership leadership) {
         leadership.onEnd(() -> memory.count(0));
+        rooms.forget();
         new RetentionClock(leadership, root, retention.clockMs()).start();
-        new Repairs(leadership, settings, root, closed, copies, retention).start(this::lossMessage);
+        Repairs repairs = new Repairs(leadership, settings, root, closed, copies, retention);
+        repairs.start(this::lossMessage);
+        CopyOrders moves = new CopyOrders(leadership.loop(), settings, repairs::storeOf);
+        new Rebalancer(leadership, root, closed, copies, rooms, moves).start(repairs::isSettled);
     }
 
     @Override
@@ -302,6 +309,7 @@ public final class Catalog implements RootPart {
             IntList nodes = nodes(info);
             nodes.removeIf((int node) -> !root.view().members().containsKey(node));
             closed.add(segment, nodes);
+            nodes.forEach((int node) -> rooms.onClosed(node, segment.length()));
             nodes.forEach(retention.legacy()::fit);
         }
     }

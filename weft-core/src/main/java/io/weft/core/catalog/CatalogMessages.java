@@ -94,9 +94,17 @@ public final class CatalogMessages {
     @Tag(0xE49D0EF3)
     public record CopiesMissing(Turn turn, long[] segments) implements Request<Done> {}
 
-    /** The node has a whole, checked and synced copy. */
+    /** The node has a whole, checked and synced copy. In a move, it takes the place of the holder that it {@code replaces}. */
     @Tag(0xE5AECA4A)
-    public record CopyMade(Turn turn, long segment) implements Request<Done> {}
+    public record CopyMade(Turn turn, long segment, @Added int replaces) implements Request<Done> {
+        public CopyMade(Turn turn, long segment) {
+            this(turn, segment, 0);
+        }
+    }
+
+    /** Tells the leader how much more a broker's disks can take, and that together with its copies. It is only a hint, and needs format 4. */
+    @Tag(0x6B1F40D3)
+    public record ReportRoom(int node, long spareBytes, long capacityBytes) implements Request<Done> {}
 
     /** Asks which of a node's unlisted copies the catalog would list now. */
     @Tag(0x7CCBC9BA)

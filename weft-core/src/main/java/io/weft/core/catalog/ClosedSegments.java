@@ -198,6 +198,11 @@ final class ClosedSegments {
         return groups.values();
     }
 
+    /** Whether exactly these nodes, in rising order, hold some segment. */
+    boolean hasGroup(IntList nodes) {
+        return groups.containsKey(nodes);
+    }
+
     /** How many segments nobody holds. */
     int orphans() {
         Holders nobody = groups.get(IntList.of());

@@ -56,6 +56,7 @@ final class Copies {
     private Map<Integer, Member> placed = Map.of();
     private ReplicaPlacement placement = new ReplicaPlacement(List.of(), 1);
     private ObjLongConsumer<Member> onReplaced = (member, segment) -> {};
+    private long takenBack;
 
     /** The latest turn that was taken from a node, and whether that incarnation has taken its inventory. */
     private record Standing(long incarnation, long turn, boolean inventoried) {}
@@ -87,6 +88,11 @@ final class Copies {
     /** Hears of each holder that another has taken the place of. */
     void observe(ObjLongConsumer<Member> observer) {
         onReplaced = observer;
+    }
+
+    /** How many of their own copies this process has seen brokers offer. It is not replicated. */
+    long takenBack() {
+        return takenBack;
     }
 
     ReplicaPlacement placement() {
@@ -178,7 +184,7 @@ final class Copies {
 
     private Done onMade(CopyMade command) {
         int node = take(command.turn(), false);
-        if (!lacks(command.segment(), node)) {
+        if (!lacks(command.segment(), node) || move(command.segment(), command.replaces(), node)) {
             return new Done();
         }
         if (root.view().hasFormat(3)) {
@@ -189,9 +195,25 @@ final class Copies {
         return new Done();
     }
 
+    /** Things may have changed since the order, so the move is made only if it still costs no machine, rack or trim. */
+    private boolean move(long segment, int from, int to) {
+        List<Holder> holders = closed.holdersInFull(segment);
+        if (lacks(segment, from)
+                || worth(member(to)) < worth(member(from))
+                || !ReplicaPlacement.mayReplace(members(holders), member(from), member(to))
+                || uncounted.found(segment, to).uncounted()) {
+            return false;
+        }
+        holders.replaceAll(holder -> holder.node() == from ? new Holder(to, holder.standIn(), false) : holder);
+        closed.setHolders(segment, holders);
+        onReplaced.accept(member(from), segment);
+        return true;
+    }
+
     private Done onFound(CopyFound command) {
         int node = take(command.turn(), false);
         if (lacks(command.segment(), node)) {
+            takenBack++;
             admit(command.segment(), uncounted.found(command.segment(), node));
         }
         return new Done();

@@ -2,6 +2,7 @@ package io.weft.core.catalog;
 
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A set of nodes, and the closed segments that exactly those nodes hold. Replicas come from fixed groups, so there are
@@ -12,6 +13,10 @@ import java.util.Arrays;
 final class Holders {
     /** In rising order. */
     final IntList nodes;
+
+    /** The state of the members under which the leader last found that they are enough. It is not replicated. */
+    @Nullable
+    Object wholeUnder;
 
     private long[] ids = new long[4];
     private int first;

@@ -2,6 +2,7 @@ package io.weft.core.catalog;
 
 import io.weft.core.catalog.CatalogMessages.Closed;
 import io.weft.core.catalog.CatalogMessages.RetireSegments;
+import io.weft.core.catalog.CopyOrders.Order;
 import io.weft.core.cluster.Absences;
 import io.weft.core.cluster.ReplicaPlacement;
 import io.weft.core.cluster.SettingsInForce;
@@ -19,7 +20,6 @@ import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
 import io.weft.protocol.net.Sessions;
-import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -45,14 +45,9 @@ import org.slf4j.LoggerFactory;
  */
 final class Repairs {
     private static final Logger LOG = LoggerFactory.getLogger(Repairs.class);
-    private static final long PLAN_NS = 200_000_000;
+    static final long PLAN_NS = 200_000_000;
     /** A group's copies go to this many brokers. More would spread the load further, and make more groups. */
     private static final int TARGETS_FOR_A_GROUP = 8;
-
-    private static final long REST_NS = 1_000_000_000;
-    private static final long ORDER_SLACK_NS = 20_000_000_000L;
-    /** Repair yields to appends, so on a busy broker it may copy only this many bytes a second. */
-    private static final long YIELDING_RATE = 4 << 20;
 
     /** A short repair disturbs publishers least with one order at a time. A long one must end. */
     private static final long PATIENCE_NS = 10_000_000_000L;
@@ -64,23 +59,23 @@ final class Repairs {
     private final Retention retention;
     private final Sessions sessions;
     private final SettingsInForce.Follower settings;
-    private final long bytesPerSecond;
     /** A member is away while it drains or its copies do not count. */
     private final Absences absences = new Absences();
 
-    private final List<Order> orders = new ArrayList<>();
+    private final CopyOrders orders;
 
-    /** Brokers whose last order failed, and which are passed over for a while. */
-    private final Set<Member> resting = new HashSet<>();
-
+    private Object standing = new Object();
     private Map<Integer, Member> members = Map.of();
     private long delayNs;
     /** When there was last no order to give or wait for. */
     private long idleNs;
 
+    private long takenBack;
+    private long settledNs;
     private boolean lossReported;
 
-    private record Order(Member target, Holders group, Closed segment) {}
+    /** All that decides whether a group lacks a copy. */
+    private record Standing(Map<Integer, Member> members, Set<Integer> present, Set<Integer> staying) {}
 
     /** A group that lacks a copy, and those of its holders that will do. */
     private record Need(Holders group, List<Member> staying) {}
@@ -98,10 +93,12 @@ final class Repairs {
         this.copies = copies;
         this.retention = retention;
         this.idleNs = leadership.loop().nowNs();
+        this.settledNs = idleNs;
+        this.takenBack = copies.takenBack();
         this.sessions = new Sessions(leadership.loop(), new Routes());
         this.settings =
                 new SettingsInForce.Follower(settings, inForce -> delayNs = inForce.get(StoreSettings.REPAIR_DELAY));
-        this.bytesPerSecond = settings.get(StoreSettings.REPAIR_RATE);
+        this.orders = new CopyOrders(leadership.loop(), settings, this::storeOf);
     }
 
     void start(Supplier<String> lossMessage) {
@@ -146,20 +143,33 @@ final class Repairs {
     private void followMembers() {
         settings.onView(root.view());
         members = root.view().members();
-        Set<Integer> present = members.values().stream()
-                .filter(this::isPresent)
-                .map(Member::id)
-                .collect(Collectors.toSet());
-        absences.follow(leadership.loop().nowNs(), members.keySet(), present::contains, delayNs);
+        absences.follow(leadership.loop().nowNs(), members.keySet(), idsWhere(this::isPresent)::contains, delayNs);
+    }
+
+    private Set<Integer> idsWhere(Predicate<Member> test) {
+        return members.values().stream().filter(test).map(Member::id).collect(Collectors.toSet());
+    }
+
+    private void followStanding() {
+        members = root.view().members();
+        Standing now = new Standing(members, idsWhere(this::isPresent), idsWhere(this::isStaying));
+        if (!now.equals(standing) || takenBack != copies.takenBack()) {
+            standing = now.equals(standing) ? standing : now;
+            takenBack = copies.takenBack();
+            settledNs = leadership.loop().nowNs() + PATIENCE_NS / 2;
+        }
     }
 
     private void plan() {
         if (!leadership.isActive()) {
             return;
         }
-        members = root.view().members();
+        followStanding();
         List<Need> needs = new ArrayList<>();
         for (Holders group : closed.groups()) {
+            if (group.wholeUnder == standing) {
+                continue;
+            }
             List<Member> staying = group.nodes
                     .intStream()
                     .mapToObj(members::get)
@@ -167,13 +177,15 @@ final class Repairs {
                     .toList();
             if (isWanting(staying)) {
                 needs.add(new Need(group, staying));
+            } else {
+                group.wholeUnder = standing;
             }
         }
         needs.sort(Comparator.<Need>comparingInt(need -> need.staying.size())
                 .thenComparingLong(need -> copies.placement().spread(need.staying)));
         boolean several = leadership.loop().nowNs() - idleNs > PATIENCE_NS;
         give(needs, several);
-        idleNs = orders.isEmpty() ? leadership.loop().nowNs() : idleNs;
+        idleNs = orders.underWay.isEmpty() ? leadership.loop().nowNs() : idleNs;
     }
 
     /** Gives each group one more order, where it and a broker have room. */
@@ -182,13 +194,16 @@ final class Repairs {
         Map<Holders, RepairLoad> ofGroups = new HashMap<>();
         Set<Long> segments = new HashSet<>();
         Consumer<Order> count = order -> {
-            ofTargets.computeIfAbsent(order.target, key -> new RepairLoad()).add(order.segment.length());
-            if (order.target.equals(members.get(order.target.id()))) {
-                ofGroups.computeIfAbsent(order.group, key -> new RepairLoad()).add(order.segment.length());
-                segments.add(order.segment.id());
+            ofTargets
+                    .computeIfAbsent(order.target(), key -> new RepairLoad())
+                    .add(order.segment().length());
+            if (order.target().equals(members.get(order.target().id()))) {
+                ofGroups.computeIfAbsent(order.group(), key -> new RepairLoad())
+                        .add(order.segment().length());
+                segments.add(order.segment().id());
             }
         };
-        orders.forEach(count);
+        orders.underWay.forEach(count);
         for (Need need : needs) {
             if (!several && ofGroups.containsKey(need.group)) {
                 continue;
@@ -203,9 +218,9 @@ final class Repairs {
             }
             Member target = target(need, segment);
             if (target != null && hasRoom.test(ofTargets.get(target))) {
-                Order order = new Order(target, need.group, segment);
+                Order order = new Order(target, need.group, segment, 0);
                 count.accept(order);
-                send(order);
+                orders.send(order, this::plan);
             }
         }
     }
@@ -214,7 +229,7 @@ final class Repairs {
     private @Nullable Member target(Need need, Closed segment) {
         int from = ReplicaPlacement.anywhere(need.group.nodes.hashCode() * TARGETS_FOR_A_GROUP
                 + leadership.loop().random().nextInt(TARGETS_FOR_A_GROUP));
-        Predicate<Member> usable = member -> copies.counts(member.id()) && !resting.contains(member);
+        Predicate<Member> usable = member -> copies.counts(member.id()) && !orders.isResting(member);
         Member any = copies.placement().next(need.staying, from, usable);
         if (any == null || isWithin(1, any, segment)) {
             return any;
@@ -254,33 +269,13 @@ final class Repairs {
         return isPresent(member) || !absences.reach(member.id(), delayNs);
     }
 
-    private Session storeOf(Member broker) {
-        return sessions.to(new Endpoint(broker.address(), Service.STORE, StoreMessages.SYSTEM_LANE));
+    /** Whether no repair runs, and no broker that has returned may still be taking its copies back. */
+    boolean isSettled() {
+        followStanding();
+        return orders.underWay.isEmpty() && leadership.loop().nowNs() - settledNs >= 0;
     }
 
-    private void send(Order order) {
-        Member target = order.target;
-        Closed segment = order.segment;
-        orders.add(order);
-        long timeoutNs = ORDER_SLACK_NS + 4_000_000_000L * segment.length() / Math.min(bytesPerSecond, YIELDING_RATE);
-        storeOf(target)
-                .call(
-                        new StoreMessages.Repair(segment.id(), segment.kind(), segment.length(), segment.mark()),
-                        timeoutNs,
-                        done -> {
-                            orders.remove(order);
-                            plan();
-                        },
-                        failure -> {
-                            orders.remove(order);
-                            if (failure.code() != Failure.Code.TRIMMED && resting.add(target)) {
-                                LOG.info(
-                                        "Node {} did not copy segment {}: {}",
-                                        target.id(),
-                                        segment.id(),
-                                        failure.message());
-                                leadership.loop().schedule(REST_NS, () -> resting.remove(target));
-                            }
-                        });
+    Session storeOf(Member broker) {
+        return sessions.to(new Endpoint(broker.address(), Service.STORE, StoreMessages.SYSTEM_LANE));
     }
 }

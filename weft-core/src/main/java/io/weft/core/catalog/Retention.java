@@ -2,6 +2,7 @@ package io.weft.core.catalog;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.SettingsInForce;
+import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.host.Setting;
 import io.weft.core.host.Settings;
 import io.weft.core.root.Refusal;
@@ -20,6 +21,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
 
 /**
  * The floor of each kind of segment, which only rises, and how far the cluster's limits would have the log trimmed. The floor of
@@ -35,6 +37,9 @@ public final class Retention {
 
     /** One command deletes no more segments than this, so that epochs are not held up. The next one goes on. */
     static final int MAX_TRIMMED_AT_ONCE = 2048;
+
+    /** A trim is urgent once a broker is over its limit by this fraction. */
+    private static final int SLACK_SHARE = 16;
 
     private static final long NS_PER_MS = 1_000_000;
 
@@ -74,10 +79,20 @@ public final class Retention {
 
     /** Where the log should begin. It is above the start only if a limit has been passed, or an admin has asked for that. */
     public long due() {
-        return Math.max(dueWithoutSize(), dueBySize());
+        return Math.max(dueWithoutSize(), dueBySize(limit -> 0));
     }
 
-    /** The same for a log that goes on in an object store, where {@code retention.bytes} bounds only the brokers' disks. */
+    /**
+     * The part of what is {@link #due} that cannot wait. One broker's small excess can, while the others have room: it may hold none of the
+     * oldest segments, so trimming for it would take far more from the others.
+     */
+    public long urgent() {
+        return Math.max(
+                dueWithoutSize(),
+                Math.max(dueByTotal(), dueBySize(limit -> limit == Setting.UNLIMITED ? 0 : limit / SLACK_SHARE)));
+    }
+
+    /** What is due in a log that goes on in an object store, where {@code retention.bytes} bounds only the brokers' disks. */
     public long dueWithoutSize() {
         return Math.max(RequestedTrim.positionIn(root.view()), dueByTime());
     }
@@ -126,9 +141,13 @@ public final class Retention {
                 .orElse(0);
     }
 
-    private long dueBySize() {
+    private long dueBySize(LongUnaryOperator slackBytes) {
         Map<Integer, Long> excess = new TreeMap<>();
-        root.view().members().keySet().forEach(node -> excess.put(node, closed.batchBytesOn(node) - limitOf(node)));
+        root.view()
+                .members()
+                .keySet()
+                .forEach(node -> excess.put(
+                        node, closed.batchBytesOn(node) - limitOf(node) - slackBytes.applyAsLong(limitOf(node))));
         excess.values().removeIf(bytes -> bytes <= 0);
         return endOf(closed.oldestWhile(Kind.BATCHES, root.view().hasFormat(3) ? MAX_TRIMMED_AT_ONCE : 1, segment -> {
             boolean needed = !excess.isEmpty();
@@ -137,6 +156,21 @@ public final class Retention {
                     .filter(holder -> !holder.uncounted())
                     .forEach(holder -> excess.computeIfPresent(
                             holder.node(), (node, bytes) -> bytes > length ? bytes - length : null));
+            return needed;
+        }));
+    }
+
+    private long dueByTotal() {
+        double[] excess = {
+            root.view().members().values().stream()
+                    .filter(member -> member.takes(Role.BROKER) && limitOf(member.id()) != Setting.UNLIMITED)
+                    .mapToDouble(broker ->
+                            closed.batchBytesOn(broker.id()) - limitOf(broker.id()) * (1 - 1.0 / (2 * SLACK_SHARE)))
+                    .sum()
+        };
+        return endOf(closed.oldestWhile(Kind.BATCHES, MAX_TRIMMED_AT_ONCE, segment -> {
+            boolean needed = excess[0] > 0;
+            excess[0] -= closed.get(segment).length() * (root.faults() + 1.0);
             return needed;
         }));
     }

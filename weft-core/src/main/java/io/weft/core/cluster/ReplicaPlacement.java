@@ -121,6 +121,16 @@ public final class ReplicaPlacement {
         return Math.min(machines(holders), machinesNeeded);
     }
 
+    /** Whether a broker can take a holder's place, and leave the copies on as many machines and in as many racks. */
+    public static boolean mayReplace(List<Member> holders, Member leaving, Member coming) {
+        List<Member> after = holders.stream()
+                .map(holder -> holder.id() == leaving.id() ? coming : holder)
+                .toList();
+        return isNew(holders, coming, Member::id)
+                && machines(after) >= machines(holders)
+                && racks(after) >= racks(holders);
+    }
+
     /** A start for a search that is no node's id, so that the number alone picks the place. */
     public static int anywhere(int number) {
         return number | Integer.MIN_VALUE;

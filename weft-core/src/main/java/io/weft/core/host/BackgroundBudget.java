@@ -23,6 +23,9 @@ public final class BackgroundBudget {
     private static final long PATIENCE_NS = 10_000_000_000L;
 
     private static final double URGENT_BYTES_PER_S = 16 << 20;
+    /** A broker that writes less than this is taken to have headroom, until delays say otherwise. */
+    public static final double LIGHT_BYTES_PER_S = 64 << 20;
+
     private static final double MOST_BYTES_PER_S = 1e11;
     private static final long INTERVAL_NS = 50_000_000;
     private static final long QUIET_NS = 20 * INTERVAL_NS;
@@ -50,6 +53,7 @@ public final class BackgroundBudget {
     public enum Work {
         REPAIR(1.0 / 32),
         SCRUB(1.0 / 32),
+        REBALANCE(0),
         /** With three copies this is half as much again as a reader at the tail takes, so one that is behind gains on it. */
         CATCHING_UP(0.5);
 
@@ -219,6 +223,13 @@ public final class BackgroundBudget {
             return LEAST_BYTES_PER_S + Math.max(forReaders, work.floorShare * appendedBytesPerS);
         }
 
+        /** Nobody waits for a move, so it leaves a busy broker's headroom to bursts and failures. */
+        double ceilingBytesPerS() {
+            return work == Work.REBALANCE
+                    ? Math.max(LIGHT_BYTES_PER_S - appendedBytesPerS, Work.REPAIR.floorShare * appendedBytesPerS)
+                    : MOST_BYTES_PER_S;
+        }
+
         /** Work that has long been held at its own floor cannot yield any more, so what delay is left is the usual one. */
         boolean isBlameless() {
             Account measure = busyNs > PATIENCE_NS ? this : account(Work.REPAIR);
@@ -256,7 +267,7 @@ public final class BackgroundBudget {
             double grown = lull && work == Work.CATCHING_UP
                     ? Math.min(4 * bytesPerS, MOST_BYTES_PER_S)
                     : Math.min(bytesPerS * growth + LEAST_BYTES_PER_S / 4.0, 3 * usedBytesPerS);
-            double next = delayed ? Math.min(bytesPerS, 2 * usedBytesPerS) / 2 : grown;
+            double next = Math.min(ceilingBytesPerS(), delayed ? Math.min(bytesPerS, 2 * usedBytesPerS) / 2 : grown);
             bytesPerS = quiet ? MOST_BYTES_PER_S : Math.max(Math.max(floorBytesPerS(), urgentBytesPerS()), next);
             delayed = false;
         }

@@ -57,6 +57,9 @@ public final class CopyManager {
     /** Copies whose fate has not been asked, or was not decided. */
     private final LongLinkedOpenHashSet unsettled = new LongLinkedOpenHashSet();
 
+    /** They become unsettled between two steps, since the answer that a step waits for may be older than the news. */
+    private final LongLinkedOpenHashSet reconsidered = new LongLinkedOpenHashSet();
+
     private final LongLinkedOpenHashSet unlisted = new LongLinkedOpenHashSet();
     private final LongLinkedOpenHashSet missing = new LongLinkedOpenHashSet();
     /** Unlisted copies that the catalog would list, and which wait to be read through and offered. */
@@ -162,7 +165,8 @@ public final class CopyManager {
     /** Asks again about a listed copy, which may have been moved to another node. */
     public void reconsider(long segment) {
         if (store.has(segment)) {
-            unsettled.add(segment);
+            reconsidered.add(segment);
+            nextShedNs = cluster.loop().nowNs();
         }
     }
 
@@ -193,6 +197,8 @@ public final class CopyManager {
             unsettled.addAll(LongArrayList.wrap(store.segments()));
         }
         unsettled.addAll(LongArrayList.wrap(store.takeCreated()));
+        unsettled.addAll(reconsidered);
+        reconsidered.clear();
         long nowNs = cluster.loop().nowNs();
         ClusterView view = cluster.view();
         busy = false;

@@ -17,6 +17,11 @@ final class Holdings {
     private final NavigableSet<Closed> byMark = new TreeSet<>(
             Comparator.comparing(Closed::kind).thenComparingLong(Closed::mark).thenComparingLong(Closed::id));
     private long batchBytes;
+    private long bytes;
+
+    long bytes() {
+        return bytes;
+    }
 
     long batchBytes() {
         return batchBytes;
@@ -25,6 +30,7 @@ final class Holdings {
     void add(Closed segment) {
         remove(segment.id());
         batchBytes += segment.kind() == Kind.BATCHES ? segment.length() : 0;
+        bytes += segment.length();
         byId.put(segment.id(), segment);
         byMark.add(segment);
     }
@@ -33,6 +39,7 @@ final class Holdings {
         Closed removed = byId.remove(segment);
         if (removed != null) {
             byMark.remove(removed);
+            bytes -= removed.length();
             batchBytes -= removed.kind() == Kind.BATCHES ? removed.length() : 0;
         }
     }
@@ -40,6 +47,7 @@ final class Holdings {
     void clear() {
         byId.clear();
         batchBytes = 0;
+        bytes = 0;
         byMark.clear();
     }
 

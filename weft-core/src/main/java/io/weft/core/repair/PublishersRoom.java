@@ -17,7 +17,7 @@ public final class PublishersRoom {
     /** Repair leaves room for this fraction of what the broker holds. */
     static final int SHARE = 16;
 
-    private static final long TICK_NS = 50_000_000;
+    static final long TICK_NS = 50_000_000;
 
     /** A trim has freed its files by then. */
     private static final long AFTER_ASKING_NS = 200_000_000;

@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A copy that is already here is checked and used if it is good. Otherwise the records are fetched, each run from any
  * replica on which it passes its check, into a new file. The catalog is told only when the file and its name are synced.
+ *
+ * <p>A move is the same work on a budget of its own. It is given up as soon as a repair is ordered.
  */
 public final class Repairer {
     private static final int LEAST_STEP_BYTES = 64 << 10;
@@ -50,7 +52,10 @@ public final class Repairer {
     private final BackgroundBudget budget;
     private final long bytesPerSecond;
     private final Counter repairedBytes;
-    private final RepairLoad load = new RepairLoad();
+    private final Counter movedBytes;
+    private final RepairLoad repairs = new RepairLoad();
+    private final RepairLoad moves = new RepairLoad();
+    private long repairsOrdered;
     /** When {@code repair.rate} allows the next step, of whichever order. */
     private long dueNs;
 
@@ -74,15 +79,18 @@ public final class Repairer {
         this.bytesPerSecond = host.settings().get(StoreSettings.REPAIR_RATE);
         this.dueNs = loop.nowNs();
         this.repairedBytes = host.metrics().counter("weft.store.repaired.bytes");
+        this.movedBytes = host.metrics().counter("weft.store.rebalanced.bytes");
     }
 
     public void onOrder(StoreMessages.Repair order, Reply<Done> reply) {
+        repairsOrdered += order.replaces() == 0 ? 1 : 0;
+        RepairLoad load = order.replaces() == 0 ? repairs : moves;
         if (!load.hasRoomFor(order.length()) || !manager.claim(order.segment())) {
             reply.fail(Failure.Code.UNAVAILABLE, "the node is busy with another copy");
             return;
         }
         load.add(order.length());
-        new Task(new Closed(order.segment(), order.kind(), order.length(), order.mark()), reply).start();
+        new Task(order, load, reply).start();
     }
 
     /** One order. */
@@ -90,6 +98,10 @@ public final class Repairer {
         private final Closed segment;
         private final Reply<Done> reply;
         private final Use use;
+        private final int replaces;
+        private final Work work;
+        private final RepairLoad load;
+        private final long repairsBefore = repairsOrdered;
         /** The new copy, until it is being finished. */
         private SegmentStore.@Nullable Import making;
 
@@ -100,8 +112,11 @@ public final class Repairer {
 
         private boolean whole;
 
-        Task(Closed segment, Reply<Done> reply) {
-            this.segment = segment;
+        Task(StoreMessages.Repair order, RepairLoad load, Reply<Done> reply) {
+            this.segment = new Closed(order.segment(), order.kind(), order.length(), order.mark());
+            this.replaces = order.replaces();
+            this.work = replaces == 0 ? Work.REPAIR : Work.REBALANCE;
+            this.load = load;
             this.reply = reply;
             this.use = segment.kind() == Kind.BATCHES || segment.kind() == Kind.ARCHIVE ? Use.REPAIR : Use.SYSTEM;
         }
@@ -115,7 +130,8 @@ public final class Repairer {
                         if (intact) {
                             onDisk(managerDisk, () -> checker.adopt(segment), kept -> report());
                         } else {
-                            long heldBytes = manager.listed().batchBytes();
+                            long heldBytes =
+                                    work == Work.REPAIR ? manager.listed().batchBytes() : 0;
                             long comingBytes = load.bytes();
                             onDisk(bulkDisk, () -> create(heldBytes, comingBytes), copy -> {
                                 making = copy;
@@ -139,7 +155,11 @@ public final class Repairer {
                 onDisk(managerDisk, () -> install(copy), installed -> report());
                 return;
             }
-            long waitNs = budget.waitNs(Work.REPAIR, loop.nowNs());
+            if (work == Work.REBALANCE && repairsOrdered != repairsBefore) {
+                fail(new Failure(Failure.Code.UNAVAILABLE, "a repair comes first"));
+                return;
+            }
+            long waitNs = budget.waitNs(work, loop.nowNs());
             if (waitNs > 0) {
                 loop.schedule(waitNs, () -> fetch(copy, offset));
                 return;
@@ -148,7 +168,7 @@ public final class Repairer {
             Fetcher.Fetch fetch = fetcher.fetchSome(
                     segment.id(),
                     offset,
-                    (int) Math.max(LEAST_STEP_BYTES, Math.min(budget.stepBytes(Work.REPAIR, syncNs), MOST_STEP_BYTES)),
+                    (int) Math.max(LEAST_STEP_BYTES, Math.min(budget.stepBytes(work, syncNs), MOST_STEP_BYTES)),
                     segment.length(),
                     records -> {
                         stopWaiting();
@@ -180,10 +200,10 @@ public final class Repairer {
         /** Each step is synced, so that no large flush gets in the way of appends. */
         private void write(SegmentStore.Import copy, int offset, ByteBuf records, long askedNs) {
             int end = offset + records.readableBytes();
-            budget.spend(Work.REPAIR, records.readableBytes(), loop.nowNs());
+            budget.spend(work, records.readableBytes(), loop.nowNs());
             dueNs = Math.max(dueNs, askedNs) + records.readableBytes() * 1_000_000_000L / bytesPerSecond;
             long sinceNs = loop.nowNs();
-            repairedBytes.increment(records.readableBytes());
+            (work == Work.REPAIR ? repairedBytes : movedBytes).increment(records.readableBytes());
             onDisk(
                     bulkDisk,
                     () -> {
@@ -209,7 +229,7 @@ public final class Repairer {
         private void report() {
             whole = true;
             cluster.askRoot(
-                    new CopyMade(manager.nextTurn(), segment.id()),
+                    new CopyMade(manager.nextTurn(), segment.id(), replaces),
                     done -> {
                         end();
                         reply.send(done);

@@ -35,6 +35,9 @@ final class Trimmer {
 
     private static final long SAMPLE_PATIENCE_NS = 4 * PERIOD_NS;
 
+    /** A trim that is not urgent waits for once or twice this long. */
+    private static final long DEFERRAL_NS = 10 * PERIOD_NS;
+
     /** Less than an admin's client waits. Groups that take longer to be looked at get bounds for their losses. */
     private static final long ADMIN_PATIENCE_NS = 200 * TICK_NS;
 
@@ -64,6 +67,11 @@ final class Trimmer {
     /** When it last chose a target, or found nothing due. */
     private long caughtUpNs;
 
+    /** What was due when that was last noted, and the time before. */
+    private long notedDue;
+
+    private long overdue;
+    private long notedNs;
     private boolean waiting;
 
     Trimmer(Leadership leadership, Trims trims) {
@@ -73,6 +81,7 @@ final class Trimmer {
         this.retention = trims.catalog.retention();
         this.begunNs = leadership.loop().nowNs() - PERIOD_NS;
         this.caughtUpNs = begunNs;
+        this.notedNs = begunNs - DEFERRAL_NS;
         this.loggedNs = leadership.loop().nowNs() - LOG_PERIOD_NS;
     }
 
@@ -99,6 +108,11 @@ final class Trimmer {
             return;
         }
         long due = Math.min(retention.due(), trims.archive.trimLimit());
+        if (leadership.loop().nowNs() - notedNs >= DEFERRAL_NS) {
+            notedNs = leadership.loop().nowNs();
+            overdue = notedDue;
+            notedDue = due;
+        }
         if (trims.forcedEnd() > start) {
             trim(retention.reach(trims.forcedEnd()), true);
         } else if (target > start && target <= due) {
@@ -106,10 +120,11 @@ final class Trimmer {
         } else {
             dropTarget();
             begunNs = leadership.loop().nowNs();
-            if (due > start) {
+            long next = due > start ? Math.min(due, Math.max(overdue, retention.urgent())) : due;
+            if (next > start) {
                 // An earlier leader's target comes first, or frequent elections would keep the log from being trimmed.
                 long wanted = trims.index.wantedTrimPoint();
-                target = wanted > start && wanted <= due ? wanted : choose(retention.reach(due), isRequested);
+                target = wanted > start && wanted <= due ? wanted : choose(retention.reach(next), isRequested);
             } else {
                 caughtUpNs = begunNs;
             }

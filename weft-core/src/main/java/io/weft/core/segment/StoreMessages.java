@@ -2,6 +2,7 @@ package io.weft.core.segment;
 
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.protocol.record.Records;
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
@@ -52,7 +53,12 @@ public final class StoreMessages {
     @Tag(0x713BB1AB)
     public record CopyReplaced(long segment) {}
 
-    /** The root's leader asks a broker to copy a closed segment. The answer comes once the catalog lists the copy. */
+    /** The root's leader asks a broker to copy a closed segment. The answer comes once the catalog lists the copy. A move, which needs format 4, names the holder that it {@code replaces}. */
     @Tag(0x91B10BAD)
-    public record Repair(long segment, Kind kind, int length, long mark) implements Request<Done> {}
+    public record Repair(
+            long segment,
+            Kind kind,
+            int length,
+            long mark,
+            @Added int replaces) implements Request<Done> {}
 }

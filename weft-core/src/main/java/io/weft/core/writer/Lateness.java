@@ -68,6 +68,7 @@ final class Lateness {
         if (spreading && !was) {
             peers.pardonAll();
         }
+        peers.setPressed(spreading || saturated);
         return spreading;
     }
 

@@ -7,6 +7,7 @@ import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.segment.SegmentInfo;
 import io.weft.core.segment.SegmentInfo.Replica;
 import io.weft.core.segment.StoreMessages;
+import io.weft.core.view.FullestBrokers;
 import io.weft.core.view.Member;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.PeerGroup;
@@ -58,6 +59,9 @@ final class Peers {
     /** One for each copy set, once they are needed. */
     private List<ReplicaPlacement> alternatives = List.of();
 
+    private Map<Integer, ?> facts = Map.of();
+    private Set<Integer> fullest = Set.of();
+    private boolean pressed;
     private boolean canSpread;
     private int avoided;
     private long lossCountsUntilNs = Long.MIN_VALUE;
@@ -107,6 +111,12 @@ final class Peers {
             peers.keySet().removeIf(replica -> !isUp(replica));
             changed = true;
         }
+        if (facts != cluster.view().facts() && lane != StoreMessages.SYSTEM_LANE) {
+            facts = cluster.view().facts();
+            Set<Integer> before = fullest;
+            fullest = FullestBrokers.in(cluster.view());
+            changed |= !fullest.equals(before);
+        }
         if (!changed) {
             return false;
         }
@@ -140,6 +150,12 @@ final class Peers {
      */
     boolean canSpread() {
         return canSpread;
+    }
+
+    /** A writer that is pressed places its copies for speed alone, on the {@link FullestBrokers} too. */
+    void setPressed(boolean isPressed) {
+        changed |= pressed != isPressed && !fullest.isEmpty();
+        pressed = isPressed;
     }
 
     void pardonAll() {
@@ -189,7 +205,13 @@ final class Peers {
     /** The best replicas that leave out the given ones, or null if there are not enough. */
     @Nullable
     List<Replica> choose(List<Replica> without) {
-        return place(replica -> isUsable(replica) && !without.contains(replica));
+        Predicate<Replica> usable = replica -> isUsable(replica) && !without.contains(replica);
+        List<Replica> nearest = place(usable);
+        if (nearest == null || pressed || nearest.stream().noneMatch(replica -> fullest.contains(replica.node()))) {
+            return nearest;
+        }
+        List<Replica> roomy = place(usable.and(replica -> !fullest.contains(replica.node())));
+        return roomy != null && racks(roomy) >= racks(nearest) ? roomy : nearest;
     }
 
     /** The best set and some others, in as many racks. */

@@ -55,9 +55,10 @@ class ClusterSettingsTest {
         assertThat(cluster.status().start()).isEqualTo(10);
     }
 
+    /** Copying is too slow to move that broker's excess to the others. */
     @Test
     void aLowerSizeTrimsAQuietLogAndCanBeGivenToOneBroker() {
-        SimCluster cluster = new SimCluster(3, 1).start();
+        SimCluster cluster = new SimCluster(3, 1).set("repair.rate", "1KiB").start();
         publish(cluster, 1200);
         change(cluster, "retention.bytes.2", "512KiB");
         cluster.world().run(ofSeconds(1));

@@ -1,0 +1,59 @@
+package io.weft.core.repair;
+
+import io.weft.core.catalog.CatalogMessages.ReportRoom;
+import io.weft.core.cluster.Cluster;
+import io.weft.core.store.DiskLoops;
+import io.weft.core.store.SegmentStore;
+
+/** Tells the root's leader how much room this broker's disks have: once in each leader term, and whenever that has changed by a step. */
+public final class RoomReporter {
+    private static final int STEPS = 128;
+    private static final long LEAST_STEP_BYTES = 16 << 10;
+
+    private final Cluster cluster;
+    private final SegmentStore store;
+    private final CopyManager manager;
+    private final DiskLoops disk;
+    private long toldTerm = -1;
+    private long toldBytes;
+    private long stepBytes;
+
+    public RoomReporter(Cluster cluster, SegmentStore store, CopyManager manager, DiskLoops disk) {
+        this.cluster = cluster;
+        this.store = store;
+        this.manager = manager;
+        this.disk = disk;
+    }
+
+    /** It looks as often as a gigabyte a second could fill a step. Random waits keep a new leader from hearing all brokers at once. */
+    public void start() {
+        long periodNs = Math.max(PublishersRoom.TICK_NS, Math.min(stepBytes, 100 * PublishersRoom.TICK_NS));
+        cluster.loop().schedule(periodNs / 2 + cluster.loop().random().nextLong(periodNs), () -> {
+            if (cluster.view().hasFormat(4) && manager.isInventoried()) {
+                disk.submit(store::spareBytes, this::onMeasured, failure -> start());
+            } else {
+                start();
+            }
+        });
+    }
+
+    private void onMeasured(long measuredBytes) {
+        long heldBytes = manager.listed().bytes();
+        long spareBytes = Math.max(-heldBytes, measuredBytes);
+        long capacityBytes = heldBytes + Math.max(0, spareBytes);
+        long term = cluster.view().leaderTerm();
+        stepBytes = Math.max(LEAST_STEP_BYTES, capacityBytes / STEPS);
+        if (term == toldTerm && Math.abs(spareBytes - toldBytes) < stepBytes) {
+            start();
+            return;
+        }
+        cluster.askRoot(
+                new ReportRoom(cluster.self().id(), spareBytes, capacityBytes),
+                done -> {
+                    toldTerm = term;
+                    toldBytes = spareBytes;
+                    start();
+                },
+                failure -> start());
+    }
+}
