@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 /** What a node serves over HTTP. All of it is read-only, and is made on a loop that no role uses. Any thread may ask. */
 public final class Site {
     /** In a larger cluster only the voters report groups and topics, since each scrape of those asks about all of them. */
-    private static final int MOST_SURVEYING_NODES = 64;
+    private static final int MOST_SURVEYING_NODES = 12;
 
     private static final String METRICS_TYPE = "text/plain; version=0.0.4";
 
