@@ -10,3 +10,48 @@ One machine cannot show why: it has a third of the bandwidth, and its packets ar
 3. How much of the tail is the network's own? Each machine now times bare round trips during the load.
 
 Fewer brokers cannot answer the first two.
+
+## The first runs, 3eaf2a6d
+
+Eighty-two machines of four cores, JDK 25. The brokers' links were 174 to 504 MB/s and allowed 4.5 to 4.8 M messages a second. An idle round trip took 2 ms. Each row is one run.
+
+```sh
+bench/machines --roots 1-5 --sequencers 6-9 --clients 10-34 --brokers 35-82 --retention 4GiB --seconds 8 --warmup 2 \
+  --publishers 40000 --own-connections --rates 1600000:30,2400000,3200000,4000000,0
+```
+
+| Load | Of the links | Ack p50 / p99, ms | Delivery p99 | A broker's bare round trip, p50 / p99 |
+| --- | --- | --- | --- | --- |
+| 1.6 M, cold | 35% | 31 / 130 | 132 | 2.9 / 16 |
+| 2.4 M | 53% | 35 / 263 | 1,460 | 3.7 / 16 |
+| 3.2 M | 70% | 46 / 111 | 113 | 6.5 / 26 |
+| 4.0 M | 88% | 83 / 472 | 4,227 | 13 / 51 |
+| The peak, 4.30 M | 95% | 720 / 1,824 | 1,910 | 27 / 99 |
+| `dispatch`, 0.7 M, cold | 15% | 52 / 190 | 229 | 3.3 / 18 |
+| 1.2 M | 25% | 63 / 177 | 206 | 5.1 / 26 |
+| 1.8 M | 38% | 90 / 281 | 1,107 | 8.0 / 28 |
+| 2.5 M | 52% | 143 / 290 | Only 1.43 M were delivered | 9.2 / 39 |
+
+At 3.2 M for 90 s, the slowest ack and delivery were 246 and 320 ms with two brokers killed, 522 and 522 with one paused, and 453 and 766 with the leader paused. A shard's owner was killed while one client was already behind.
+With no fault, two spells reached 1.3 and 1.6 s. No run had a violation, or a lost or unknown message, among 626 M.
+
+So 4 M/s is carried, and nobody starves. The bottlenecks, in the order found:
+
+1. **The worst tails belong to single clients whose machines lost their processors.** At 2.4 M, 23 clients had a p99 of 68 to 84 ms. The other two had 255 and 1,199, and over 40% of their time was stolen.
+2. **Packets.** Weft had 0.8 of a broker's cores, and the network two. A broker sent and received 30,000 packets a second at 3.2 M, where its bytes need 7,000.
+3. **Trips in series.** The mean waits were 17 ms to store and 13 to order, and about 16 lay outside the broker. With single messages, ordering took 27.
+4. **A reader that fell behind stayed behind,** by 2.7 s for the last 9 s of the run with faults.
+5. **Retention trimmed once in 10 s,** while a broker wrote 3 GB. Quick brokers filled their 8 GiB disks, and seconds with a trim had nearly twice the usual p99.
+6. **A scrape of all 57 nodes made each ask for the lag of 300 groups,** and some took over 3 s. The benchmark's own scrapes did that at the start of each step. Above 12 nodes only voters now ask.
+
+## Second question
+
+Written before the run. These machines use BBR, which holds each connection to four packets in flight for 200 ms in every 10 s. A batch crosses about eight connections, so one in six may meet that.
+Is that why the p99 is 70 ms even at low rates? Loopback has no round trip to speak of, so it cannot tell. Eight brokers showed the same floor, so they are enough: run BBR and CUBIC in turn.
+
+**The guess was wrong.** Runs differ more than the two do. With `--roots 1-5 --sequencers 1-6 --clients 7-12 --brokers 13-20 --groups 60 --seconds 12`, on links that allowed 1.1 to 1.2 M:
+
+| Ack p50 / p99, ms | BBR | CUBIC | BBR | CUBIC |
+| --- | --- | --- | --- | --- |
+| 600,000 | 27 / 55 | 23 / 50 | 30 / 67 | 28 / 71 |
+| 850,000 | 88 / 300 | 47 / 136 | 46 / 99 | 63 / 670 |

@@ -39,7 +39,7 @@ class Machine(Servers):
     def run(self):
         plan = self.plan = self.options
         self.link = Link(plan)
-        self.racks = {socket.gethostbyname(plan.hosts[place]): plan.racks.get(place, -1) for place in plan.everyone}
+        self.places = {socket.gethostbyname(plan.hosts[place]): place for place in plan.everyone}
         if not (start := self.probe()):
             return
         self.echoes = probes.Echoes(plan)
@@ -62,10 +62,10 @@ class Machine(Servers):
         return "".join(f"{self.plan.index} {line}\n" for line in text.splitlines()).encode()
 
     def watch(self, number, start):
-        sleep_until(start + self.plan.warmup)
-        usage = probes.Usage(self.processes[0].pid, self.folder, self.racks)
-        self.echoes.take()
         waits = self.waits()
+        sleep_until(start + self.plan.warmup)
+        usage = probes.Usage(self.processes[0].pid, self.folder, self.plan, self.places)
+        self.echoes.take()
         sleep_until(start + self.plan.warmup + self.plan.steps[number].seconds)
         self.link.hand_in(f"usage-{number}", {**usage.since(), "trips": self.echoes.take(), "waits": self.waits() - waits})
 

@@ -141,8 +141,9 @@ class Echoes:
 class Usage:
     """What the machine, a process and a folder's disk use until since(). A connection that closes meanwhile is not counted."""
 
-    def __init__(self, pid, folder, rack_of_address):
-        self.subjects = pid, folder, rack_of_address
+    def __init__(self, pid, folder, plan, place_of_address):
+        self.subjects = pid, folder, plan, place_of_address
+        self.plan = plan
         self.time = time.time()
         self.ticks = [int(each) for each in Path("/proc/stat").read_text().split()[1:9]]
         self.threads, self.written = {}, 0
@@ -154,14 +155,14 @@ class Usage:
                 with contextlib.suppress(OSError):
                     name, fields = re.match(r"\d+ \((.*)\) (.*)", (task / "stat").read_text()).groups()
                     self.threads[task.name, re.sub(r"[-#\d]+$|-\d+", "", name)] = sum(map(int, fields.split()[11:13]))
-        self.sent, self.received, self.packets, self.resent = Counter(), Counter(), Counter(), Counter()
+        self.sent, self.received, self.packets, self.filled, self.resent = (Counter() for _ in range(5))
         for line in subprocess.check_output(["ss", "-tinOH"], text=True).splitlines():
             here, peer = (re.sub(r"\[::ffff:|]", "", end) for end in line.split()[3:5])
             # Other connections may be those of a tunnel, which carries the same bytes again.
-            if (rack := rack_of_address.get(peer.rsplit(":", 1)[0])) is not None:
+            if (place := place_of_address.get(peer.rsplit(":", 1)[0])) is not None:
                 for counts, field in ((self.sent, "bytes_acked:"), (self.received, "bytes_received:"),
-                                      (self.packets, "segs_(?:in|out):"), (self.resent, r"retrans:\d+/")):
-                    counts[rack, here, peer] = sum(map(int, re.findall(rf" {field}(\d+)", line)))
+                                      (self.packets, "segs_out:"), (self.filled, "data_segs_out:"), (self.resent, r"retrans:\d+/")):
+                    counts[place, here, peer] = sum(map(int, re.findall(rf" {field}(\d+)", line)))
 
     def since(self):
         now = Usage(*self.subjects)
@@ -170,10 +171,14 @@ class Usage:
         cores, from_racks = Counter(), Counter()
         for thread, used in now.threads.items():
             cores[thread[1]] += (used - self.threads.get(thread, 0)) / os.sysconf("SC_CLK_TCK") / seconds
-        for (rack, *_), count in (now.received - self.received).items():
-            from_racks[rack] += count / seconds / 1e6
+        for (place, *_), count in (now.received - self.received).items():
+            from_racks[self.plan.racks.get(place, -1)] += count / seconds / 1e6
+        packets, filled = Counter(), Counter()
+        for by_role, counts in (packets, now.packets - self.packets), (filled, now.filled - self.filled):
+            for (place, *_), count in counts.items():
+                by_role[self.plan.roles_of(place)] += count / seconds
         return {"busy": 100 - 100 * (ticks[3] + ticks[4]) / sum(ticks), "cores": cores.total(), "threads": cores,
                 "in_mb_s": from_racks.total(), "out_mb_s": (now.sent - self.sent).total() / seconds / 1e6,
                 "disk_mb_s": (now.written - self.written) / seconds / 1e6, "from_racks": from_racks,
-                "packets": (now.packets - self.packets).total() / seconds, "resent": (now.resent - self.resent).total() / seconds,
+                "packets": packets, "filled": filled, "resent": (now.resent - self.resent).total() / seconds,
                 "stolen": 100 * ticks[7] / sum(ticks)}

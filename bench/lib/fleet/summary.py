@@ -68,12 +68,15 @@ def step(plan, step, result, usage):
         columns = ", ".join(f"{name} {median(values):.{digits}f} ({max(values):.{digits}f})" for name, digits, values in (
             (name, digits, [each[key] for each in group.values()]) for name, digits, key in (
                 ("busy %", 0, "busy"), ("cores", 2, "cores"), ("MB/s in", 0, "in_mb_s"), ("out", 0, "out_mb_s"),
-                ("disk", 0, "disk_mb_s"), ("packets/s", 0, "packets"), ("resent", 0, "resent"), ("stolen %", 0, "stolen"))))
+                ("disk", 0, "disk_mb_s"), ("packets resent/s", 0, "resent"), ("stolen %", 0, "stolen"))))
         threads = ", ".join(f"{name} {cores:.2f}" for name, cores in Counter(group[busiest]["threads"]).most_common(3))
         cost = sum(each["cores"] for each in group.values()) / published * 1e3
         trips = sorted(trip for each in group.values() for trip in each["trips"]) or [0]
         yield (f"  {role}, median (most): {columns}; {cost:.1f} CPU s/GB; a bare round trip {median(trips):.1f} /"
                f" {trips[len(trips) * 99 // 100]:.0f} ms; machine {busiest}: {threads}")
+        packets, filled = (sum((Counter(each[key]) for each in group.values()), Counter()) for key in ("packets", "filled"))
+        yield "    mean packets/s (with data) to " + ", ".join(
+            f"{peer} {count / len(group):,.0f} ({filled[peer] / len(group):,.0f})" for peer, count in packets.most_common())
     waits = sum((Counter(each["waits"]) for each in usage.values()), Counter())
     yield "  mean ms: " + ", ".join(f"{re.sub('_seconds_sum|[a-z]+=', '', name)} {1e3 * total / count:.1f} x {count / step.seconds:,.0f}/s"
                                     for name, total in sorted(waits.items())
