@@ -24,7 +24,7 @@ final class Epochs {
     private static final int STEP_BYTES = 512 << 10;
 
     /** Of epochs with stored slices, beyond one that must wait. Each fetch that ends brings another look at them all. */
-    private static final int MAX_AHEAD = 32;
+    private static final int MAX_AHEAD = 64;
 
     private final Cluster cluster;
     private final long cacheBytes;
@@ -37,6 +37,7 @@ final class Epochs {
     private final Granted cursor = new Granted();
     private Directory directory = new Directory(0, 0, List.of());
     private boolean askingDirectory;
+    private int places = 1;
 
     Epochs(Cluster cluster, Fetcher.Locator places, EpochWindow window, long cacheBytes, Runnable onProgress) {
         this.cluster = cluster;
@@ -118,13 +119,19 @@ final class Epochs {
         int ready = 0;
         int ahead = 0;
         long bytes = 0;
-        // It goes on past an epoch that must wait, so that the slices of later ones are fetched meanwhile.
-        for (int i = 0; i < run.size() && ahead < MAX_AHEAD && bytes < Math.min(STEP_BYTES, cacheBytes); i++) {
+        long stepBytes = Math.min(STEP_BYTES, cacheBytes);
+        long mostBytes = stepBytes;
+        // It goes on past an epoch that must wait, and past the step, since a round trip's worth of slices can be
+        // megabytes.
+        for (int i = 0; i < run.size() && ahead < MAX_AHEAD && bytes < mostBytes; i++) {
             Epoch epoch = run.get(i);
-            if (fetch(epoch, wanted) && ready == i) {
+            if (fetch(epoch, wanted) && ready == i && bytes < stepBytes) {
                 ready++;
             } else if (epoch.storedBytes() > 0) {
                 ahead++;
+            }
+            if (epoch.storedBytes() > 0) {
+                mostBytes = Math.max(stepBytes, cacheBytes / 2 / places);
             }
             bytes += EpochWindow.bytes(epoch) + epoch.storedBytes();
         }
@@ -132,6 +139,11 @@ final class Epochs {
             return ready == run.size() ? found : new Lookup.Found(run.subList(0, ready));
         }
         return hasTrimmedSlice(run.get(0)) ? Lookup.Missing.TRIMMED : Lookup.Missing.NOT_YET;
+    }
+
+    /** Says at about how many places of the log followers stand. They share half of the cache for slices that are fetched ahead. */
+    void setPlaces(int count) {
+        places = count;
     }
 
     /** For how many runs of {@link #read} to fetch at the same time. */

@@ -142,6 +142,7 @@ public final class IndexServer {
 
     private void onEpochs(NewEpochs news) {
         if (news.epochs().isEmpty()) {
+            epochs.setPlaces(countPlaces());
             children.heartbeat();
             pumpShards();
             readers.values().forEach(EntryFollower::heartbeat);
@@ -161,6 +162,15 @@ public final class IndexServer {
             }
             pump.request();
         }
+    }
+
+    /** A shard or an indexer may be anywhere. Readers count once if they are within about a step of each other. */
+    private int countPlaces() {
+        long ofReaders = readers.values().stream()
+                .mapToLong(reader -> reader.position() >> 16)
+                .distinct()
+                .count();
+        return (int) Math.max(1, ofReaders + shards.size() + scans.size());
     }
 
     private void onFollow(Session session, FollowEntries follow) {

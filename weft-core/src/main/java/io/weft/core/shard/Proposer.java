@@ -43,7 +43,6 @@ final class Proposer {
     private final Cluster cluster;
     private final ShardInfo shard;
     private final BiConsumer<SealedSlice, Propose.Grant> onGranted;
-    private final Runnable onStored;
     private final int mostCreditBytes;
     private final List<Pending> pending = new ArrayList<>();
 
@@ -81,12 +80,7 @@ final class Proposer {
         }
     }
 
-    Proposer(
-            SequencerContext context,
-            ShardInfo shard,
-            BiConsumer<SealedSlice, Propose.Grant> onGranted,
-            Runnable onStored) {
-        this.onStored = onStored;
+    Proposer(SequencerContext context, ShardInfo shard, BiConsumer<SealedSlice, Propose.Grant> onGranted) {
         this.context = context;
         this.cluster = context.cluster();
         this.shard = shard;
@@ -101,11 +95,6 @@ final class Proposer {
     /** How many slices have not been reported. */
     int waiting() {
         return pending.size();
-    }
-
-    /** Whether a slice is being stored under a heavy load. Every index server fetches such slices, so they should be few. */
-    boolean isStoringInBulk() {
-        return isHeavy() && !pending.isEmpty() && pending.get(pending.size() - 1).body == null;
     }
 
     void add(SealedSlice slice) {
@@ -133,7 +122,8 @@ final class Proposer {
         }
     }
 
-    private boolean isHeavy() {
+    /** Whether all slices are stored just now. */
+    boolean isHeavy() {
         return paidUntilNs - cluster.loop().nowNs() > BURST_NS;
     }
 
@@ -196,7 +186,6 @@ final class Proposer {
         if (index >= 0 && pending.get((int) index).body == null) {
             pending.get((int) index).body = new SliceBody.Stored(new RecordRef(segment, offset, length));
             propose();
-            onStored.run();
         }
     }
 

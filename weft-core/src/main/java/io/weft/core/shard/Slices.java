@@ -83,7 +83,7 @@ final class Slices {
         this.answers = new ShardOutcomeFrames(context.brokers());
         this.segments = segments;
         this.grantedBelowEpoch = shard.firstEpoch();
-        this.proposer = new Proposer(context, shard, this::onGranted, this::onRoom);
+        this.proposer = new Proposer(context, shard, this::onGranted);
         LocalRoot root = context.root();
         this.sealIfRoom = new OncePerTurn(root == null ? loop::afterTurn : root::beforeEpoch, this::sealIfRoom);
         this.pacer = new Pacer(loop, this::onRoom);
@@ -226,18 +226,18 @@ final class Slices {
     }
 
     private void sealIfRoom() {
-        if (wanted
-                && !stopped
-                && proposer.waiting() < Propose.MAX_IN_FLIGHT
-                && !proposer.isStoringInBulk()
-                && isDue()) {
+        if (wanted && !stopped && proposer.waiting() < Propose.MAX_IN_FLIGHT && isDue()) {
+
             seal();
         }
     }
 
-    /** The leader hears from every shard, and paces those on its own loop itself. */
+    /** The leader hears from every shard, and paces those on its own loop itself. A slice that is stored may be fetched by every node. */
     private boolean isDue() {
-        pacer.setPeers(cluster.view().shards().size());
+        pacer.setPeers(
+                proposer.isHeavy()
+                        ? cluster.view().members().size()
+                        : cluster.view().shards().size());
         pacer.onWork(proposer.waiting() > 0);
         return gathered || pacer.tryStart();
     }
