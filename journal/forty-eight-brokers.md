@@ -41,7 +41,7 @@ So 4 M/s is carried, and nobody starves. The bottlenecks, in the order found:
 2. **Packets.** Weft had 0.8 of a broker's cores, and the network two. A broker sent and received 30,000 packets a second at 3.2 M, where its bytes need 7,000.
 3. **Trips in series.** The mean waits were 17 ms to store and 13 to order, and about 16 lay outside the broker. With single messages, ordering took 27.
 4. **A reader that fell behind stayed behind,** by 2.7 s for the last 9 s of the run with faults.
-5. **Retention trimmed once in 10 s,** while a broker wrote 3 GB. Quick brokers filled their 8 GiB disks, and seconds with a trim had nearly twice the usual p99.
+5. **Two quick brokers filled their 8 GiB disks** with 4 GiB of retention, which was 14 s of the log. The first guess, that trims came once in 10 s, was wrong: only their log line does.
 6. **A scrape of all 57 nodes made each ask for the lag of 300 groups,** and some took over 3 s. The benchmark's own scrapes did that at the start of each step. Above 12 nodes only voters now ask.
 
 ## Second question
