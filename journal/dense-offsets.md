@@ -7,7 +7,7 @@ for 10 unread records, and `kcat -o -10` gave one record.
 
 A partition's bounds came from summaries, which had holes after a failure. The listener then waited for 1.5 s and gave an upper bound. After one `kill -9`,
 a quiet partition's latest offset went from 30 to 26,964,030 and back, and Spark died at that and at every restart. An empty batch moved consumers to such a
-guess, it ended kafka-python 2.0.2, and so the listener [guessed at its client's release](fix20-later-kafka-python-never-reaches-end.md) too.
+guess, it ended kafka-python 2.0.2, and so the listener [guessed at its client's release](bugs/kafka/later-kafka-python-never-reaches-end.md) too.
 
 The [topic index](../docs/internals/topic-index.md) now counts every partition behind the order. This page is about how the listener uses it.
 

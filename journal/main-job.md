@@ -757,7 +757,7 @@ futures 100k   3.6/35.9 36.2 4.1 3.9       3.7/64.0 61.6 4.0 4.1    3.7/11.8 12.
 **Cause.** Not traced. In runs of 30 s on one host, 2568c82a gave 14 to 18 ms, 8c08ced1 gave 16, 56 and 46, and ed7cd96d gave 26 to 62. Between the first two lies 54c7348b, which keeps
 fewer files for reuse. Lifting that limit changed nothing, but that ran on the third host, so it proves nothing.
 
-Before the [second sync](last-block-rewritten.md), the p99 of 0.3 was 38, 57, 56 on one host (0.2: 13, 16, 17), 18, 17, 14 on another (0.2 not run), and 43, 108, 119 on a third (0.2: 14, 18, 23).
+Before the [second sync](bugs/storage/last-block-rewritten.md), the p99 of 0.3 was 38, 57, 56 on one host (0.2: 13, 16, 17), 18, 17, 14 on another (0.2 not run), and 43, 108, 119 on a third (0.2: 14, 18, 23).
 
 ## Release 0.4 beside 0.3, BookKeeper and the disk
 

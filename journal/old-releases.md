@@ -32,7 +32,7 @@ Old snapshots can still be written, since a voter may take one between the repla
   the node with the narrower rights, and was rightly ended. The test now keeps it from that, and passes for all 30.
 
 **What it gained.** Frames no longer wait for the `WELCOME` to learn whether the peer has checksums, which saves a round trip on each new connection without TLS. A reader's first plan saves another.
-Neither was timed. The three bugs are [gone](older-member-skips-under-old-rights.md), or [left to the client](fix7-kafkajs-loses-after-upgrade.md).
+Neither was timed. The three bugs are [gone](bugs/rights/older-member-skips-under-old-rights.md), or [left to the client](bugs/kafkajs/kafkajs-loses-after-upgrade.md).
 
 **Checked.**
 

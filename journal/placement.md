@@ -99,7 +99,7 @@ These runs held its 16 JVMs to a few cores with `taskset`. Other work shared tho
 | Spreading, but small chunks wait while nine are under way. Not kept | | | 28,927, 27,592 | |
 
 No run had a loss or a violation. On three cores the root elected 22 and 20 leaders. In the run with 14,360 the lead changed four times and one takeover took 3.2 s.
-So the likely cause is a starved root that keeps moving the lead and the shards. [That was it](leaders-churn-when-starved.md#when-only-the-leader-is-starved).
+So the likely cause is a starved root that keeps moving the lead and the shards. [That was it](bugs/cluster/leaders-churn-when-starved.md#when-only-the-leader-is-starved).
 
 Spreading does double the syncs, and a wait for a processor looks like a queue on a link and turns it on. On six cores at 30% the median ack was 276 to 414 ms with it, and 122 to 292 without.
 

@@ -1,7 +1,7 @@
 # How does a commit say which work is done?
 
 **Problem.** In 0.3 a commit was "all that was returned" or a bare position, and the client guessed the rest. Two bugs came with proofs that no guess can be right:
-[a commit in `close()` passed failed work](close-still-commits-unhandled.md), and [a position that was given twice stored nothing for new keys](fix9-commit-after-trim-seek-stores-nothing.md).
+[a commit in `close()` passed failed work](bugs/reading/close-still-commits-unhandled.md), and [a position that was given twice stored nothing for new keys](bugs/reading/commit-after-trim-seek-stores-nothing.md).
 Each proof is a pair of programs that make the same calls and need different results. So the calls had to change.
 
 **Choice.** A receipt is a position and a `Pass`: a number, the slots, and where each began. It counts for the slots that have been read without a break since that pass.
@@ -29,7 +29,7 @@ That does not hold for a commit in a listener, which may just have dropped the w
 
 ## Finished members
 
-[A finished member was given keys that nobody read](finished-member-keeps-keys.md). It now tells its group the generation that it has read to the end.
+[A finished member was given keys that nobody read](bugs/reading/finished-member-keeps-keys.md). It now tells its group the generation that it has read to the end.
 
 - The plan was a flag in the heartbeat. But the heartbeat is nested in a record of 0.3, and cannot grow. So it is a request of its own, in order with the member's commits.
 - A flag would not do either. Slots can be assigned while the report is on its way, and the generation tells which those are.
@@ -39,7 +39,7 @@ That does not hold for a commit in a listener, which may just have dropped the w
 
 ## Deleted groups
 
-[Fence 0 brought a deleted group back](core6-deleted-group-takes-its-old-fence.md), and [a fence for each name filled the memory](fix29-deleted-groups-fill-memory.md). Now every deletion raises one fence of the bucket.
+[Fence 0 brought a deleted group back](bugs/reading/deleted-group-takes-its-old-fence.md), and [a fence for each name filled the memory](bugs/reading/deleted-groups-fill-memory.md). Now every deletion raises one fence of the bucket.
 Kafka's expired groups had that already, and the rule for a bucket's ninth deleted Kafka group is gone.
 
 - A group that readers create begins at that fence too. Otherwise a reset would let the stale writer in.

@@ -64,7 +64,7 @@ age, 20,000 ticks leave fewer than 800, and a message is late by a 64th at most.
 ## A lane's first batch of a topic
 
 It is stored at once, and its descriptor waits for the root's commit. That commit overlaps the batch's sync. See
-[overtaken-topic-passes-quota](overtaken-topic-passes-quota.md) for the two designs before it.
+[overtaken-topic-passes-quota](bugs/publishing/overtaken-topic-passes-quota.md) for the two designs before it.
 
 ## Kafka's health checks
 

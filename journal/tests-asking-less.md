@@ -29,13 +29,13 @@ A client also gives a broker that was just added an even share of a light load f
 | --- | --- |
 | `Site.assertRefused` | Asked less: a refused voter was allowed to copy a log. Restored |
 | `LossRecoveryTest` | Asks less: it first wanted the plan for a lone sequencer to list no group. Tried, and one seed of four fails. The plan lists all that it knows in a bucket that is set back or emptied, so it says that a group "goes back" to where it already is. The test now allows only such groups, and none may lose a commit |
-| `UntoldLossTest` | **Asks less than release 0.2 promised.** A trim while all brokers are down went ahead, and is now refused, [so that its loss can be told](untold-trims-elsewhere.md). Its other changes are stricter |
+| `UntoldLossTest` | **Asks less than release 0.2 promised.** A trim while all brokers are down went ahead, and is now refused, [so that its loss can be told](bugs/kafka/untold-trims-elsewhere.md). Its other changes are stricter |
 | `SummaryTest` | Asks less, and no less than is promised. Tried, and it fails: what a trim keeps is now summarized within 10 s, not before it returns. What it takes must still be known at once |
 | `KafkaBoundsTest`, `deleted` in the interop check | The earlier form required a loss to go untold. Now it must be told, so a consumer that lost a record and resets to `latest` passes the new topic's first. One that lost nothing must still skip nothing |
-| `ChosenCommitTest` | "Nothing comes again" [was wrong](trim-seek-skips-dropped-work.md). Its replacement says exactly what does |
+| `ChosenCommitTest` | "Nothing comes again" [was wrong](bugs/reading/trim-seek-skips-dropped-work.md). Its replacement says exactly what does |
 | `ThinLinkTest` | Tried, and it fails with three resends. But its link passed 31 KB in no time and 1 MB in 10 s. The new one has the same rate for both, keeps the assertions and bounds the bytes |
 | `KafkaJsTest`, earlier leaders | Tried, and it fails. It wrote one partition at three listeners at once, which the fence against late requests must refuse. The new form asks that any listener takes any partition |
-| `KafkaJsTest` and `KafkaJsUpgradeTest`, retries | **Ask less than release 0.2 promised.** A retry gets an error in place of its first offset, and the earlier assertion is expected to fail. `KafkaJsPauseTest` was deleted, and is back with its demand that a retry after a pause is stored once. Meanwhile [a further try was stored twice](review-kafkajs-third-try-stored-twice.md) |
+| `KafkaJsTest` and `KafkaJsUpgradeTest`, retries | **Ask less than release 0.2 promised.** A retry gets an error in place of its first offset, and the earlier assertion is expected to fail. `KafkaJsPauseTest` was deleted, and is back with its demand that a retry after a pause is stored once. Meanwhile [a further try was stored twice](bugs/kafkajs/kafkajs-third-try-stored-twice.md) |
 | `HiddenDamageTest`, `SimDisk.cutPowerInNextRewrite` | Stricter: all disks garble, and no copy may need repair. The cut now comes right after the rewrite, while the block is surely unsynced, and the test still waits for it |
 | `RetentionPaceTest` | Stricter: it drops every node's reading, and still counts the leader's |
 | `FormatsTest` | It had lost its check that earlier clients are refused, and has it again in a case of its own |
@@ -48,7 +48,7 @@ These were checked by a second independent review.
 
 | Test | Verdict |
 | --- | --- |
-| `KafkaJsTest.aRepeatThatWasRefusedIsStoredIfTheProgramSendsItAgain` | It was wrong: the try after one refusal may be a retry, and [was stored twice](review-kafkajs-third-try-stored-twice.md). Its two successors in `KafkaJsPauseTest` are stricter on duplicates, and **ask less** of progress: two or more sends fail, not one. They also left out real processes and a client that never moved. `aRepeatThatWasRefusedIsStoredInTheEndIfTheProgramSendsItAgain` has those again |
+| `KafkaJsTest.aRepeatThatWasRefusedIsStoredIfTheProgramSendsItAgain` | It was wrong: the try after one refusal may be a retry, and [was stored twice](bugs/kafkajs/kafkajs-third-try-stored-twice.md). Its two successors in `KafkaJsPauseTest` are stricter on duplicates, and **ask less** of progress: two or more sends fail, not one. They also left out real processes and a client that never moved. `aRepeatThatWasRefusedIsStoredInTheEndIfTheProgramSendsItAgain` has those again |
 | `KafkaJsTest.andSoIsATryThatFollowsThem` | Stricter: it is no longer expected to fail |
 | `LaneSteeringTest` | The lower bound of 3 ms is below the original 5 ms, which the lane misses. It is as strict for the target, which went from 6 ms to 3 ms. The upper bound had not followed the target, and is now halved too, to 7.5 ms |
 | `LossRecoveryTest.whatALoneSequencerRemembersIsKept` | Stricter than the form without an assertion on the plan's groups, and **asks less** than the first, which allowed none. Seed 1 lists one group, at a position past its last confirmed commit. Every group must still keep its commits |
@@ -66,7 +66,7 @@ These were checked by a third.
 | `LargeBatchStepsTest` | It drove one class and was expected to fail. `LargeBatchesTest` has the same batches and times on a cluster, and fails without the fix |
 | `AdminCommandsTest` | Tried, and it fails. It wanted a group named as losing messages whose topic has none. That group is back, and must not be named |
 | `LostAnswersTest` | As strict. Tried, and one case fails, since the old filter no longer matches what a node sends to a shard. The assertions are the same |
-| `KafkaJsUpgradeTest`, the home's close | Tried, and it fails for an idempotent producer, since it sent on a connection that the home had closed. The new form **asks less** of progress, by one try: see [the open bug](fix18-kafkajs-runs-out-of-retries-after-upgrade.md). The case without idempotence needed no change, and is restored. A retry that comes first after the close has a case again |
+| `KafkaJsUpgradeTest`, the home's close | Tried, and it fails for an idempotent producer, since it sent on a connection that the home had closed. The new form **asks less** of progress, by one try: see [the open bug](bugs/kafkajs/kafkajs-runs-out-of-retries-after-upgrade.md). The case without idempotence needed no change, and is restored. A retry that comes first after the close has a case again |
 | `history` and `quiet` in the interop check | As strict, by reading. The conditions are the same, and a consumer that dies now fails the check at once |
 | `spec/journal.pml` | As strict. It has the code's new order, commit before page cache. It holds, and all six removed guards are still found. It does not model garbled blocks |
 | `KafkaBoundsTest`, `KafkaOutageTest`, `KafkaSecurityTest`, `KafkaEmptyBatchTest`, `KafkaTopicTableTest` | Stricter |

@@ -92,7 +92,7 @@ class KafkaJsStandInTest extends OnThreeListeners {
     }
 
     @Test
-    @ExpectedToFail("kafkajs-stays-at-hung-home")
+    @ExpectedToFail("kafkajs/kafkajs-stays-at-hung-home")
     void andSoDoesOneWithoutIdempotence() {
         assertThat(leaders(before, "orders")).containsAnyOf(2, 3);
     }

@@ -79,7 +79,7 @@ class KafkaJsTest extends OnThreeListeners {
     }
 
     @Test
-    @ExpectedToFail("clients3-kafkajs-equal-sends-lost-at-restart")
+    @ExpectedToFail("kafkajs/kafkajs-equal-sends-lost-at-restart")
     void evenIfOtherRecordsHaveFollowedItInThePartition() throws Exception {
         cluster.create("shared", 1);
         long id = newProducer();

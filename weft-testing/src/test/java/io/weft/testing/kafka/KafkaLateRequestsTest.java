@@ -87,7 +87,7 @@ class KafkaLateRequestsTest extends OnThreeListeners {
 
     /** It counts requests for each broker id, so it sends on to a new leader while a batch is open at the former. */
     @Test
-    @ExpectedToFail("clients5-librdkafka-one-in-flight-reordered")
+    @ExpectedToFail("kafka/librdkafka-one-in-flight-reordered")
     void librdkafkasRetryIsNotStoredAfterWhatItSentToTheNextLeader() throws Exception {
         String topic = cluster.create("overtaken", 1).get(0).topic();
         int first = leader(topic);

@@ -48,7 +48,7 @@ class KafkaNamesRoomTest {
     }
 
     @Test
-    @ExpectedToFail("clients-kafka-producers-use-up-names")
+    @ExpectedToFail("kafka/kafka-producers-use-up-names")
     void producersThatHaveGoneLeaveRoomForNewOnes(@TempDir Path folder) throws Exception {
         try (KafkaCluster cluster = new KafkaCluster(folder, 1, false, "shard.names=9")) {
             cluster.create("job", 1);

@@ -107,7 +107,7 @@ class KafkaRefusalsTest extends OnThreeListeners {
     }
 
     @Test
-    @ExpectedToFail("kleads-held-request-lands-after-later-record")
+    @ExpectedToFail("kafka/held-request-lands-after-later-record")
     void aHeldRequestThatWasNotSentAgainDoesNotLandAfterALaterRecord() throws Exception {
         cluster.create("dropped", 1);
         try (Line old = toLeader("dropped")) {

@@ -46,7 +46,7 @@ class RestoredKeysTest {
     }
 
     @Test
-    @ExpectedToFail("fix22-restore-on-new-host-revokes-voters-key")
+    @ExpectedToFail("rights/restore-on-new-host-revokes-voters-key")
     void aLateBrokerMayTakeTheOldHost() {
         start(2, 2);
         start(broker, 1);
@@ -56,7 +56,7 @@ class RestoredKeysTest {
     }
 
     @Test
-    @ExpectedToFail("absent-node-keeps-replaced-keys-good")
+    @ExpectedToFail("rights/absent-node-keeps-replaced-keys-good")
     void theOldKeyEndsWhileAVoterStaysAway() {
         start(broker, broker);
 

@@ -248,7 +248,7 @@ class RollbackWithClocksTest {
     }
 
     @Test
-    @ExpectedToFail("forgotten-leader-of-replaced-voters")
+    @ExpectedToFail("recovery/forgotten-leader-of-replaced-voters")
     void alsoIfMostVotersWereReplaced() {
         replaceMostVotersAndLoseThem();
 

@@ -1,0 +1,424 @@
+# Bugs
+
+Each file says how the bug showed, its cause, its fix, its test and what the fix cost.
+
+## Open, in whole or in part
+
+| Bug | What happened |
+| --- | --- |
+| [absent-node-keeps-replaced-keys-good](rights/absent-node-keeps-replaced-keys-good.md) | After a restore, one absent node kept the others' replaced keys good |
+| [forgotten-leader-of-replaced-voters](recovery/forgotten-leader-of-replaced-voters.md) | After a rollback with clocks behind, nodes can look for a forgotten leader for good |
+| [held-request-lands-after-later-record](kafka/held-request-lands-after-later-record.md) | Without idempotence, a request that the network held landed after a later record |
+| [interop-checks-fail-now-and-then](testing/interop-checks-fail-now-and-then.md) | Two checks with other people's Kafka clients each failed once |
+| [kafka-producers-use-up-names](kafka/kafka-producers-use-up-names.md) | Kafka producers that had gone used up the names that Weft's own publishers need |
+| [kafkajs-equal-sends-lost-at-restart](kafkajs/kafkajs-equal-sends-lost-at-restart.md) | An idempotent kafkajs lost an acknowledged record after a restart, if its records were equal |
+| [kafkajs-stays-at-hung-home](kafkajs/kafkajs-stays-at-hung-home.md) | kafkajs stays at a home that hangs |
+| [librdkafka-one-in-flight-reordered](kafka/librdkafka-one-in-flight-reordered.md) | librdkafka with `max.in.flight=1` gets a record stored after later ones when a listener pauses |
+| [restore-on-new-host-revokes-voters-key](rights/restore-on-new-host-revokes-voters-key.md) | A restore with one node on a new host revoked a key that another node had |
+
+## Not reproduced
+
+| Bug | What happened |
+| --- | --- |
+| [key-sharing-violation-unexplained](reading/key-sharing-violation-unexplained.md) | One overloaded run of groups that share keys reported a broken promise, and its record was lost |
+| [restore-revokes-shared-key](rights/restore-revokes-shared-key.md) | A restore was suspected of revoking a shared key that an absent node still needs |
+| [sealed-copies-differ](storage/sealed-copies-differ.md) | Sealed copies of a segment differed between nodes |
+| [seek-after-trim-keeps-position-past-end](reading/seek-after-trim-keeps-position-past-end.md) | The seek that follows a trim was suspected of keeping a position past the end of the log |
+
+## Fixed
+
+### Voters, members and connections
+
+| Bug | What happened |
+| --- | --- |
+| [badly-connected-witnesses-fell-healthy-nodes](cluster/badly-connected-witnesses-fell-healthy-nodes.md) | Two badly connected nodes had healthy ones declared dead, again and again |
+| [callback-error-hangs-close](cluster/callback-error-hangs-close.md) | After a callback threw an Error, flush and close waited for ever |
+| [closed-sockets-counted-twice](cluster/closed-sockets-counted-twice.md) | A flood of refused clients let some more in than the node had files to spare for |
+| [cold-start-forgets-seated-spare](cluster/cold-start-forgets-seated-spare.md) | A cold start passed over a spare that had just been seated, and lost acknowledged messages with one lost disk |
+| [crashing-voter-keeps-its-seat](cluster/crashing-voter-keeps-its-seat.md) | A voter that keeps crashing keeps its seat |
+| [deleted-root-folder-stops-voter](cluster/deleted-root-folder-stops-voter.md) | A voter whose folder was deleted sometimes stopped, and gave no cause |
+| [different-seeds-form-two-roots](cluster/different-seeds-form-two-roots.md) | First voters with different seeds formed two roots, which gave positions twice |
+| [foreign-roster-trusted](cluster/foreign-roster-trusted.md) | A spare's roster of another cluster was trusted |
+| [hung-voter-unseen-beside-a-dead-one](cluster/hung-voter-unseen-beside-a-dead-one.md) | A voter whose disk hung was not listed as absent while a second was down |
+| [idle-client-loses-cluster](cluster/idle-client-loses-cluster.md) | A client that was idle while every node was replaced never found the cluster again |
+| [init-running-forks-live-cluster](cluster/init-running-forks-live-cluster.md) | `weft init --running` was accepted by a healthy cluster once its seeds no longer voted |
+| [large-cluster-does-not-form](cluster/large-cluster-does-not-form.md) | Connections between nodes had no bound, and clusters of 725 and 890 nodes did not form |
+| [last-copy-beyond-64-brokers](cluster/last-copy-beyond-64-brokers.md) | Beyond 64 brokers, a disk that came back with the last copy was not found |
+| [leader-dies-when-name-leads-to-other-voter](cluster/leader-dies-when-name-leads-to-other-voter.md) | The root's leader died when a running voter's name led to another voter |
+| [leader-that-cannot-dial-fells-everyone](cluster/leader-that-cannot-dial-fells-everyone.md) | A node that could not dial was elected, and declared all healthy nodes dead again and again |
+| [leader-without-new-connections-keeps-lead](cluster/leader-without-new-connections-keeps-lead.md) | A leader that took no new connections kept the lead |
+| [leaders-churn-when-starved](cluster/leaders-churn-when-starved.md) | When all voters were short of processors, the lead kept changing |
+| [listed-node-keeps-unreachable-leader](cluster/listed-node-keeps-unreachable-leader.md) | A leader without new connections kept the lead while another node was listed as slow |
+| [move-waits-for-ever](cluster/move-waits-for-ever.md) | `weft admin move` waited for ever if its move was called off |
+| [moved-cluster-never-starts](cluster/moved-cluster-never-starts.md) | With a raised `failure.timeout`, a cluster whose addresses had changed never started |
+| [one-bad-spare-blocks-replacement](cluster/one-bad-spare-blocks-replacement.md) | One spare with a full disk blocked every replacement of a voter |
+| [one-file-lowers-a-new-clusters-faults](cluster/one-file-lowers-a-new-clusters-faults.md) | One first voter's file could give a new cluster a lower f |
+| [one-slow-name-starves-lookups](cluster/one-slow-name-starves-lookups.md) | One host name that got no answer held up the lookups of all others |
+| [rack-restart-moves-copies-to-one-rack](cluster/rack-restart-moves-copies-to-one-rack.md) | After a rack had been off for half a minute, all copies were in the other |
+| [refused-pings-look-dead](cluster/refused-pings-look-dead.md) | A node that was short of file descriptors was declared dead again and again |
+| [refused-reset-takes-effect](cluster/refused-reset-takes-effect.md) | A group's reset or deletion was reported as refused, and had taken effect |
+| [restart-hides-wiped-voters](cluster/restart-hides-wiped-voters.md) | Restarting two wiped voters hid their loss, and positions were acknowledged twice in one history |
+| [restarted-seeds-never-join](cluster/restarted-seeds-never-join.md) | Seeds that no longer voted never joined after they restarted together |
+| [retired-voters-fork-the-log](cluster/retired-voters-fork-the-log.md) | Voters that were replaced long ago started a root of their own after one outdated disk |
+| [seating-waits-for-ticks](cluster/seating-waits-for-ticks.md) | With a long election timeout, a restarted voter was seated slowly |
+| [second-process-never-stops](cluster/second-process-never-stops.md) | A second process at a node's advertised address never stopped |
+| [second-process-shares-seat](cluster/second-process-shares-seat.md) | Two processes held one voter's seat after a cold start, and acknowledged messages were lost |
+| [second-process-takes-leaders-seat](cluster/second-process-takes-leaders-seat.md) | A second process with the leader's id voted as the leader, and acknowledged messages were lost |
+| [shared-address-hangs-clients](cluster/shared-address-hangs-clients.md) | A node that advertised another's address was let in, and clients then hung |
+| [slow-leader-blames-a-peer](cluster/slow-leader-blames-a-peer.md) | A leader whose own link was capped blamed a healthy voter |
+| [spare-seated-by-stopped-root-never-starts](cluster/spare-seated-by-stopped-root-never-starts.md) | A spare that the stopped root had seated stops at every start once the latest disks are back |
+| [stale-name-stops-node](cluster/stale-name-stops-node.md) | A name that still led to another node stopped a node, or a cold start for good |
+| [stalled-frames](cluster/stalled-frames.md) | A few paused publishers could shut out others' large frames |
+| [too-few-seeds](cluster/too-few-seeds.md) | Fewer than 2f+1 seeds were accepted, and acknowledged messages were then lost within f |
+| [two-nodes-on-a-machine-hide-no-new-connections](cluster/two-nodes-on-a-machine-hide-no-new-connections.md) | A leader whose machine took no new connections kept the lead, if a second node ran there |
+| [unjoined-voter-not-absent](cluster/unjoined-voter-not-absent.md) | A first voter that never joined was not listed as absent |
+| [voter-without-root-role-blocks-cold-start](cluster/voter-without-root-role-blocks-cold-start.md) | A cold start waited for a voter that ran without its role, and gave the wrong advice |
+| [voters-end-on-one-machine](cluster/voters-end-on-one-machine.md) | One machine's maintenance left two of three voters on another machine for good |
+
+### Kafka's other clients
+
+| Bug | What happened |
+| --- | --- |
+| [commit-with-epoch-0-skips-after-recovery](kafka/commit-with-epoch-0-skips-after-recovery.md) | After a recovery or a restore, a Kafka commit with the leader epoch 0 made its group skip |
+| [deleted-topic-skips-untold](kafka/deleted-topic-skips-untold.md) | After a topic is deleted and made again, a Kafka consumer passes its unread, trimmed records untold |
+| [describe-configs-stops-nodes](kafka/describe-configs-stops-nodes.md) | One Kafka request of legal size stopped the node that got it |
+| [drain-hides-last-kafka-listener](kafka/drain-hides-last-kafka-listener.md) | A drain hides the last Kafka listener |
+| [empty-batch-ends-kafka-python](kafka/empty-batch-ends-kafka-python.md) | The listener's empty batch ends the consumers of kafka-python 2.0.2 |
+| [first-latest-offset-too-high-sarama-replays](kafka/first-latest-offset-too-high-sarama-replays.md) | A topic's first latest offsets were too high, and then fell |
+| [header-name-changed](kafka/header-name-changed.md) | A header's name that was not UTF-8 was acknowledged and stored changed |
+| [java-delete-erases-live-kafka-group](kafka/java-delete-erases-live-kafka-group.md) | `weft.groups().delete` erased the offsets of a Kafka group that had running members |
+| [kafka-acks0-lost-long-after-move](kafka/kafka-acks0-lost-long-after-move.md) | With acks=0, records for the right leader were dropped at any time after their partition had moved |
+| [kafka-answers-that-end-clients](kafka/kafka-answers-that-end-clients.md) | Some answers to a passing failure ended a Kafka client, and a batch with acks=0 was lost at a close |
+| [kafka-commit-with-unset-epoch](kafka/kafka-commit-with-unset-epoch.md) | A Kafka commit whose leader epoch was left at 0 was refused |
+| [kafka-key-split-between-members](kafka/kafka-key-split-between-members.md) | One key from a librdkafka producer went to two members of a key-sharing group |
+| [kafka-late-commit-undoes-rewind](kafka/kafka-late-commit-undoes-rewind.md) | A late commit undid a member's rewind and its later commit |
+| [kafka-late-delete-erases-offsets](kafka/kafka-late-delete-erases-offsets.md) | A listener that woke carried out an old DeleteGroups, and erased offsets that were committed since |
+| [kafka-latest-below-earliest](kafka/kafka-latest-below-earliest.md) | After a trim and a crash, a partition's latest offset was below its earliest |
+| [kafka-librdkafka-fatal-after-pause](kafka/kafka-librdkafka-fatal-after-pause.md) | One paused node ended librdkafka's idempotent producers |
+| [kafka-librdkafka-fatal-unknown-producer](kafka/kafka-librdkafka-fatal-unknown-producer.md) | A failed listener and a refused first batch ended librdkafka's idempotent producer |
+| [kafka-librdkafka-unstable-commit-resets](kafka/kafka-librdkafka-unstable-commit-resets.md) | librdkafka reset a partition whose committed offset could not be read |
+| [kafka-live-weft-group-shown-empty](kafka/kafka-live-weft-group-shown-empty.md) | Kafka's tools showed a group of Weft's readers as empty |
+| [kafka-names-deletable](kafka/kafka-names-deletable.md) | The names of Kafka's idempotent producers could be deleted, and a retry was then stored twice |
+| [kafka-producer-leads](kafka/kafka-producer-leads.md) | Four leads on Kafka's producers |
+| [kafka-producer-not-fenced-by-second-restore](kafka/kafka-producer-not-fenced-by-second-restore.md) | An idempotent Kafka producer carried on after the restore of a backup of an earlier history |
+| [kafka-queued-record-outlives-recovery](kafka/kafka-queued-record-outlives-recovery.md) | A Kafka record that waited in a listener was ordered after a recovery |
+| [kafka-reset-to-earliest-goes-to-end](kafka/kafka-reset-to-earliest-goes-to-end.md) | kafkajs's reset to the earliest offset sent a group to the end of the topic |
+| [kafka-static-member-fenced](kafka/kafka-static-member-fenced.md) | A static member was fenced when its coordinator failed, though it had no rival |
+| [kafka-topic-shrinks-after-recovery](kafka/kafka-topic-shrinks-after-recovery.md) | After a recovery, a Kafka topic was shown with the default number of partitions |
+| [kafka-topic-table-full-early](kafka/kafka-topic-table-full-early.md) | Kafka's table of topics was full at about 7,000 long names, and the client was told of a timeout |
+| [kafka-trim-forgotten-later](kafka/kafka-trim-forgotten-later.md) | A partition's earliest offset fell after a trim, and consumers passed trimmed records untold |
+| [kafka-trim-untold-many-partitions](kafka/kafka-trim-untold-many-partitions.md) | Above 32,768 partitions, a trim left some topics' consumers untold |
+| [kafka-whole-log-lag-counts-hidden-topics](kafka/kafka-whole-log-lag-counts-hidden-topics.md) | A limited user's Kafka group on `__weft_log` had a lag of messages that it may not read |
+| [later-kafka-python-never-reaches-end](kafka/later-kafka-python-never-reaches-end.md) | kafka-python 2.0.6 with a client id of its own could stay short of a partition's latest offset |
+| [librdkafka-time-search-skips-to-end](kafka/librdkafka-time-search-skips-to-end.md) | A librdkafka consumer that started at a time started at the end, if the search was slow |
+| [lowered-expiry-ends-idle-publisher](kafka/lowered-expiry-ends-idle-publisher.md) | Lowering publisher.expiry ended an idle publisher as "unknown" |
+| [lowered-retention-skips-untold](kafka/lowered-retention-skips-untold.md) | Lowering retention.time made Kafka consumers pass trimmed records untold |
+| [many-topics-in-one-request-time-out](kafka/many-topics-in-one-request-time-out.md) | One request that created thousands of topics with long names failed every time |
+| [migrated-group-shown-empty](kafka/migrated-group-shown-empty.md) | Kafka's tools showed Weft's readers as an empty group, if its name had just been a Kafka group's |
+| [neighbour-reorders-producer](kafka/neighbour-reorders-producer.md) | An innocent producer made another's records fail, come twice or come out of order |
+| [python-clients-cannot-log-in](kafka/python-clients-cannot-log-in.md) | aiokafka and kafka-python 2.0.2 could not log in with a token |
+| [raised-expiry-drops-offsets-early](kafka/raised-expiry-drops-offsets-early.md) | After `kafka.group.expiry` was raised, an idle group lost its offsets early |
+| [refused-batch-drops-others-acks0](kafka/refused-batch-drops-others-acks0.md) | One producer's refused batch dropped other producers' records with acks=0 |
+| [routing-no-longer-gives-partition](kafka/routing-no-longer-gives-partition.md) | A copy with a Kafka record's routing number can land in another partition |
+| [sarama-never-recovers](kafka/sarama-never-recovers.md) | Idempotent producers of sarama up to 1.47 never recovered from a failure |
+| [static-member-fenced-after-outage](kafka/static-member-fenced-after-outage.md) | A static member was fenced after an outage, though it had no rival |
+| [trim-between-pieces-untold](kafka/trim-between-pieces-untold.md) | A trim just after an upgrade from 0.1 goes untold to consumers of many topics |
+| [trim-untold-beyond-summaries](kafka/trim-untold-beyond-summaries.md) | Beyond the root's room for summaries, Kafka's consumers passed trimmed records untold |
+| [trimmed-before-kafka-skips-untold](kafka/trimmed-before-kafka-skips-untold.md) | Records that were trimmed before Kafka's clients used their topic are passed untold |
+| [untold-trims-elsewhere](kafka/untold-trims-elsewhere.md) | Kafka consumers pass trimmed records untold after a trim of a stopped or full log, and in two more cases |
+| [weft-reader-hides-kafka-group](kafka/weft-reader-hides-kafka-group.md) | One of Weft's readers under a Kafka group's name made its lag false, and let a reset succeed that moved nothing |
+| [wide-group-cannot-commit](kafka/wide-group-cannot-commit.md) | A Kafka consumer of 9,000 partitions could not commit |
+| [woken-listener-stores-twice](kafka/woken-listener-stores-twice.md) | A listener that woke stored a batch which its successor had refused, so an idempotent producer stored it twice |
+
+### kafkajs
+
+| Bug | What happened |
+| --- | --- |
+| [java-2-0-producer-stuck-at-stand-in](kafkajs/java-2-0-producer-stuck-at-stand-in.md) | After node 1's restart, a producer of Java's client 2.0 stayed at the stand-in |
+| [kafkajs-and-sarama-share-a-writer](kafkajs/kafkajs-and-sarama-share-a-writer.md) | kafkajs and sarama with one client id fenced each other |
+| [kafkajs-equal-send-dropped](kafkajs/kafkajs-equal-send-dropped.md) | A new send of an idempotent kafkajs was dropped, if one that failed had equal records |
+| [kafkajs-large-send-fails-unclearly](kafkajs/kafkajs-large-send-fails-unclearly.md) | A send of kafkajs above 32 MiB failed late, with a connection error |
+| [kafkajs-loses-after-upgrade](kafkajs/kafkajs-loses-after-upgrade.md) | kafkajs lost sent records until it had fetched metadata after an upgrade |
+| [kafkajs-overtaken-retry-stored-twice](kafkajs/kafkajs-overtaken-retry-stored-twice.md) | An idempotent kafkajs stored a retry twice if another send had overtaken it |
+| [kafkajs-runs-out-of-retries-after-upgrade](kafkajs/kafkajs-runs-out-of-retries-after-upgrade.md) | kafkajs runs out of retries after an upgrade |
+| [kafkajs-send-after-failed-send-dropped](kafkajs/kafkajs-send-after-failed-send-dropped.md) | A new send of an idempotent kafkajs was dropped, if its last one had failed and had equal records |
+| [kafkajs-send-loses-records](kafkajs/kafkajs-send-loses-records.md) | kafkajs lost records of a successful send() when a listener died |
+| [kafkajs-sendbatch-split-between-homes](kafkajs/kafkajs-sendbatch-split-between-homes.md) | kafkajs lost a topic of a `sendBatch()` if its home changed while it connected |
+| [kafkajs-sendbatch-stored-twice-at-move](kafkajs/kafkajs-sendbatch-stored-twice-at-move.md) | An idempotent kafkajs stores a `sendBatch()` twice if its home changes while it connects |
+| [kafkajs-sends-fail-at-stand-in](kafkajs/kafkajs-sends-fail-at-stand-in.md) | While node 1 had no listener, an idempotent kafkajs's first sends could fail |
+| [kafkajs-sends-nothing-after-hang](kafkajs/kafkajs-sends-nothing-after-hang.md) | After a listener hung and died, kafkajs reported thousands of sends as done, and none was stored |
+| [kafkajs-stuck-at-starting-listener](kafkajs/kafkajs-stuck-at-starting-listener.md) | kafkajs never recovered from a listener that had yet to reach its cluster |
+| [kafkajs-third-try-stored-twice](kafkajs/kafkajs-third-try-stored-twice.md) | An idempotent kafkajs stored a send twice if it had not heard that a retry was refused |
+
+### Publishers and names
+
+| Bug | What happened |
+| --- | --- |
+| [batch-default-timestamp](publishing/batch-default-timestamp.md) | In a MessageBatch, the default timestamp was the one given to the first message |
+| [body-check-outside-the-budget](publishing/body-check-outside-the-budget.md) | Each lane's check of a compressed batch took up to 32 MiB outside the memory budget |
+| [cut-off-broker-refuses-by-old-size-limit](publishing/cut-off-broker-refuses-by-old-size-limit.md) | A broker that was cut off refused messages by a size limit that had been raised |
+| [failed-publish-drops-or-blanks-others](publishing/failed-publish-drops-or-blanks-others.md) | An error while a batch was built damaged or dropped other messages |
+| [far-client-starved](publishing/far-client-starved.md) | A client that was further away could never join a busy group, or make an admin's change |
+| [idle-publishers-refused-as-too-many](publishing/idle-publishers-refused-as-too-many.md) | Idle publishers lost messages as "too many publishers", below the limit |
+| [late-open-revives-deleted-name](publishing/late-open-revives-deleted-name.md) | A late copy of an open brought a publisher's deleted name back |
+| [one-thin-broker-holds-publisher](publishing/one-thin-broker-holds-publisher.md) | A thin link to one broker held a publisher for 15 s, and two lost its messages |
+| [oversized-line-loses-good-ones](publishing/oversized-line-loses-good-ones.md) | A message that broke a limit was never refused on a thin link, and those behind it were lost |
+| [overtaken-topic-passes-quota](publishing/overtaken-topic-passes-quota.md) | A topic beyond `topics.max` could take a message while others used up the quota |
+| [paused-broker-refuses-existing-topic](publishing/paused-broker-refuses-existing-topic.md) | A broker that missed a change of topics.max refused a topic that exists |
+| [publishers-stay-on-a-crowded-broker](publishing/publishers-stay-on-a-crowded-broker.md) | Slow publishers stayed on a crowded broker for seconds |
+| [refused-topics-take-good-messages](publishing/refused-topics-take-good-messages.md) | Messages that were refused for their topics took the publisher's good ones with them |
+| [repeated-deletion-takes-reopened-name](publishing/repeated-deletion-takes-reopened-name.md) | A deletion whose answer was lost also deleted the name's next life |
+| [reshard-locks-everyone-out](publishing/reshard-locks-everyone-out.md) | `weft admin reshard 256` shut every client out of a small cluster, and could not be undone |
+| [resume-matches-across-topics](publishing/resume-matches-across-topics.md) | A resume skipped lines for messages that the name had on another topic |
+| [resume-refused-after-split-batch](publishing/resume-refused-after-split-batch.md) | publish --resume refused the same input if the run had ended within a split batch |
+| [resume-trusts-stale-note](publishing/resume-trusts-stale-note.md) | publish --resume skipped lines for messages that another program had published |
+| [slow-link-publisher-loses-message](publishing/slow-link-publisher-loses-message.md) | A publisher on a thin link resent until its message was lost |
+| [small-faults](publishing/small-faults.md) | Three small faults of the client |
+| [small-publisher-faults](publishing/small-publisher-faults.md) | Two names shared one count, and a long linger lost messages |
+| [trickle-starves-slow-publishers](publishing/trickle-starves-slow-publishers.md) | While retention was behind, a publisher with a slow link could get nothing through |
+| [two-refused-topics-lose-good-messages](publishing/two-refused-topics-lose-good-messages.md) | Two refused topics in one batch made its good messages time out |
+
+### Readers and groups
+
+| Bug | What happened |
+| --- | --- |
+| [close-commits-unhandled](reading/close-commits-unhandled.md) | With the manual's listener, an exception in the loop committed past messages that were never handled |
+| [close-still-commits-unhandled](reading/close-still-commits-unhandled.md) | A listener's commit in `close()` could still pass messages that were not handled |
+| [closed-readers-keep-filters](reading/closed-readers-keep-filters.md) | The filters of closed readers filled the nodes, and the next reader hung |
+| [commit-after-rewind-fenced](reading/commit-after-rewind-fenced.md) | After a seek back to its last commit, a member's chosen position was refused or not stored |
+| [commit-after-trim-seek-stores-nothing](reading/commit-after-trim-seek-stores-nothing.md) | Just after the seek that follows a trim, a commit of earlier work succeeded and stored nothing |
+| [commit-each-overflows](reading/commit-each-overflows.md) | The manual's loop with `commitAsync` lost most commits, and a join then repeated thousands of messages |
+| [commit-stores-nothing](reading/commit-stores-nothing.md) | Commits succeeded and stored nothing for keys that had just been gained |
+| [commit-waits-minutes](reading/commit-waits-minutes.md) | In an outage, `commit()` blocked for 15 s more for each `commitAsync` before it |
+| [cut-off-shard-holds-members](reading/cut-off-shard-holds-members.md) | A node that was cut off kept its group members, who could not commit and read on beside their successors |
+| [dead-index-connections-hang-client](reading/dead-index-connections-hang-client.md) | A client whose connections had gone silent could not ask for bounds or open readers |
+| [deleted-group-takes-its-old-fence](reading/deleted-group-takes-its-old-fence.md) | A deleted group took a commit under its old fence, if that was 0 |
+| [deleted-groups-fill-memory](reading/deleted-groups-fill-memory.md) | Deleted groups that had used no fence filled the sequencers' memory |
+| [deletion-races](reading/deletion-races.md) | A record can arrive while its Kafka topic is deleted, and a topic beyond topics.max can take a message |
+| [example-dead-after-outage](reading/example-dead-after-outage.md) | The dispatch example took no event after an outage of a minute |
+| [expiry-unknown](reading/expiry-unknown.md) | A batch that waited out a cut was sent under an expired identity |
+| [false-stall-when-idle](reading/false-stall-when-idle.md) | `stallTimeout` made polls throw on a healthy cluster whose log was only idle |
+| [feed-heartbeats-pass-their-bound](reading/feed-heartbeats-pass-their-bound.md) | A filtered reader on 256 relays got more frames than its test allows |
+| [filtered-compressed-oom](reading/filtered-compressed-oom.md) | One filtered reader of compressed batches stopped the nodes in turn |
+| [finished-member-keeps-keys](reading/finished-member-keeps-keys.md) | A member that has finished and stays open was given keys that nobody then read |
+| [finished-workers-leave-messages-unread](reading/finished-workers-leave-messages-unread.md) | All workers of a batch job finished, and some messages had been handed to none |
+| [flipped-commit-skips](reading/flipped-commit-skips.md) | One flipped bit in a commit made a group skip messages |
+| [flipped-index-entry](reading/flipped-index-entry.md) | One flipped bit gave a reader messages at wrong positions |
+| [flipped-length-hangs-reader](reading/flipped-length-hangs-reader.md) | One flipped bit in a frame's length hung a reader, with no error |
+| [idle-position-commit-skips](reading/idle-position-commit-skips.md) | A late commit of an idle member's position counted for keys that it had gained since |
+| [interrupted-open-leaves-member](reading/interrupted-open-leaves-member.md) | An interrupted `open()` left a member that nobody could close |
+| [late-commit-after-seek-skips](reading/late-commit-after-seek-skips.md) | After a seek, a late commit counted for keys that were gained since |
+| [late-fetches-hold-a-loop](reading/late-fetches-hold-a-loop.md) | Fetches that waited for late brokers kept a reader from asking the others |
+| [late-join-old-topics](reading/late-join-old-topics.md) | A paused node put a group's old topics back, and the group was then refused until it was reset |
+| [late-revoke](reading/late-revoke.md) | A revocation that had succeeded took effect again later, and revoked the user's new token |
+| [listener-checked-exception](reading/listener-checked-exception.md) | A listener that threw anything but a `RuntimeException` made the reader lose its assignment |
+| [malformed-body-reads-empty](reading/malformed-body-reads-empty.md) | A message with a malformed body was acknowledged, and read as an empty one |
+| [poll-out-of-memory-skips](reading/poll-out-of-memory-skips.md) | A poll that ran out of memory moved the reader past messages that it never returned |
+| [push-large-batch-oom](reading/push-large-batch-oom.md) | One large batch stopped every broker if many key-sharing readers were at the tail |
+| [read-from-a-later-time](reading/read-from-a-later-time.md) | `weft read --follow --from TIME` printed messages from before a time that was still to come |
+| [read-shared-never-commits](reading/read-shared-never-commits.md) | `weft read --group --shared` did not commit a backlog that it took over |
+| [readers-behind-starve](reading/readers-behind-starve.md) | Of several readers that were behind, some stood still for 15 s |
+| [readers-never-catch-up](reading/readers-never-catch-up.md) | Readers that had fallen behind a busy cluster stayed behind |
+| [remembered-lag-after-trimmed-hole](reading/remembered-lag-after-trimmed-hole.md) | A stopped group's lag could be too high, and called exact |
+| [reused-address-hangs-readers](reading/reused-address-hangs-readers.md) | When another cluster's node got a dead broker's address, readers hung from then on |
+| [revoked-still-works](reading/revoked-still-works.md) | A node that was cut off honoured revoked tokens for as long as that lasted |
+| [second-join-takes-slots-early](reading/second-join-takes-slots-early.md) | A second join took slots by force from a member that polled well within `sessionTimeout` |
+| [seek-slots-past-end](reading/seek-slots-past-end.md) | A seek of some slots past the end of the log was not refused, and skipped later messages |
+| [seek-to-last-commit-ignored](reading/seek-to-last-commit-ignored.md) | A seek back to the last commit was ignored if `position()` had just returned that number |
+| [slots-come-back-stale](reading/slots-come-back-stale.md) | Slots that came back during `onRevoked` were read again from before its commit |
+| [slow-link-reader-never-passes-batch](reading/slow-link-reader-never-passes-batch.md) | A reader on a thin link never got past one large batch |
+| [small-reader-faults](reading/small-reader-faults.md) | Two pieces of advice in the manual did not work |
+| [stale-join-undoes-delete](reading/stale-join-undoes-delete.md) | A paused node brought a deleted group back, and its next reader skipped messages |
+| [standby-finished-after-rewind](reading/standby-finished-after-rewind.md) | A reader with an end could say that it had finished, though its group had been set back |
+| [stored-commit-called-refused](reading/stored-commit-called-refused.md) | A member's commit, or the deletion of a name, was called refused after it had been stored |
+| [subscriber-slow-to-leave-a-starved-server](reading/subscriber-slow-to-leave-a-starved-server.md) | A subscriber took over a second to leave a server that was short of a processor |
+| [subscribers-large-batch-oom](reading/subscribers-large-batch-oom.md) | One large batch stopped the node that gathers its topic for many clients |
+| [taken-back-topic-skipped](reading/taken-back-topic-skipped.md) | A group that once read all topics took one back with no refusal, and skipped its messages |
+| [trim-seek-skips-dropped-work](reading/trim-seek-skips-dropped-work.md) | A member that dropped its work in hand at a trim never got it again |
+
+### Backups, recoveries and rollbacks
+
+| Bug | What happened |
+| --- | --- |
+| [accepting-rollback-needs-two-starts](recovery/accepting-rollback-needs-two-starts.md) | On nodes with all roles, a rollback cannot be accepted without many restarts |
+| [backup-overwritten-after-rollback](recovery/backup-overwritten-after-rollback.md) | A backup of a cluster that had been rolled back destroyed the good backup |
+| [failed-handover-fakes-rollback](recovery/failed-handover-fakes-rollback.md) | A leader whose hand-overs had failed reported a rollback that never happened, and the log stopped |
+| [lag-counts-given-up-messages](recovery/lag-counts-given-up-messages.md) | After a recovery, a group's lag counted the messages that were given up, and was called exact |
+| [late-recover-forces-cold-start](recovery/late-recover-forces-cold-start.md) | A late copy of an operator's consent could force a later cold start |
+| [latest-disks-of-later-era-destroyed](recovery/latest-disks-of-later-era-destroyed.md) | After a rollback to before a recovery, the voters' latest disks were overwritten |
+| [latest-disks-stop-themselves](recovery/latest-disks-stop-themselves.md) | After a rollback the voters' latest disks stopped themselves, or were overwritten |
+| [malformed-during-upgrade](recovery/malformed-during-upgrade.md) | A backup failed with "malformed frame" while a node of 0.1 led the root |
+| [name-skips-after-second-recovery](recovery/name-skips-after-second-recovery.md) | After a second recovery, a name resumed past messages that had been given up |
+| [old-folder-serves-another-logs-messages](recovery/old-folder-serves-another-logs-messages.md) | A broker's folder from an earlier cluster with the same `cluster.id` was adopted, and its messages were served |
+| [old-log-name-goes-back-to-zero](recovery/old-log-name-goes-back-to-zero.md) | After going back to an old log, a name can fall to 0 though none of its messages was trimmed |
+| [old-voter-folder-erases-the-log](recovery/old-voter-folder-erases-the-log.md) | One voter's folder from an earlier cluster overwrote the root's log of the other two |
+| [one-wrong-folder-stops-the-log](recovery/one-wrong-folder-stops-the-log.md) | One broker on a folder of an earlier cluster stopped the whole log |
+| [plan-counts-trimmed-messages](recovery/plan-counts-trimmed-messages.md) | A recovery gave up messages that had been trimmed, and set their names back |
+| [plan-lists-kept-groups](recovery/plan-lists-kept-groups.md) | A recovery's plan says that a group goes back, though it keeps its last commit |
+| [recovery-forgets-owner](recovery/recovery-forgets-owner.md) | A recovery gave up groups that their running sequencer still had |
+| [recovery-in-upgrade](recovery/recovery-in-upgrade.md) | A recovery of voters during an upgrade from 0.1 kept the history, and a publisher was acknowledged falsely |
+| [recovery-passes-silently](recovery/recovery-passes-silently.md) | After a recovery, a name resumed past messages that had been given up |
+| [recovery-plan-from-a-stale-spare](recovery/recovery-plan-from-a-stale-spare.md) | A recovery's plan came from the old log of a node that was no longer a voter |
+| [refused-restore-marks-folder](recovery/refused-restore-marks-folder.md) | A restore that was refused for its id marked the folder, so its advice failed |
+| [repeated-backup-keeps-damage](recovery/repeated-backup-keeps-damage.md) | A repeated backup succeeded over a damaged file, and could not be restored |
+| [restore-from-two-runs-splits-the-log](recovery/restore-from-two-runs-splits-the-log.md) | Voters that were restored from two runs of one backup formed one cluster with two logs |
+| [restore-never-starts-after-voters-moved](recovery/restore-never-starts-after-voters-moved.md) | A restored cluster never elected a leader if two of its voters were not seeds |
+| [restore-of-02-backup-trims-log](recovery/restore-of-02-backup-trims-log.md) | Repair trimmed a restored backup of 0.2 when one broker started late |
+| [restore-succeeds-for-unknown-nodes](recovery/restore-succeeds-for-unknown-nodes.md) | A restore succeeded for nodes that the backup does not have |
+| [rollback-of-commits-unseen](recovery/rollback-of-commits-unseen.md) | A rollback over a time in which only groups committed was not found |
+| [rollback-of-last-second-unseen](recovery/rollback-of-last-second-unseen.md) | A rollback of the voters by less than a second is not found |
+| [rollback-refusal-wears-off](recovery/rollback-refusal-wears-off.md) | A broker's refusal after a rollback of the voters wore off, and positions were given out again |
+| [rollback-to-before-upgrade-not-stopped](recovery/rollback-to-before-upgrade-not-stopped.md) | A rollback to disks from before the upgrade was found, and the log went on |
+| [rollback-unseen-by-running-brokers](recovery/rollback-unseen-by-running-brokers.md) | A rollback of a few minutes was not found, and positions were given again |
+| [rollback-unseen-when-clocks-go-back](recovery/rollback-unseen-when-clocks-go-back.md) | A rollback goes unseen if the voters' clocks go back with their disks |
+| [rollback-untold-if-followers-answer-first](recovery/rollback-untold-if-followers-answer-first.md) | A voter or spare that found a rollback stopped without telling the root |
+| [rolled-back-root-destroys-brokers-data](recovery/rolled-back-root-destroys-brokers-data.md) | While the log was stopped for a rollback, brokers cut and deleted acknowledged messages |
+| [running-brokers-delete-for-rolled-back-root](recovery/running-brokers-delete-for-rolled-back-root.md) | Running brokers deleted the forgotten segments just before they found a rollback |
+| [second-recovery-reuses-era](recovery/second-recovery-reuses-era.md) | Two recoveries took the same era, and the log that the second had given up came back |
+| [seen-view-lost-in-power-cut](recovery/seen-view-lost-in-power-cut.md) | A power cut takes back a broker's note of the last view, so a rollback can go unseen |
+| [spare-undoes-accepted-rollback](recovery/spare-undoes-accepted-rollback.md) | A spare that came back with its log undid an accepted rollback |
+| [spares-never-start-after-latest-disks](recovery/spares-never-start-after-latest-disks.md) | A spare that had started beside the old disks stopped at every start once the latest were back |
+| [swapped-folder-is-marked](recovery/swapped-folder-is-marked.md) | A broker marks another cluster's folder as its own, if that is swapped in while it runs |
+| [timelines-forgotten-after-many-elections](recovery/timelines-forgotten-after-many-elections.md) | Long after a rollback, a latest disk that comes back alone is not recognised |
+| [untrimmed-log-loses-all-groups](recovery/untrimmed-log-loses-all-groups.md) | A recovery gives up every group and name if only checkpoints are lost, though the log was never trimmed |
+| [voter-plan-hides-loss-of-groups](recovery/voter-plan-hides-loss-of-groups.md) | The plan of a recovery of voters says "all up to there is kept", and every group and name is lost |
+
+### Retention, trims and counts
+
+| Bug | What happened |
+| --- | --- |
+| [dropped-role-lowers-retention-for-good](retention/dropped-role-lowers-retention-for-good.md) | A dropped role lowered retention, and deleted the log |
+| [empty-log-fills-disks-for-good](retention/empty-log-fills-disks-for-good.md) | Commits on a log with no message filled the disks for good |
+| [lag-leaves-out-topic-without-partitions](retention/lag-leaves-out-topic-without-partitions.md) | A Kafka group's lag leaves out a topic that has no number of partitions |
+| [large-batches-stall-retention](retention/large-batches-stall-retention.md) | Retention all but stopped if one batch took the leader a second to read |
+| [large-messages-stop-all-publishers-in-retention](retention/large-messages-stop-all-publishers-in-retention.md) | With large messages in the log, retention that was behind stopped every publisher |
+| [large-table-stops-summaries](retention/large-table-stops-summaries.md) | With a large table of Kafka's topics, new topics got no summaries, and their consumers passed trims untold |
+| [late-partitions-reset-summaries](retention/late-partitions-reset-summaries.md) | A late `SetPartitions` gave a Kafka topic that had been created again the summaries of its old partitions |
+| [lower-value-never-adopted](retention/lower-value-never-adopted.md) | A lower value that comes with replaced nodes is not taken |
+| [months-are-minutes](retention/months-are-minutes.md) | `retention.time=6M` was six minutes |
+| [one-brokers-file-sets-retention](retention/one-brokers-file-sets-retention.md) | In a new cluster, the file of the first broker to start decided for all |
+| [one-brokers-limit-overshot](retention/one-brokers-limit-overshot.md) | One broker's own `retention.bytes` was passed five times over, and then the whole log was trimmed |
+| [refused-trim-lands-later](retention/refused-trim-lands-later.md) | A trim that was refused took effect later, and deleted messages that were published after the refusal |
+| [removal-advice-erases-brokers-limits](retention/removal-advice-erases-brokers-limits.md) | The command that a refused removal named erased the brokers' own limits |
+| [removal-lowers-common-retention-bytes](retention/removal-lowers-common-retention-bytes.md) | Removing the largest broker lowered the limit for its replacements |
+| [removed-node-lowers-retention](retention/removed-node-lowers-retention.md) | Removing the node with the largest retention deleted messages early |
+| [retention-clock-runs-while-off](retention/retention-clock-runs-while-off.md) | Messages aged while `retention.time` was off |
+| [retention-outrun-by-partitioned-load](retention/retention-outrun-by-partitioned-load.md) | With a Kafka listener, a heavy load could outrun retention |
+| [retention-stops-under-load](retention/retention-stops-under-load.md) | Under a steady load, retention stopped once the cluster had a Kafka topic |
+| [root-log-takes-trimmed-room](retention/root-log-takes-trimmed-room.md) | The root's log took the room that a trim had freed |
+| [short-outage-trims-log](retention/short-outage-trims-log.md) | With `retention.bytes`, a short outage trimmed a quarter of the log |
+| [slow-trim-fails-then-lands](retention/slow-trim-fails-then-lands.md) | An admin's trim failed on a healthy cluster, and deleted the messages later |
+| [topic-totals-miss-holes](retention/topic-totals-miss-holes.md) | After a broker is killed, a topic's total can be too low |
+| [trim-frees-nothing-after-start-on-full-disk](retention/trim-frees-nothing-after-start-on-full-disk.md) | A broker that started on a full disk could free nothing |
+| [trim-of-stopped-log-refused](retention/trim-of-stopped-log-refused.md) | A trim of a log whose brokers were all down was refused |
+| [young-messages-lost-in-outage](retention/young-messages-lost-in-outage.md) | In an outage, messages were given up as little as 0.1 s into their 30 s |
+
+### Rights, keys and hostile requests
+
+| Bug | What happened |
+| --- | --- |
+| [admin-commands-without-the-right](rights/admin-commands-without-the-right.md) | Three `weft admin` commands ran without the admin right |
+| [huge-filter](rights/huge-filter.md) | A filter of millions of topics was decoded before it was counted |
+| [idle-kafka-sockets-lock-users-out](rights/idle-kafka-sockets-lock-users-out.md) | Silent sockets on the Kafka port locked every user out |
+| [lag-counts-unreadable-topic](rights/lag-counts-unreadable-topic.md) | A user could count any topic by the lag of its own group |
+| [many-time-seeks-hang-index](rights/many-time-seeks-hang-index.md) | Many seeks by time from one client hung the index of every node |
+| [member-widened-to-all-not-ended](rights/member-widened-to-all-not-ended.md) | A member whose rights were widened to all topics went on, and its group later skipped a topic |
+| [metrics-show-hidden-lag](rights/metrics-show-hidden-lag.md) | The metrics gave the lag of topics that the user may not see |
+| [odd-list-request-stops-node](rights/odd-list-request-stops-node.md) | A list of the groups of a bucket that does not exist stopped a node, or its lists |
+| [offset-names-forge-rows](rights/offset-names-forge-rows.md) | A user's offset names forged rows in an admin's terminal |
+| [older-member-skips-under-old-rights](rights/older-member-skips-under-old-rights.md) | A member of an earlier release can skip a topic just after a change of its rights |
+| [one-wide-group-hides-every-lag](rights/one-wide-group-hides-every-lag.md) | One user's wide group took away every group's lag |
+| [own-ca-certificates-do-not-chain](rights/own-ca-certificates-do-not-chain.md) | `weft certificate` made unusable certificates for some CAs that Weft had not made |
+| [page-requests-exhaust-heap](rights/page-requests-exhaust-heap.md) | Unread answers of the web page ran a node out of memory |
+| [read-all-fetches-groups-and-names](rights/read-all-fetches-groups-and-names.md) | `--read '*'` gave other users' groups, names and notes |
+| [record-with-many-headers-stops-nodes](rights/record-with-many-headers-stops-nodes.md) | One Kafka record with millions of headers stopped node after node |
+| [restore-with-swapped-keys-revokes-one](rights/restore-with-swapped-keys-revokes-one.md) | A restore with the nodes on each other's hosts revokes a key that is still needed |
+| [revoked-certificate-stops-kafka-node](rights/revoked-certificate-stops-kafka-node.md) | A revoked certificate could stop a node through its Kafka port |
+| [standby-with-changed-rights-skips-topic](rights/standby-with-changed-rights-skips-topic.md) | A member that stayed joined while its user's rights changed made its group skip a topic |
+| [subscribe-and-cancel-exhausts-heap](rights/subscribe-and-cancel-exhausts-heap.md) | Opening and cancelling standing pulls ran a node out of memory |
+| [token-file-with-byte-order-mark](rights/token-file-with-byte-order-mark.md) | A good token that was saved with a byte order mark was called unknown |
+| [widened-user-new-group-skips](rights/widened-user-new-group-skips.md) | A member that opened just after its rights were widened skipped a topic |
+
+### Status and commands
+
+| Bug | What happened |
+| --- | --- |
+| [cluster-up-before-voters-vote](status/cluster-up-before-voters-vote.md) | `weft cluster up` returned before the cluster could survive a failure |
+| [drain-counts-dead-disk](status/drain-counts-dead-disk.md) | A drain counted a broker whose disk had failed, and stopped all publishing |
+| [drain-counts-full-disk](status/drain-counts-full-disk.md) | A drain counted a broker whose disk was full |
+| [drain-leaves-one-machine-status-survives](status/drain-leaves-one-machine-status-survives.md) | A drain moved every copy onto one machine, and status still said that the cluster survives f failures |
+| [drain-of-stopped-node](status/drain-of-stopped-node.md) | A drain of a stopped node skipped the check for enough brokers |
+| [drain-warning-ignores-full-broker](status/drain-warning-ignores-full-broker.md) | A drain that took `survives` to 0 said nothing if another broker was full |
+| [leader-dies-during-drain](status/leader-dies-during-drain.md) | One kill during the drain of a healthy voter stopped the cluster until that node was back |
+| [leaderless-status-looks-whole](status/leaderless-status-looks-whole.md) | Without a leader, status showed no absent voters and no segments short of copies |
+| [mac-address-warning](status/mac-address-warning.md) | Every command warned on a host that has only loopback |
+| [old-or-very-far-admin-starved](status/old-or-very-far-admin-starved.md) | An admin of an older release, or over a second away, lost every race against constant changes |
+| [only-voter-never-drains](status/only-voter-never-drains.md) | With f = 0, the drain of the only voter waited for ever |
+| [page-shows-unknown-as-healthy](status/page-shows-unknown-as-healthy.md) | The page said "healthy" with a failed or full disk, and when it could not ask |
+| [ready-while-needed-disk-hangs](status/ready-while-needed-disk-hangs.md) | Status and `/ready` said ready while a needed broker's disk hung |
+| [ready-while-one-machine-is-full](status/ready-while-one-machine-is-full.md) | Status said ready while one of f+1 machines was full |
+| [ready-without-machines](status/ready-without-machines.md) | Status said ready while the brokers that were up shared a machine |
+| [small-command-faults](status/small-command-faults.md) | Output to a full disk exited with 0, a standby never ended, and a wrong cluster.id stopped no node |
+| [small-tool-faults](status/small-tool-faults.md) | Five small faults of the operator's commands |
+| [spare-outlives-cancelled-drain](status/spare-outlives-cancelled-drain.md) | A spare took a voter's seat after the drain was cancelled |
+| [stale-admin-command-deletes](status/stale-admin-command-deletes.md) | An admin's command that had succeeded took effect again later, undid a newer one, and deleted the log |
+| [status-hides-cause-behind-dead-server](status/status-hides-cause-behind-dead-server.md) | A command showed only that its first server was down, and not why the others refused |
+| [survives-all-clear-with-full-broker](status/survives-all-clear-with-full-broker.md) | During an upgrade, `survives` was 1 though a broker was full |
+| [survives-ignores-brokers](status/survives-ignores-brokers.md) | Status said that the cluster survives f failures when one stopped it, or took every copy |
+| [waiting-brokers-shown-as-failed](status/waiting-brokers-shown-as-failed.md) | Status says "DISK FAILED" of brokers that wait in a rollback |
+
+### Disks, copies and repair
+
+| Bug | What happened |
+| --- | --- |
+| [audit-repair-starves](storage/audit-repair-starves.md) | On a starved machine repair crawled, so f was not restored |
+| [bad-block-in-root-log-keeps-node-down](storage/bad-block-in-root-log-keeps-node-down.md) | One unreadable block in a voter's root log keeps the node down, and after a full stop the whole cluster |
+| [bad-block-keeps-node-down](storage/bad-block-keeps-node-down.md) | One unreadable block kept a node from starting |
+| [dead-connection-stops-repair](storage/dead-connection-stops-repair.md) | A connection that had gone silent stopped repair |
+| [dead-disk-counts-as-copy](storage/dead-disk-counts-as-copy.md) | A broker whose disk had died still counted as a holder |
+| [deleted-files-bar-next-start](storage/deleted-files-bar-next-start.md) | A broker whose files were deleted while it ran refused its own folder at the next start |
+| [deleted-journal](storage/deleted-journal.md) | A deleted journal file was never made again |
+| [dropped-role-never-repaired](storage/dropped-role-never-repaired.md) | A node that came back without its role was never made up for |
+| [hung-disk-leaks-descriptors](storage/hung-disk-leaks-descriptors.md) | While a broker's disk hung, readiness probes used up its files, and the whole node stopped |
+| [last-block-rewritten](storage/last-block-rewritten.md) | If more than f disks garble a torn block in one power cut, acknowledged messages in it are lost |
+| [leader-with-hung-disk-runs-out-of-memory](storage/leader-with-hung-disk-runs-out-of-memory.md) | A leader whose root disk hung kept the lead and ran out of memory |
+| [left-over-tail-file-replayed](storage/left-over-tail-file-replayed.md) | A tail file that a start leaves behind could put damage back |
+| [mended-root-log-gives-up-its-spare](storage/mended-root-log-gives-up-its-spare.md) | A voter on a full disk gives up its spare after its log was mended, and then cannot start |
+| [old-segments-share-a-machine](storage/old-segments-share-a-machine.md) | Copies stayed on one machine after others had joined |
+| [repair-puts-copies-on-one-machine](storage/repair-puts-copies-on-one-machine.md) | Repair left two copies on one machine, and deleted the good one |
+| [replays-overshoot-their-budget](storage/replays-overshoot-their-budget.md) | Ten replays together raised publishers' tail by more than half |
+| [root-log-fill-keeps-small-disk-full](storage/root-log-fill-keeps-small-disk-full.md) | The root's padded log takes the broker's room, and a small disk stays full |
+| [scrub-skips-unopened-copy](storage/scrub-skips-unopened-copy.md) | The scrub passed over a copy that it could not open |
+| [scrub-starts-from-lowest](storage/scrub-starts-from-lowest.md) | A broker that restarted often never scrubbed its later copies |
+| [short-outage-leaves-cluster-full](storage/short-outage-leaves-cluster-full.md) | After a short outage, all publishes were refused as full |
+| [slow-link-repair-never-ends](storage/slow-link-repair-never-ends.md) | Repair of a large batch over a slow link began again for ever |
+| [stale-tail-file-replayed](storage/stale-tail-file-replayed.md) | After a power cut, a tail file can put old damage back into a mended copy |
+| [trickle-fills-catalog](storage/trickle-fills-catalog.md) | A trickle of messages took one segment each |
+| [unarchived-epochs-unreadable-on-full-disks](storage/unarchived-epochs-unreadable-on-full-disks.md) | Messages from just before the disks filled could be neither read nor trimmed |
+| [unopenable-root-log-counts-as-intact](storage/unopenable-root-log-counts-as-intact.md) | A voter whose folder was deleted counts as healthy |
+| [unreadable-tail-file-reused](storage/unreadable-tail-file-reused.md) | A tail file that was deleted, or has a bad block, is used until the node restarts |
+| [voter-with-hung-disk-counts](storage/voter-with-hung-disk-counts.md) | A voter whose disk hung counted as present for ever |
+
+### Tests and the audit
+
+| Bug | What happened |
+| --- | --- |
+| [audit-excuses-untold-trims](testing/audit-excuses-untold-trims.md) | The audit excuses most untold trims, and a test lost its assertion for deleted topics |
+| [fixes-without-tests](testing/fixes-without-tests.md) | Three fixes had no test |
+| [writers-move-after-a-loss](testing/writers-move-after-a-loss.md) | Writers left more replicas after a loss than their test allows |
+
+### Upgrades
+
+| Bug | What happened |
+| --- | --- |
+| [failed-disk-unlisted-in-upgrade](upgrades/failed-disk-unlisted-in-upgrade.md) | During an upgrade, status said that no disk had failed |
+| [first-question-taken-for-old-release](upgrades/first-question-taken-for-old-release.md) | A healthy cluster was taken for an old release, so a Kafka consumer passed trimmed records untold |
+| [old-image-lowers-retention-after-upgrade](upgrades/old-image-lowers-retention-after-upgrade.md) | Nodes from an old image lowered retention after an upgrade |
+| [old-nodes-status-without-leader-looks-sound](upgrades/old-nodes-status-without-leader-looks-sound.md) | A status without a leader looks sound when a node of release 0.2 answers |
+| [removal-in-upgrade-lowers-retention](upgrades/removal-in-upgrade-lowers-retention.md) | Removing a dead node to end an upgrade lowered retention, and deleted the log |
+| [removal-in-upgrade-still-lowers-retention](upgrades/removal-in-upgrade-still-lowers-retention.md) | During an upgrade, a removal under an old leader or a dropped role still lowered retention |
+| [short-restart-in-upgrade-trims](upgrades/short-restart-in-upgrade-trims.md) | A restart of 20 s in a rolling upgrade trimmed the log |
+| [totals-around-an-upgrade](upgrades/totals-around-an-upgrade.md) | Around an upgrade from 0.1, totals left topics out or failed with "malformed HELLO" |
+| [trim-of-02-forgotten](upgrades/trim-of-02-forgotten.md) | What release 0.2 had trimmed was still forgotten after the upgrade |
+| [upgrade-leaves-no-retention](upgrades/upgrade-leaves-no-retention.md) | If a member was down when an upgrade from 0.1 ended, the cluster had no settings, and nothing was trimmed by time |
+| [upgrade-never-repairs](upgrades/upgrade-never-repairs.md) | A broker that was lost during an upgrade was never repaired, so the upgrade could not end |
