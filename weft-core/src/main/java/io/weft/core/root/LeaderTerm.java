@@ -153,7 +153,7 @@ final class LeaderTerm implements Leadership {
     }
 
     private void onWork() {
-        pacer.setPeers(state.view().members().size());
+        pacer.setPeers(Math.max(Pacer.USUAL_PEERS, state.view().members().size()));
         pacer.onWork(!inFlight.isEmpty());
         flush.request();
     }

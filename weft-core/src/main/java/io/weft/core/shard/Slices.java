@@ -8,6 +8,7 @@ import io.weft.core.epoch.LocalRoot;
 import io.weft.core.epoch.Propose;
 import io.weft.core.epoch.SliceWriter;
 import io.weft.core.host.BackgroundBudget;
+import io.weft.core.view.ClusterView;
 import io.weft.core.view.ShardInfo;
 import io.weft.core.view.Shortage;
 import io.weft.protocol.front.Buckets;
@@ -234,10 +235,9 @@ final class Slices {
 
     /** The leader hears from every shard, and paces those on its own loop itself. A slice that is stored may be fetched by every node. */
     private boolean isDue() {
-        pacer.setPeers(
-                proposer.isHeavy()
-                        ? cluster.view().members().size()
-                        : cluster.view().shards().size());
+        ClusterView view = cluster.view();
+        int peers = proposer.isHeavy() ? view.members().size() : view.shards().size();
+        pacer.setPeers(Math.max(Pacer.USUAL_PEERS, peers));
         pacer.onWork(proposer.waiting() > 0);
         return gathered || pacer.tryStart();
     }

@@ -8,11 +8,14 @@ package io.weft.protocol.net;
  * never waits, nor does a sender that awaits each answer, nor a stage that is fed by one paced stage. See journal 191.
  */
 public final class Pacer {
+    /** So many peers have the usual period. */
+    public static final int USUAL_PEERS = 20;
+
     private static final long PERIOD_NS = 2_000_000;
     private static final int BURST_PERIODS = 4;
 
     /** About what a packet costs on a virtual network, with its answer and the wake-ups. */
-    private static final long PERIOD_FOR_EACH_PEER_NS = PERIOD_NS / 20;
+    private static final long PERIOD_FOR_EACH_PEER_NS = PERIOD_NS / USUAL_PEERS;
 
     private final Loop loop;
     private final Runnable release;
@@ -35,11 +38,11 @@ public final class Pacer {
     }
 
     /**
-     * Has the period grow with the peers that each round reaches, or whose rounds reach one thread, so that nobody's packets grow with them.
+     * Makes the period follow the peers that each round reaches, or whose rounds reach one thread, so that nobody's packets grow with them.
      * It grows fourfold at most. Beyond that, trees and more shards must divide the peers.
      */
     public void setPeers(int peers) {
-        periodNs = Math.max(PERIOD_NS, Math.min(4 * PERIOD_NS, peers * PERIOD_FOR_EACH_PEER_NS));
+        periodNs = Math.min(4 * PERIOD_NS, peers * PERIOD_FOR_EACH_PEER_NS);
     }
 
     /** Notes work for the next round. */
