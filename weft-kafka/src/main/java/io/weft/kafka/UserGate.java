@@ -11,26 +11,26 @@ import java.util.function.DoubleSupplier;
 
 /**
  * Keeps one lane's users apart, before their produce requests join the {@link RequestQueue}. A request is not read while its user's quota is
- * spent. Nor is it while its user has a window's worth under way and others are producing too, since the brokers see all of a listener's
+ * spent. Nor is it while several users have filled the {@link UserWindow} and its own has an even part of that, since the brokers see all of a listener's
  * batches as one client's, and would serve them by partition.
  *
  * <p>It has one entry for each connection that waits, and one for each user with requests under way.
  */
 final class UserGate {
-    /** A window is what the lane stores in this long, or in so many of its quickest answers if that is more. */
-    private static final long LEAST_WINDOW_NS = Pace.TICK_NS / 8;
+    /** A request that takes so many windows is held up by something else, such as its own link, and no longer counts. */
+    private static final int OVERDUE_WINDOWS = 8;
 
-    private static final int WINDOW_ANSWERS = 4;
-    private static final long ROUND_NS = 4 * Pace.TICK_NS;
+    /** A lane counts as shared for this long after it has served two users. */
+    private static final long SHARED_NS = 40 * Pace.TICK_NS;
 
     private final Loop loop;
     private final Throttle quotas;
     private final DoubleSupplier bytesPerS;
     private final Map<String, User> users = new HashMap<>();
+    private final UserWindow window = new UserWindow();
+    private long allAdmittedBytes;
     private String lastUser = "";
     private long sharedUntilNs = Long.MIN_VALUE;
-    private long roundEndNs = Long.MIN_VALUE;
-    private long quickestNs = LEAST_WINDOW_NS / WINDOW_ANSWERS;
 
     /** One request, from when its size is known until it is answered. */
     static final class Pass {
@@ -61,7 +61,7 @@ final class UserGate {
     /** {@code onAdmitted} runs only if the pass is not admitted at once. */
     Pass enter(String name, int bytes, Runnable onAdmitted) {
         if (!name.equals(lastUser)) {
-            sharedUntilNs = lastUser.isEmpty() ? sharedUntilNs : loop.nowNs() + 10 * ROUND_NS;
+            sharedUntilNs = lastUser.isEmpty() ? sharedUntilNs : loop.nowNs() + SHARED_NS;
             lastUser = name;
         }
         User user = users.computeIfAbsent(name, User::new);
@@ -74,13 +74,10 @@ final class UserGate {
         return pass;
     }
 
-    /** The quickest answer is forgotten gradually, or a queue that stands would pass for distance. */
     void onAnswered(Pass pass) {
-        if (loop.nowNs() >= roundEndNs) {
-            roundEndNs = loop.nowNs() + ROUND_NS;
-            quickestNs += quickestNs / 4;
+        if (loop.nowNs() < sharedUntilNs) {
+            window.onAnswer(loop.nowNs() - pass.admittedNs, loop.nowNs());
         }
-        quickestNs = Math.max(LEAST_WINDOW_NS / WINDOW_ANSWERS, Math.min(quickestNs, loop.nowNs() - pass.admittedNs));
         leave(pass);
     }
 
@@ -92,11 +89,11 @@ final class UserGate {
     void leave(Pass pass) {
         User user = pass.user;
         user.waiting.remove(pass);
-        user.admittedBytes -= pass.admitted ? pass.bytes : 0;
+        user.discount(pass);
         if (!user.waiting.isEmpty()) {
             loop.afterTurn(user::onTurn);
         } else if (user.admittedBytes == 0) {
-            users.remove(user.name);
+            users.remove(user.name, user);
             quotas.leave(user.name, user);
         }
     }
@@ -109,7 +106,9 @@ final class UserGate {
     private final class User implements Throttle.Waiter {
         private final String name;
         private final Set<Pass> waiting = new LinkedHashSet<>();
+        private final Set<Pass> counted = new LinkedHashSet<>();
         private long admittedBytes;
+        private boolean watching;
 
         User(String name) {
             this.name = name;
@@ -126,15 +125,46 @@ final class UserGate {
         }
 
         boolean hasRoom() {
-            boolean fits = loop.nowNs() >= sharedUntilNs
-                    || admittedBytes < bytesPerS.getAsDouble() * WINDOW_ANSWERS * quickestNs / 1e9;
-            return fits && quotas.admits(name, this);
+            return (loop.nowNs() >= sharedUntilNs || fitsWindow()) && quotas.admits(name, this);
+        }
+
+        private boolean fitsWindow() {
+            double windowBytes = bytesPerS.getAsDouble() * window.currentNs() / 1e9;
+            while (allAdmittedBytes >= windowBytes && admittedBytes >= windowBytes / users.size()) {
+                Pass oldest = counted.iterator().next();
+                long leftNs = oldest.admittedNs + OVERDUE_WINDOWS * window.usualNs() - loop.nowNs();
+                if (leftNs > 0) {
+                    tryAgainIn(leftNs);
+                    return false;
+                }
+                discount(oldest);
+            }
+            return true;
+        }
+
+        private void tryAgainIn(long delayNs) {
+            if (!watching) {
+                watching = true;
+                loop.schedule(delayNs, () -> {
+                    watching = false;
+                    onTurn();
+                });
+            }
+        }
+
+        void discount(Pass pass) {
+            if (counted.remove(pass)) {
+admittedBytes -= pass.bytes;
+allAdmittedBytes -= pass.bytes;
+}
         }
 
         void admit(Pass pass) {
             pass.admitted = true;
             pass.admittedNs = loop.nowNs();
+            counted.add(pass);
             admittedBytes += pass.bytes;
+allAdmittedBytes += pass.bytes;
             quotas.spend(name, pass.bytes);
         }
     }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class LineSender implements LineTaker {
     private final Publisher publisher;
     private final Receipts receipts;
+    private final SendWindow window;
     private final Format format;
     private final @Nullable Progress progress;
     private final List<MessageBatch> finished = new ArrayList<>();
@@ -28,7 +29,8 @@ final class LineSender implements LineTaker {
     }
 
     /** With {@code progress}, which a name has, a refused line ends the input, so that a count says where to resume. */
-    LineSender(Publisher publisher, Receipts receipts, Format format, @Nullable Progress progress) {
+    LineSender(Publisher publisher, Receipts receipts, SendWindow window, Format format, @Nullable Progress progress) {
+this.window = window;
         this.publisher = publisher;
         this.batch = publisher.newBatch().divisible();
         this.receipts = receipts;
@@ -105,8 +107,16 @@ final class LineSender implements LineTaker {
             }
             finished.clear();
         }
-        finished.forEach(each -> publisher.publish(each, receipts.expect(each.messages())));
+        finished.forEach(this::publish);
         finished.clear();
+    }
+
+    private void publish(MessageBatch lines) {
+        int bytes = lines.bytes();
+        window.take(bytes);
+        Receipts.Receipt receipt = receipts.expect(lines.messages());
+        receipt.whenDone(() -> window.onAnswered(bytes));
+        publisher.publish(lines, receipt);
     }
 
     /** Throws if the skipped lines are too few, or not the name's. */

@@ -82,6 +82,10 @@ final class Receipts {
                             : new Outcome(1, position, ""));
         }
 
+        void whenDone(Runnable task) {
+            all.thenRun(task);
+        }
+
         /** The lines were never sent. */
         void refuse(String why) {
             add(new Outcome(linesLeft, LOST, why));

@@ -131,16 +131,18 @@ public final class Throttle {
         private final String user;
         private final Set<Waiter> waiters = new LinkedHashSet<>();
         private long spokenNs = loop.nowNs();
+        private long longestSleepNs = JITTER_NS / 2;
         private boolean serving;
 
         Line(String user) {
             this.user = user;
         }
 
-        /** The rate may rise meanwhile. */
+        /** The rate may rise meanwhile, most likely at the start, when the root is asked for more. */
         void sleep() {
+            longestSleepNs = Math.min(2 * longestSleepNs, Pace.TICK_NS / 8);
             loop.schedule(
-                    Math.min(waitNs(user), Pace.TICK_NS / 8) + loop.random().nextLong(JITTER_NS), this::serve);
+                    Math.min(waitNs(user), longestSleepNs) + loop.random().nextLong(JITTER_NS), this::serve);
         }
 
         private void serve() {

@@ -1,5 +1,7 @@
 package io.weft.testing.archive;
 
+import io.weft.protocol.net.Service;
+import io.weft.testing.cluster.NamedUser;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -106,6 +108,22 @@ class ArchiveReadTest {
         sentBefore.forEach((time, count) -> assertThat(
                         log.read(log.weft.reader().topics("audit").from(time)))
                 .isEqualTo(log.sent("audit").stream().skip(count).toList()));
+    }
+
+    @Test
+    void aUsersQuotaHoldsInTheArchiveToo() {
+        KeptLog log = start(1, true);
+        fillAndAwaitTrim(log);
+        SimMachine machine = log.cluster.clientMachine("auditor");
+        machine.actAs(new NamedUser("auditor").addTo(log.cluster, Map.of("read.rate", "50KB")));
+        Weft user = log.cluster.client("auditor");
+        long startNs = log.world.nowNs();
+
+Reader reader = log.cluster.await(user.reader().topics("audit").openAsync());
+        assertThat(take(log, reader, 1000)).isEqualTo(positions(log.sent("audit")).subList(0, 1000));
+
+        double bytes = machine.traffic().bytesReceived(Service.ARCHIVE);
+        assertThat(bytes * 1e9 / (log.world.nowNs() - startNs) / 50_000).isBetween(0.9, 1.1);
     }
 
     @Test

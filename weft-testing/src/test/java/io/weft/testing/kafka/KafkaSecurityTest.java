@@ -155,6 +155,33 @@ class KafkaSecurityTest {
         }
     }
 
+    /** A busy machine can only make each take longer. */
+    @Test
+    void ratesHoldBackProducersAndConsumersAndLoseNothing() throws Exception {
+        String token = token("metered --publish readings --read readings");
+        admin.run("admin quota metered publish.rate=1MB read.rate=1MB").expect(0);
+        long startNs = System.nanoTime();
+        try (KafkaProducer<String, String> producer = cluster.producer(login(token))) {
+            for (int i = 0; i < 500; i++) {
+                producer.send(new ProducerRecord<>("readings", 0, null, "x".repeat(10_000)));
+            }
+        }
+        long producedNs = System.nanoTime();
+
+        assertThat(cluster.fetchAll(List.of(new TopicPartition("readings", 0)), login(token))).hasSize(500);
+        assertThat(List.of(producedNs - startNs, System.nanoTime() - producedNs)).allMatch(ns -> ns > 3_500_000_000L);
+    }
+
+    @Test
+    void aFileThatItsQuotaTakesLongerThanTheTimeoutForIsPublishedWhole() throws Exception {
+        Path token = Files.writeString(file("loader.token"), token("loader --publish loads"));
+        admin.run("admin quota loader publish.rate=2MB").expect(0);
+
+        admin.with("WEFT_TOKEN_FILE", token)
+                .feed(("x".repeat(999) + "\n").repeat(18_000), "publish --topic loads --timeout 6")
+                .expect(0);
+    }
+
     @Test
     void aLimitedReaderOfTheWholeLogIsToldOfItsOwnLossesOnly() throws Exception {
         String token = token("limited --read mine");

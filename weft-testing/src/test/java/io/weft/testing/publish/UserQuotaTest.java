@@ -162,6 +162,23 @@ class UserQuotaTest {
     }
 
     @Test
+    void snapshotsKeepQuotasAndWhoCreatedEachTopic() {
+        SimCluster cluster = new SimCluster(1, 1).set("root.snapshot.entries", "8").start();
+        cluster.clientMachine("app").actAs(new NamedUser("logs").addTo(cluster, Map.of("topics", "1")));
+        Sender sender = Sender.open(cluster, cluster.client("app").publisher());
+        sender.sendFor(ofSeconds(5), 50);
+        cluster.world().run(ofSeconds(6));
+
+        cluster.machines().forEach(SimMachine::cutPower);
+        cluster.ids().forEach(cluster::start);
+        cluster.awaitHealthy();
+        sendTo(sender, "second");
+        cluster.await(sender.publisher.flushAsync());
+
+        assertThat(sender.failures).singleElement().matches(failure -> failure.getMessage().contains("quota"));
+    }
+
+    @Test
     void onlyAnAdminSetsAQuotaAndOnlyASoundOne() {
         SimCluster cluster = new SimCluster(1, 1).start();
         Admin admin = cluster.client("operator").admin();
