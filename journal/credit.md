@@ -187,7 +187,6 @@ The first host was short of processors in its third pair, and the first run of t
 
 ## What it costs
 
-- Kafka's producers count as the listener's user, whoever they log in as.
 - A crowd with large batches pays a round trip at any load: with a pool of 2 MB, more than 128 connections that send 64 KiB.
 - In overload a quiet publisher's p99 is 45 to 53 ms in `FlowControlTest`, where it was 45, and the cluster carries 0.94 of its links where it carried 0.96.
 - A client of release 0.3 uploads unasked. If it has waited nearly all of its timeout by then, it gives up a batch that lies unread, and those bytes are wasted.

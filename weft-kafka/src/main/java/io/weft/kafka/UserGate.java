@@ -154,9 +154,9 @@ final class UserGate {
 
         void discount(Pass pass) {
             if (counted.remove(pass)) {
-admittedBytes -= pass.bytes;
-allAdmittedBytes -= pass.bytes;
-}
+                admittedBytes -= pass.bytes;
+                allAdmittedBytes -= pass.bytes;
+            }
         }
 
         void admit(Pass pass) {
@@ -164,7 +164,7 @@ allAdmittedBytes -= pass.bytes;
             pass.admittedNs = loop.nowNs();
             counted.add(pass);
             admittedBytes += pass.bytes;
-allAdmittedBytes += pass.bytes;
+            allAdmittedBytes += pass.bytes;
             quotas.spend(name, pass.bytes);
         }
     }

@@ -1,6 +1,7 @@
 package io.weft.kafka;
 
 import io.weft.protocol.memory.Pace;
+
 /**
  * How much several users together may have under way on a lane, as a time at the lane's rate. It is a few of the quickest answers, which
  * keeps the cluster busy and its queue short. A queue that stands would pass for distance, so as in BBR it is drained to tell them apart.

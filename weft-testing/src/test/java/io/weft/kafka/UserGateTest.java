@@ -1,5 +1,9 @@
 package io.weft.kafka;
 
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
 import io.weft.protocol.memory.Pace;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.quota.Accounts;
@@ -11,9 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static java.time.Duration.ofSeconds;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.withinPercentage;
 
 /** Users' connections that always have another request, in front of a cluster that stores ten megabytes a second. */
 class UserGateTest {
@@ -23,7 +24,8 @@ class UserGateTest {
     private final SimWorld world = new SimWorld(1);
     private final Loop loop = world.machine("listener:1").newLoop();
     private final Accounts accounts = new Accounts();
-    private final UserGate gate = new UserGate(loop, new Throttle(loop, accounts, Direction.PUBLISH), () -> BYTES_PER_S);
+    private final UserGate gate =
+            new UserGate(loop, new Throttle(loop, accounts, Direction.PUBLISH), () -> BYTES_PER_S);
     private final Map<String, Long> storedBytes = new HashMap<>();
     private long distanceNs;
     private long busyUntilNs = Long.MIN_VALUE;
@@ -35,7 +37,9 @@ class UserGateTest {
 
         world.run(ofSeconds(20));
 
-        assertThat(storedBytes.values()).hasSize(2).allSatisfy(bytes -> assertThat(bytes).isCloseTo(100_000_000, withinPercentage(10)));
+        assertThat(storedBytes.values())
+                .hasSize(2)
+                .allSatisfy(bytes -> assertThat(bytes).isCloseTo(100_000_000, withinPercentage(10)));
     }
 
     @Test
@@ -68,7 +72,9 @@ class UserGateTest {
 
         world.run(ofSeconds(60));
 
-        assertThat(storedBytes.values()).hasSize(2).allSatisfy(bytes -> assertThat(bytes).isCloseTo(300_000_000, withinPercentage(10)));
+        assertThat(storedBytes.values())
+                .hasSize(2)
+                .allSatisfy(bytes -> assertThat(bytes).isCloseTo(300_000_000, withinPercentage(10)));
     }
 
     private void connect(String user, int connections) {

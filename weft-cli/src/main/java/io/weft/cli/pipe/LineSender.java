@@ -30,7 +30,7 @@ final class LineSender implements LineTaker {
 
     /** With {@code progress}, which a name has, a refused line ends the input, so that a count says where to resume. */
     LineSender(Publisher publisher, Receipts receipts, SendWindow window, Format format, @Nullable Progress progress) {
-this.window = window;
+        this.window = window;
         this.publisher = publisher;
         this.batch = publisher.newBatch().divisible();
         this.receipts = receipts;

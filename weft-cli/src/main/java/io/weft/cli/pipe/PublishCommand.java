@@ -145,7 +145,11 @@ public final class PublishCommand implements Callable<Integer> {
         Optional<Fingerprint> stored = noted.stored();
         Fingerprint before = stored.filter(last -> last.to() == count).orElse(Fingerprint.emptyAt(count));
         LineSender sender = new LineSender(
-                publisher, receipts, new SendWindow(Duration.ofSeconds(timeoutSeconds)), format, name == null ? null : new Progress(publisher, topic, before));
+                publisher,
+                receipts,
+                new SendWindow(Duration.ofSeconds(timeoutSeconds)),
+                format,
+                name == null ? null : new Progress(publisher, topic, before));
         if (resume && count > 0) {
             List<Fingerprint> known = new ArrayList<>(stored.stream().toList());
             long knownTo =

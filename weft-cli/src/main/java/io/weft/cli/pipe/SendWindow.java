@@ -1,6 +1,7 @@
 package io.weft.cli.pipe;
 
 import java.time.Duration;
+
 /**
  * Holds up the input while more is unanswered than the cluster has lately taken in a small part of the timeout. A file can wait, but lines
  * in the publisher's buffer time out, and under a quota a full buffer can take longer than that.

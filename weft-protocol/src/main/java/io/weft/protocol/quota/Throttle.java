@@ -141,8 +141,7 @@ public final class Throttle {
         /** The rate may rise meanwhile, most likely at the start, when the root is asked for more. */
         void sleep() {
             longestSleepNs = Math.min(2 * longestSleepNs, Pace.TICK_NS / 8);
-            loop.schedule(
-                    Math.min(waitNs(user), longestSleepNs) + loop.random().nextLong(JITTER_NS), this::serve);
+            loop.schedule(Math.min(waitNs(user), longestSleepNs) + loop.random().nextLong(JITTER_NS), this::serve);
         }
 
         private void serve() {

@@ -1,7 +1,5 @@
 package io.weft.testing.archive;
 
-import io.weft.protocol.net.Service;
-import io.weft.testing.cluster.NamedUser;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,9 +12,11 @@ import io.weft.client.ReaderBuilder;
 import io.weft.client.TrimmedException;
 import io.weft.client.Weft;
 import io.weft.protocol.batch.Routing;
+import io.weft.protocol.net.Service;
 import io.weft.protocol.topic.TopicChange;
 import io.weft.protocol.wire.Failure;
 import io.weft.testing.archive.KeptLog.Sent;
+import io.weft.testing.cluster.NamedUser;
 import io.weft.testing.read.Limited;
 import io.weft.testing.sim.SimMachine;
 import java.time.Duration;
@@ -119,8 +119,9 @@ class ArchiveReadTest {
         Weft user = log.cluster.client("auditor");
         long startNs = log.world.nowNs();
 
-Reader reader = log.cluster.await(user.reader().topics("audit").openAsync());
-        assertThat(take(log, reader, 1000)).isEqualTo(positions(log.sent("audit")).subList(0, 1000));
+        Reader reader = log.cluster.await(user.reader().topics("audit").openAsync());
+        assertThat(take(log, reader, 1000))
+                .isEqualTo(positions(log.sent("audit")).subList(0, 1000));
 
         double bytes = machine.traffic().bytesReceived(Service.ARCHIVE);
         assertThat(bytes * 1e9 / (log.world.nowNs() - startNs) / 50_000).isBetween(0.9, 1.1);

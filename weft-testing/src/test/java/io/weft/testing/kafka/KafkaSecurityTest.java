@@ -168,8 +168,10 @@ class KafkaSecurityTest {
         }
         long producedNs = System.nanoTime();
 
-        assertThat(cluster.fetchAll(List.of(new TopicPartition("readings", 0)), login(token))).hasSize(500);
-        assertThat(List.of(producedNs - startNs, System.nanoTime() - producedNs)).allMatch(ns -> ns > 3_500_000_000L);
+        assertThat(cluster.fetchAll(List.of(new TopicPartition("readings", 0)), login(token)))
+                .hasSize(500);
+        assertThat(List.of(producedNs - startNs, System.nanoTime() - producedNs))
+                .allMatch(ns -> ns > 3_500_000_000L);
     }
 
     @Test

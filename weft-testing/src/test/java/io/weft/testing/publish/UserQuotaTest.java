@@ -163,7 +163,8 @@ class UserQuotaTest {
 
     @Test
     void snapshotsKeepQuotasAndWhoCreatedEachTopic() {
-        SimCluster cluster = new SimCluster(1, 1).set("root.snapshot.entries", "8").start();
+        SimCluster cluster =
+                new SimCluster(1, 1).set("root.snapshot.entries", "8").start();
         cluster.clientMachine("app").actAs(new NamedUser("logs").addTo(cluster, Map.of("topics", "1")));
         Sender sender = Sender.open(cluster, cluster.client("app").publisher());
         sender.sendFor(ofSeconds(5), 50);
@@ -175,7 +176,9 @@ class UserQuotaTest {
         sendTo(sender, "second");
         cluster.await(sender.publisher.flushAsync());
 
-        assertThat(sender.failures).singleElement().matches(failure -> failure.getMessage().contains("quota"));
+        assertThat(sender.failures)
+                .singleElement()
+                .matches(failure -> failure.getMessage().contains("quota"));
     }
 
     @Test

@@ -228,7 +228,13 @@ public final class ArchiveServer implements ArchivedCounts {
                 reply,
                 () -> quotaTurn(quotas, reply.session().connection())
                         .thenCompose(come -> budgetTurn(loop))
-                        .thenCompose(come -> new RangeRead(sources, items, cut(request, quotas.turnBytes(reader.name())), reader, aheadBytes).run()),
+                        .thenCompose(come -> new RangeRead(
+                                        sources,
+                                        items,
+                                        cut(request, quotas.turnBytes(reader.name())),
+                                        reader,
+                                        aheadBytes)
+                                .run()),
                 sent -> {
                     host.background()
                             .spend(
@@ -241,7 +247,8 @@ public final class ArchiveServer implements ArchivedCounts {
     }
 
     private static ReadArchive cut(ReadArchive read, long mostBytes) {
-        return new ReadArchive(read.wanted(), read.from(), read.to(), (int) Math.min(read.maxBytes(), mostBytes), read.aheadBytes());
+        return new ReadArchive(
+                read.wanted(), read.from(), read.to(), (int) Math.min(read.maxBytes(), mostBytes), read.aheadBytes());
     }
 
     private static CompletableFuture<Void> quotaTurn(Throttle quotas, Connection connection) {

@@ -1,0 +1,77 @@
+# How is one user held to a rate in the whole cluster?
+
+## The problem
+
+On a shared cluster one user's flood took another's median from 27 to 162 ms, pushed its unread messages out of the log in 40 s, and used up `topics.max`
+in under a second. [Credit](credit.md) already shared a full lane by user, but a full lane is slow for all, and all of Kafka's users counted as one.
+[The manual](../docs/quotas.md) has the rules.
+
+## Where the rate is kept
+
+| Option | Verdict |
+| --- | --- |
+| The quota divided by the number of brokers | Not built. A publisher uses a handful of brokers, so among 1,000 it would get a hundredth of its quota |
+| The quota for each broker, as in Kafka | Not built. It says nothing of how fast the log fills |
+| At the shards, which see every descriptor | Not built. The bytes have been uploaded and stored by then |
+| Shares in the view | Not built. Every node would hear of every user's share several times a second |
+| The root's leader divides it by demand, from reports | Chosen. Only nodes with busy users who have quotas report, and a report costs constant time for each such user |
+
+Two choices came before any run. A node reports a debt only as it pays it off: a large batch would otherwise be paid for twice, in the node's bucket and
+in the leader's balance. And a lane charges a batch when it calls it, or a bucket with one byte left would call all of a user's connections.
+
+## What each step gained
+
+Simulated, one seed, each on top of the last. Figures are shares of the quota when ten times that is offered. The second column is `ShareServerTest`,
+where all nodes have a trickle and the flood moves to another node every 20 s.
+
+| Step | 100 publishers on 24 brokers | One flooded node of 1,000 |
+| --- | --- | --- |
+| Shares by use, a balance, and a quarter of the quota for a node that wakes | 0.83 | 0.90 |
+| An idle node gets the quota over the members, and asks at once when that is spent. None gets much more than is free. Being short counts by its time | 1.00 | 0.81 |
+| A short node asks for the quota over the short nodes, not over all | 1.00 | 0.93 |
+
+The first miss was most likely a burst: 24 brokers woke with six quotas between them, and the balance took that back. The second was a slow climb from a thousandth.
+With 30 or all 1,000 nodes flooded it gives 1.00 and 1.01, from 1,033 reports a second. That test has no network: a quota was not run on 1,000 whole nodes.
+The six floods of `UserQuotaTest` got 0.98 to 1.02, and the other user's p99 was 1.0 to 1.4 times its usual, on links of 8 MB/s where the quota doubles the load.
+
+**Reads.** Holding fetches at the replicas kept the bytes on the wire at 1.01 to 1.04 of the quota. But the application got 0.21 to 0.68 of it in the first minute, with stalls
+of up to 27 s, since a reader fetches megabytes ahead and out of order. So a user with a `read.rate` is now planned onto a subscription, and gets 0.93 to 0.99.
+Replicas still count and hold fetches, for a reader that has an older plan.
+
+**Kafka's users without quotas.** Brokers see a listener as one client, whose partitions take turns. A client for each user would have multiplied connections, so the listener
+shares a window of bytes under way instead.
+
+| The window | Result |
+| --- | --- |
+| Four quickest answers for each user, forgotten by a quarter each second | A standing queue passed for distance. 8 connections got a quarter of what 200 did, and on real processes 4 clients got 160 MB/s beside 213 for 48 |
+| The queue is drained to measure it | Equal, but 0.61 on a cluster that is 200 ms away |
+| One window for all users, of which each gets an even part | Within 10% in both. On real processes 406 and 409 MB/s |
+
+**A file under a low quota.** `weft publish` of 20 MB at 500 kB/s reported a quarter of its lines lost, since they timed out in its buffer. It now keeps only
+a few seconds' worth under way. The Java client does not: its caller chooses `bufferBytes`.
+
+## On real processes
+
+`bench/quotas --data /dev/shm --cases flood --seconds 5`: three nodes with TLS on an idle machine of 32 cores, a quota of 5 MB/s, three runs.
+Shares count values only, and the quota counts their headers too. The usual p99 is the mean of the runs before and after.
+
+| Client | Share of the quota | The other's p99 before, during and after, ms | Times the usual |
+| --- | --- | --- | --- |
+| Weft's | 0.97, 0.97, 0.97 | 6.1, 5.4, 3.4; 6.3, 6.2, 3.1; 5.3, 4.5, 3.1 | 1.15, 1.32, 1.06 |
+| Kafka's | 0.99, 1.00, 0.99 | 7.0, 6.6, 5.4; 7.2, 6.7, 5.4; 6.8, 6.2, 5.2 | 1.07, 1.07, 1.02 |
+
+The nodes were still warming up in the first row: against the run after alone it is 1.5 to 2.0. The two seconds in which the flood's twenty clients
+start and connect are left out. In the first of them the other's p99 was 10 to 25 ms, and with Kafka's 41 to 63.
+
+The main job without users, at 400,000 a second, took 15.3, 16.0 and 15.5 CPU seconds for a GB, and before the change 19.7, 16.4 and 15.8.
+It sent 1.53, 1.52 and 1.54 million packets, and before 1.13, 1.47 and 1.54. The first run before was disturbed.
+
+One run each on a busy machine: four readers got 0.97 of a `read.rate`, and Kafka's 0.99. kcat took 20.2 s for 10 MB at 500 kB/s. Without quotas, 4 of Weft's clients got 767 MB/s beside 761 for 48.
+The other's p99 beside a flood was once 14 times its usual there, at a load average of about 100, and once 0.95.
+
+## What it costs, and what is open
+
+- Without quotas a flood still fills the log. Slowing publishers to save unread messages would let one stopped group stop everyone. A topic with a retention of its own is safe.
+- A Kafka user beside one of Weft's, both flat out, got 0.41 and 0.48 of the other's rate. Whether the listener's threads or its credit was the limit is not known.
+- A `read.rate` costs its user's bytes a second link, and the tail that readers of one client share.
+- Without a `read.rate`, reads are not shared by user.
