@@ -169,6 +169,7 @@ final class Upstream {
         }
         Endpoint leader = cluster.rootLeader();
         List<Endpoint> found = new ArrayList<>();
+        boolean anyWillDo = false;
         if (leader != null && leader.address().equals(cluster.self().address())) {
             found.add(leader);
         } else {
@@ -183,7 +184,10 @@ final class Upstream {
             } else if (ancestors.isEmpty()
                     && !voters.isEmpty()
                     && (canWait || cluster.view().members().size() > Tree.FANOUT)) {
-                found.add(new Endpoint(voters.get(cluster.self().id() % voters.size()), Service.EPOCHS));
+                anyWillDo = true;
+                for (int i = 0; i < voters.size(); i++) {
+                    found.add(new Endpoint(voters.get((cluster.self().id() + i) % voters.size()), Service.EPOCHS));
+                }
             }
             for (Member ancestor : ancestors) {
                 found.add(new Endpoint(ancestor.address(), Service.EPOCHS));
@@ -195,7 +199,10 @@ final class Upstream {
         if (found.isEmpty()) {
             return;
         }
-        int kept = sources.isEmpty() || !found.get(0).equals(sources.get(0)) ? -1 : found.indexOf(sources.get(source));
+        boolean hasNewFirst = !sources.isEmpty() && !found.get(0).equals(sources.get(0));
+        // After an election, the first may be the leader that has just failed.
+        int kept = sources.isEmpty() || (hasNewFirst && !anyWillDo) ? -1 : found.indexOf(sources.get(source));
+        checks = hasNewFirst ? CHECKS_BEFORE_RETURN - BUSY_CHECKS : checks;
         sources = found;
         if (kept < 0) {
             follow(0);
