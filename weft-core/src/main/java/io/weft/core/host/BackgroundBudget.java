@@ -49,6 +49,8 @@ public final class BackgroundBudget {
     /** Until when the log counts as growing. */
     private long growingNs;
 
+    private long grewNs;
+
     /** Each kind starts from the floor, since a disk that bears the scrub says nothing of a link that repair needs. */
     public enum Work {
         REPAIR(1.0 / 32),
@@ -97,7 +99,11 @@ public final class BackgroundBudget {
     /** Messages have been ordered. Their writers may turn to this node at any moment, so its own silence is no lull. */
     public synchronized void onLogGrew(long nowNs) {
         advance(nowNs);
-        growingNs = nowNs + 2 * INTERVAL_NS;
+        long pauseNs = Math.min(QUIET_NS, 2 * Math.max(INTERVAL_NS, nowNs - grewNs));
+        grewNs = nowNs;
+        growingNs = nowNs + Math.max(growingNs - nowNs, pauseNs);
+        // This tells of a lull sooner than a signal that gets few of the appends.
+        lullNs = growingNs;
     }
 
     /** A new source of delays, for one loop. */
@@ -137,6 +143,7 @@ public final class BackgroundBudget {
             appendedNs = nowNs - QUIET_NS;
             lullNs = nowNs;
             growingNs = nowNs;
+            grewNs = nowNs;
         }
         if (nowNs - paidNs > 0) {
             for (Account account : accounts.values()) {
@@ -148,9 +155,10 @@ public final class BackgroundBudget {
         if (elapsedNs >= INTERVAL_NS) {
             appendedBytesPerS += (appendedBytes * 1e9 / elapsedNs - appendedBytesPerS) / 4;
             publishedBytesPerS += (publishedBytes * 1e9 / elapsedNs - publishedBytesPerS) / 4;
+            long calmNs = Math.min(elapsedNs, Math.min(nowNs - lullNs, nowNs - growingNs));
             for (Account account : accounts.values()) {
                 boolean mayHurry = account.work != Work.CATCHING_UP || nowNs - growingNs > 0;
-                account.steer(elapsedNs, mayHurry && nowNs - lullNs > 0, mayHurry && nowNs - appendedNs >= QUIET_NS);
+                account.steer(elapsedNs, account.work == Work.CATCHING_UP ? calmNs : 0, mayHurry && nowNs - appendedNs >= QUIET_NS);
             }
             intervalNs = nowNs;
             appendedBytes = 0;
@@ -257,15 +265,15 @@ public final class BackgroundBudget {
          * A rate far above what is used has not been shown to be harmless. A lull may be a failover, so only readers, which
          * somebody waits for, speed up in it.
          */
-        void steer(long elapsedNs, boolean lull, boolean quiet) {
+        void steer(long elapsedNs, long inLullNs, boolean quiet) {
             usedBytesPerS += (paidBytes * 1e9 / elapsedNs - usedBytesPerS) / 4;
             paidBytes = 0;
             long changeNs = usedBytesPerS > LEAST_BYTES_PER_S / 16.0 ? Math.min(elapsedNs, QUIET_NS) : -elapsedNs;
             busyNs = Math.max(0, Math.min(2 * PATIENCE_NS, busyNs + changeNs));
             // Many readers overshoot together, which a busy broker's publishers would feel.
             double growth = work == Work.CATCHING_UP && appendedBytesPerS > LEAST_BYTES_PER_S ? 1.04 : 1.0625;
-            double grown = lull && work == Work.CATCHING_UP
-                    ? Math.min(4 * bytesPerS, MOST_BYTES_PER_S)
+            double grown = inLullNs > 0
+                    ? Math.min(StrictMath.pow(4, Math.max(1, (double) inLullNs / INTERVAL_NS)) * bytesPerS, MOST_BYTES_PER_S)
                     : Math.min(bytesPerS * growth + LEAST_BYTES_PER_S / 4.0, 3 * usedBytesPerS);
             double next = Math.min(ceilingBytesPerS(), delayed ? Math.min(bytesPerS, 2 * usedBytesPerS) / 2 : grown);
             bytesPerS = quiet ? MOST_BYTES_PER_S : Math.max(Math.max(floorBytesPerS(), urgentBytesPerS()), next);
