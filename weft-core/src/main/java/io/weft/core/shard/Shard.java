@@ -17,7 +17,7 @@ import io.weft.protocol.wire.Failure;
  * know whether it has been deposed: everything final that it says waits for a grant, and the root gives it none then.
  */
 final class Shard {
-    private static final long TICK_NS = 100_000_000;
+    static final long TICK_NS = 100_000_000;
 
     final ShardInfo info;
     final BucketRange buckets;

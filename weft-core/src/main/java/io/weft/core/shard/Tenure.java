@@ -8,14 +8,17 @@ import java.util.function.Consumer;
 
 /**
  * Confirms that a shard has not been deposed, for answers that depend on nothing else. It asks the root through a read
- * barrier, since an empty slice for each would grow the epoch log of an idle cluster.
+ * barrier, since an empty slice for each would grow the epoch log of an idle cluster. A barrier costs the leader a round with every voter, so
+ * it rests between two.
  */
 final class Tenure {
     private static final int PATIENCE_TICKS = 1;
+    private static final long REST_NS = Shard.TICK_NS / 2;
 
     private final Cluster cluster;
     private final long generation;
-    private final SharedQuestion<Boolean> isOwner = new SharedQuestion<>(this::ask);
+    private final SharedQuestion<Boolean> isOwner = new SharedQuestion<>(this::askAfterRest);
+    private long askedNs;
     private boolean asking;
     private boolean confirmed = true;
     private int unconfirmedTicks;
@@ -23,6 +26,7 @@ final class Tenure {
     Tenure(Cluster cluster, long generation) {
         this.cluster = cluster;
         this.generation = generation;
+        this.askedNs = cluster.loop().nowNs() - REST_NS;
     }
 
     <R> void reply(Reply<R> reply, R value) {
@@ -51,8 +55,13 @@ final class Tenure {
         }
     }
 
-    private void ask(Consumer<Boolean> onAnswer) {
+    private void askAfterRest(Consumer<Boolean> onAnswer) {
         asking = true;
+        cluster.loop().schedule(Math.max(0, askedNs + REST_NS - cluster.loop().nowNs()), () -> ask(onAnswer));
+    }
+
+    private void ask(Consumer<Boolean> onAnswer) {
+        askedNs = cluster.loop().nowNs();
         confirmed = false;
         Consumer<Boolean> answer = owner -> {
             asking = false;
