@@ -138,7 +138,8 @@ public final class Assembler implements ChunkSource {
 
     /** A light load gathers on few brokers, so one that pushes nothing may only be idle, and a frozen one may silence all. */
     private void probe(List<String> silent) {
-        List<String> brokers = pushes.brokers();
+        // One of many has few of the last batches, and all readers' probes would be a storm.
+        List<String> brokers = pushes.brokers().size() > ReadContext.FEW_SERVERS ? List.of() : pushes.brokers();
         workers.forEach(worker -> worker.loop().execute(() -> {
             brokers.forEach(worker.fetcher()::probe);
             silent.forEach(worker.index()::shun);

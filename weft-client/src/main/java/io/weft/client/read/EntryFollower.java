@@ -68,6 +68,9 @@ final class EntryFollower {
     private String address = "";
     private boolean heard;
 
+    /** Whether the last server that it chose has. If not, it tries them all in turn. */
+    private boolean hasSpoken = true;
+
     private record Left(Session session, String address, int creditBytes) {}
 
     /** {@code onNews} runs when there are new entries, or a failure. {@code onLeft} hears of a server that is left. */
@@ -88,7 +91,6 @@ final class EntryFollower {
         this.onNews = onNews;
         this.onLeft = onLeft;
         this.nextPosition = from;
-        this.server = context.firstIndexServer();
         connect();
     }
 
@@ -202,7 +204,10 @@ final class EntryFollower {
         if (servers.isEmpty() || failure != null || nextPosition >= to || queue.readableBytes() >= limitBytes) {
             return;
         }
-        address = servers.get(Math.floorMod(server++, servers.size()));
+        server = Math.floorMod(address.isEmpty() ? context.firstIndexServer(filter != null) : server, servers.size());
+        address = servers.get(server);
+        server = filter != null && hasSpoken ? context.indexServerAfter(server) : server + 1;
+        hasSpoken = false;
         session = Session.connect(context.loop(), new Endpoint(address, Service.INDEX), routes);
         patience.onConnected();
         creditBytes = limitBytes - queue.readableBytes();
@@ -239,6 +244,7 @@ final class EntryFollower {
             forgetLeft();
         }
         heard = true;
+        hasSpoken = true;
         patience.onHeard();
         creditBytes -= body.readableBytes();
         while (body.isReadable() && position + Entries.messages(body, body.readerIndex()) <= nextPosition) {

@@ -44,7 +44,7 @@ final class Fanout {
     /** {@code wakesThreads} is false where the applications run on the loop itself. */
     Fanout(Loop loop, BooleanSupplier wakesThreads) {
         this.loop = loop;
-        this.waking = new ThrottledTask(loop, LONGEST_REST_NS, () -> {
+        this.waking = new ThrottledTask(loop, () -> LONGEST_REST_NS, () -> {
             int woken = wake();
             return wakesThreads.getAsBoolean() ? woken : 0;
         });

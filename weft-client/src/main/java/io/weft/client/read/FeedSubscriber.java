@@ -90,6 +90,13 @@ final class FeedSubscriber implements ChunkSource, ChunkSource.Listener {
         }
     }
 
+    /** Does not wait for a calm moment to follow the latest advice. */
+    void moveNow() {
+        if (pull != null) {
+            tryBetterServer(pull);
+        }
+    }
+
     /** The reader is far behind, wants more, and still loses ground. Echoes do not show a server that cannot take its bytes in. */
     void onLosingGround() {
         if (pull != null
@@ -198,9 +205,8 @@ final class FeedSubscriber implements ChunkSource, ChunkSource.Listener {
                 .orElse(null);
     }
 
-    /** A relay's loops share the work. A broker serves all on one, so that it is sent one stream from each of the others. */
     private Endpoint endpoint(String address) {
-        return new Endpoint(address, Service.FEED, plan.relayed() ? Math.floorMod(key, 1 << 20) : 0);
+        return new Endpoint(address, Service.FEED, Math.floorMod(key, 1 << 20));
     }
 
     private void closePull() {

@@ -3,6 +3,7 @@ package io.weft.client.read;
 import io.weft.protocol.feed.FeedMessages.Advice;
 import io.weft.protocol.feed.FeedMessages.ReadPlan;
 import io.weft.protocol.feed.Filter;
+import io.weft.protocol.feed.Ranking;
 import io.weft.protocol.index.IndexMessages.AskBounds;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.wire.Failure;
@@ -117,7 +118,12 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
         if (nextPosition < tailPosition && chunk.endPosition() >= tailPosition) {
             home.loop().execute(this::choose);
         }
+        long block = loneBlock();
         nextPosition = chunk.endPosition();
+        if (loneBlock() != block && plan != null && source instanceof FeedSubscriber subscriber) {
+            subscriber.replan(plan, advisedServer(plan));
+            subscriber.moveNow();
+        }
         interest.count(chunk);
         int bytes = chunk.bytes();
         home.onFetched(bytes);
@@ -201,6 +207,18 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
         return advised && (path == Path.SUBSCRIBED || nextPosition >= tailPosition) ? Path.SUBSCRIBED : Path.DIRECT;
     }
 
+    /** The block that it reads, if it is the relays' only reader of the whole log. Otherwise -1. */
+    private long loneBlock() {
+        Advice advice = interest.advice();
+        return advice != null && advice.alone() && plan != null ? nextPosition / plan.stripePositions() : -1;
+    }
+
+    private String advisedServer(ReadPlan latest) {
+        return loneBlock() < 0 || latest.ring().isEmpty()
+                ? interest.advisedServer()
+                : Ranking.of(loneBlock(), latest.ring()).get(0);
+    }
+
     /** A new source begins with an empty buffer, so it waits until the application has taken most of the old one's. */
     private boolean hasRoom() {
         return heldBytes.get() <= wish.bufferBytes / 2;
@@ -208,7 +226,7 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
 
     private void choose() {
         if (plan != null && source instanceof FeedSubscriber subscriber) {
-            subscriber.replan(plan, interest.advisedServer());
+            subscriber.replan(plan, advisedServer(plan));
         }
         if (closed || plan == null || nextPosition >= to || !hasRoom() || bestPath(plan) == path) {
             return;
@@ -234,7 +252,7 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
                         home.feeds(),
                         plan,
                         key,
-                        interest.advisedServer(),
+                        advisedServer(plan),
                         nextPosition,
                         to,
                         filter,

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** The connections that all readers on one loop share. Other threads may use only its loop and its load. */
 public final class ReadContext {
     private static final long LOCATE_TIMEOUT_NS = 2_000_000_000L;
+    static final int FEW_SERVERS = 8;
 
     private final Loop loop;
     private final Supplier<List<String>> allServers;
@@ -76,15 +77,25 @@ public final class ReadContext {
         return indexServers.get();
     }
 
-    /** Where in that list to begin, modulo its size. */
-    int firstIndexServer() {
+    /**
+     * Where in that list to begin, modulo its size. A server takes in the whole index for its first reader, however little that wants.
+     * So filtered readers keep to a quarter of the servers.
+     */
+    int firstIndexServer(boolean filtered) {
         if (ranked) {
             return 0;
         }
         int any = loop.random().nextInt(1 << 20);
-        List<String> servers = zone.isEmpty() ? List.of() : indexServers();
+        List<String> servers = zone.isEmpty() && !filtered ? List.of() : indexServers();
         List<String> near = servers.stream().filter(this::isNear).toList();
-        return near.isEmpty() ? any : servers.indexOf(near.get(any % near.size()));
+        int choices = filtered ? Math.min(near.size(), Math.max(FEW_SERVERS, near.size() / 4)) : near.size();
+        return near.isEmpty() ? any : servers.indexOf(near.get(any % choices));
+    }
+
+    /** Where a filtered reader should go after a server, so that failures do not scatter them all in the end. */
+    int indexServerAfter(int server) {
+        int next = ranked || indexServers().size() <= FEW_SERVERS ? server : firstIndexServer(true);
+        return next == server ? server + 1 : next;
     }
 
     /** Names the servers of its readers' zone, or none. Any thread may call it. */
@@ -116,7 +127,7 @@ public final class ReadContext {
 
     public IndexClient index() {
         if (index == null) {
-            index = new IndexClient(loop, indexServers, firstIndexServer());
+            index = new IndexClient(loop, indexServers, firstIndexServer(false));
         }
         return index;
     }

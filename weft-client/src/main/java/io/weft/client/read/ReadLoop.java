@@ -52,7 +52,7 @@ public final class ReadLoop {
     private final Set<Consumer<Failure>> closeListeners = new LinkedHashSet<>();
 
     /** One for each use of relays. All loops have the same tails, and each its own fanouts. */
-    private final List<SharedTail> tails;
+    private List<SharedTail> tails;
 
     private final List<Fanout> fanouts;
     private final TopicIndexClient topicIndex;
@@ -121,6 +121,11 @@ public final class ReadLoop {
     /** Has its readers use only these index servers, from the first on. Call it before any is opened. */
     public void followIndexAt(Supplier<List<String>> ranked) {
         context.rank(ranked);
+    }
+
+    /** Has its readers join the tail of another loop. Call it before any is opened. */
+    public void shareTailWith(ReadLoop other) {
+        tails = other.tails;
     }
 
     public Loop loop() {

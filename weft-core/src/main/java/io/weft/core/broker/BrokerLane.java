@@ -90,7 +90,7 @@ final class BrokerLane {
 
             @Override
             public void onSent(long segment, int offset, ByteBuf records) {
-                pusher.push(segment, offset, records);
+                pusher.push(segment, offset, records, writer.unqueuedNs());
             }
 
             @Override

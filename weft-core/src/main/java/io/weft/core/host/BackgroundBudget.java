@@ -158,7 +158,10 @@ public final class BackgroundBudget {
             long calmNs = Math.min(elapsedNs, Math.min(nowNs - lullNs, nowNs - growingNs));
             for (Account account : accounts.values()) {
                 boolean mayHurry = account.work != Work.CATCHING_UP || nowNs - growingNs > 0;
-                account.steer(elapsedNs, account.work == Work.CATCHING_UP ? calmNs : 0, mayHurry && nowNs - appendedNs >= QUIET_NS);
+                account.steer(
+                        elapsedNs,
+                        account.work == Work.CATCHING_UP ? calmNs : 0,
+                        mayHurry && nowNs - appendedNs >= QUIET_NS);
             }
             intervalNs = nowNs;
             appendedBytes = 0;
@@ -273,7 +276,9 @@ public final class BackgroundBudget {
             // Many readers overshoot together, which a busy broker's publishers would feel.
             double growth = work == Work.CATCHING_UP && appendedBytesPerS > LEAST_BYTES_PER_S ? 1.04 : 1.0625;
             double grown = inLullNs > 0
-                    ? Math.min(StrictMath.pow(4, Math.max(1, (double) inLullNs / INTERVAL_NS)) * bytesPerS, MOST_BYTES_PER_S)
+                    ? Math.min(
+                            StrictMath.pow(4, Math.max(1, (double) inLullNs / INTERVAL_NS)) * bytesPerS,
+                            MOST_BYTES_PER_S)
                     : Math.min(bytesPerS * growth + LEAST_BYTES_PER_S / 4.0, 3 * usedBytesPerS);
             double next = Math.min(ceilingBytesPerS(), delayed ? Math.min(bytesPerS, 2 * usedBytesPerS) / 2 : grown);
             bytesPerS = quiet ? MOST_BYTES_PER_S : Math.max(Math.max(floorBytesPerS(), urgentBytesPerS()), next);

@@ -150,12 +150,15 @@ final class EntryFollower {
         return wanted != null && partition >= 0 && !wanted.has(partition);
     }
 
-    void endPass(long reached) {
+    /** Returns whether it was sent anything. */
+    boolean endPass(long reached) {
         position = inPass ? Math.max(position, reached) : position;
         inPass = false;
-        if (selected != null) {
+        boolean hasAny = selected != null;
+        if (hasAny) {
             sendSelected();
         }
+        return hasAny;
     }
 
     /** One pass fills many readers' frames before any is counted, so none takes all that there is. */

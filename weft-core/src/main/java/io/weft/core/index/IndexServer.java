@@ -7,6 +7,7 @@ import io.weft.core.host.BackgroundBudget;
 import io.weft.core.host.Host;
 import io.weft.core.index.EpochMessages.NewEpochs;
 import io.weft.core.view.Tree;
+import io.weft.protocol.feed.FeedMessages;
 import io.weft.protocol.feed.FeedMessages.Echo;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.index.IndexMessages.FollowEntries;
@@ -21,6 +22,7 @@ import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
+import io.weft.protocol.net.ThrottledTask;
 import io.weft.protocol.segment.Fetcher;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
@@ -48,6 +50,7 @@ public final class IndexServer {
     private final Epochs epochs;
     private final BoundsQueries questions;
     private final OncePerTurn pump;
+    private final ThrottledTask feedingReaders;
     private final Upstream upstream;
     private final TagScan filteredReaders;
     private final MemoryShare filters;
@@ -66,6 +69,8 @@ public final class IndexServer {
         this.background = host.background();
         this.questions = new BoundsQueries(cluster, epochs, readerRoutes);
         this.pump = new OncePerTurn(cluster.loop(), this::pump);
+        this.feedingReaders =
+                new ThrottledTask(cluster.loop(), () -> FeedMessages.HEARTBEAT_NS / 10, this::feedReaders);
         this.upstream = new Upstream(cluster, window, this::demand, this::needsHistory, this::onEpochs);
     }
 
@@ -236,14 +241,15 @@ public final class IndexServer {
 
     private void pump() {
         children.push();
-        feedReaders();
+        feedingReaders.request();
         scans.forEach(scan -> scan.pump(epochs));
         questions.pump();
         epochs.shrinkWindow();
     }
 
-    /** The filtered readers that are furthest on share one pass over the new epochs. */
-    private void feedReaders() {
+    /** The filtered readers that are furthest on share one pass over the new epochs. Returns how many it woke. */
+    private int feedReaders() {
+        int fed = 0;
         long front = -1;
         for (EntryFollower reader : readers.values()) {
             if (reader.filter() != null && reader.position() <= epochs.endPosition()) {
@@ -251,8 +257,10 @@ public final class IndexServer {
             }
         }
         if (front >= firstKept() && epochs.readMessages(front) instanceof Lookup.Found found) {
-            filteredReaders.pass(found.epochs(), front);
+            fed = filteredReaders.pass(found.epochs(), front);
         }
         readers.values().forEach(EntryFollower::pump);
+        // In a small cluster, readers would feel the wait.
+        return cluster.view().members().size() > Tree.FANOUT ? fed : 0;
     }
 }

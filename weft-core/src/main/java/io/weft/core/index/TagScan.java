@@ -61,8 +61,8 @@ final class TagScan {
         });
     }
 
-    /** Gives the followers at or after a position their entries among some epochs. */
-    void pass(List<Epoch> run, long from) {
+    /** Gives the followers at or after a position their entries among some epochs, and returns how many got any. */
+    int pass(List<Epoch> run, long from) {
         long to = run.get(run.size() - 1).endPosition();
         for (EntryFollower follower : table.readers()) {
             if (follower.beginPass(from, to)) {
@@ -80,10 +80,12 @@ final class TagScan {
                 }
             }
         }
+        int fed = 0;
         for (EntryFollower follower : taking) {
-            follower.endPass(reached);
+            fed += follower.endPass(reached) ? 1 : 0;
         }
         taking.clear();
+        return fed;
     }
 
     /** Only the first few have their epochs fetched. More would push each other's out of the cache. */

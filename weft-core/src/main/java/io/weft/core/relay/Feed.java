@@ -5,6 +5,7 @@ import io.weft.client.read.Assembler;
 import io.weft.client.read.ChunkSource;
 import io.weft.client.read.Pull;
 import io.weft.client.read.ReadContext;
+import io.weft.client.read.ReadLoop;
 import io.weft.core.catalog.GivenUp;
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.Cluster;
@@ -127,16 +128,19 @@ public final class Feed {
         MemoryShare filters = host.memory().share(MemoryUse.FILTERS);
         List<Feed> feeds = new ArrayList<>();
         List<Host.Lane> lanes = new ArrayList<>();
+        MemoryShare reads = host.memory().share(MemoryUse.FEED_READS);
+        ReadLoop gathering = null;
         for (int i = 0; i < count; i++) {
             Loop loop = host.newLoop("feed-" + i);
             Feed feed = new Feed(host, agent.cluster(loop), count, feeds);
             feeds.add(feed);
-            Subscriptions subscriptions = new Subscriptions(
-                    loop,
-                    feed.cluster.self().address(),
-                    feed::indexServers,
-                    host.memory(),
-                    host.metrics().counter(PULLED_BYTES));
+            ReadLoop home = ReadLoop.inNode(loop, feed.cluster.self().address(), reads);
+            home.followIndexAt(feed::indexServers);
+            home.countFetched(host.metrics().counter(PULLED_BYTES)::increment);
+            // A broker is sent one stream from each of the others. A relay takes in more than one loop can.
+            gathering = gathering == null || feed.cluster.self().has(Role.RELAY) ? home : gathering;
+            home.shareTailWith(gathering);
+            Subscriptions subscriptions = new Subscriptions(home, reads);
             FeedLane lane = new FeedLane(
                     feed.cluster,
                     feed::route,
@@ -149,7 +153,7 @@ public final class Feed {
                     : reply -> reply.send(new Done());
             Routes routes = lane.routes().onRequest(Echo.class, (Echo echo, Reply<Done> reply) -> answer.accept(reply));
             lanes.add(new Host.Lane(
-                    loop, new InterestTable(filters, rack -> feed.servers().plan(rack, true)).addTo(routes)));
+                    loop, new InterestTable(filters, rack -> feed.servers().plan(rack, true), count).addTo(routes)));
         }
         host.serve(Service.FEED, lanes);
     }

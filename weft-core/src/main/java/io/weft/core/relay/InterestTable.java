@@ -36,7 +36,7 @@ final class InterestTable {
     private static final long SMALL_BATCH_BYTES = 8 << 10;
 
     /** What one loop sends to its subscribers with time to spare. */
-    private static final long SERVER_BYTES_PER_S = 256 << 20;
+    private static final long LOOP_BYTES_PER_S = 256 << 20;
 
     private static final long MOST_REPORTED = 1L << 40;
 
@@ -44,6 +44,7 @@ final class InterestTable {
     private static final String ALL = Filter.ALL.firstTopic();
 
     private final MemoryShare memory;
+    private final int loops;
     private final Function<String, ReadPlan> plans;
     private final Map<Session, Map<Integer, Entry>> readers = new HashMap<>();
     private final Map<String, Long> slotsByTopic = new HashMap<>();
@@ -56,8 +57,9 @@ final class InterestTable {
     /** {@code load} is the bytes a second that it counts for at its server. */
     private record Entry(Interest interest, boolean subscribed, String server, long load) {}
 
-    /** {@code plans} gives the plan for a rack. */
-    InterestTable(MemoryShare memory, Function<String, ReadPlan> plans) {
+    /** {@code plans} gives the plan for a rack. Every server is taken to have so many loops. */
+    InterestTable(MemoryShare memory, Function<String, ReadPlan> plans, int loops) {
+        this.loops = loops;
         this.plans = plans;
         this.memory = memory;
     }
@@ -83,16 +85,17 @@ final class InterestTable {
             reply.fail(denial);
         } else if (!memory.tryTake(memoryBytes(interest))) {
             memory.noteShortage();
-            reply.send(new Advice(false, wasSubscribed, interest.server()));
+            reply.send(new Advice(false, wasSubscribed, interest.server(), false));
         } else {
             count(interest, 1);
             ReadPlan plan = plans.apply(interest.rack());
             Entry entry = interest.filter().isAll()
                     ? spread(interest, plan)
                     : gather(interest, plan, !reader.mayAll(Principal.Right.READ), wasSubscribed ? 1.5 : 1);
+            boolean alone = interest.filter().isAll() && wholeReadersByServer.isEmpty() && plan.relayed();
             countAtServer(entry, 1);
             entries(reply.session()).put(interest.reader(), entry);
-            reply.send(new Advice(false, entry.subscribed, entry.server));
+            reply.send(new Advice(false, entry.subscribed, entry.server, alone));
         }
     }
 
@@ -107,13 +110,15 @@ final class InterestTable {
     /** {@code leeway} widens the limits for a reader that has subscribed, so that it does not go back and forth. */
     private Entry gather(Interest interest, ReadPlan plan, boolean limited, double leeway) {
         // A limited reader's replay also goes through its server, and must not drive the topic's other readers away.
-        long load = limited ? Math.min(interest.bytesPerS(), SERVER_BYTES_PER_S / 4) : interest.bytesPerS();
+        long load = limited ? Math.min(interest.bytesPerS(), LOOP_BYTES_PER_S / 4) : interest.bytesPerS();
         double meanLoad = plan.ring().stream()
                 .mapToLong(each -> get(bytesByServer, each))
                 .average()
                 .orElse(0);
         // Relays are there to spare the brokers, so one of them always has room.
-        double limit = plan.relayed() ? Math.max(SERVER_BYTES_PER_S, meanLoad + load) : SERVER_BYTES_PER_S;
+        double limit = plan.relayed()
+                ? Math.max(LOOP_BYTES_PER_S, meanLoad + load)
+                : Math.max(LOOP_BYTES_PER_S, Math.min(loops * LOOP_BYTES_PER_S, 1.5 * meanLoad + load));
         boolean stays = leeway > 1
                 && plan.ring().contains(interest.server())
                 && get(bytesByServer, interest.server()) + load <= leeway * limit;

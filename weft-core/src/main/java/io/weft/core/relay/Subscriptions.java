@@ -1,6 +1,5 @@
 package io.weft.core.relay;
 
-import io.micrometer.core.instrument.Counter;
 import io.weft.client.read.Chunk;
 import io.weft.client.read.Ending;
 import io.weft.client.read.Inbox;
@@ -10,9 +9,7 @@ import io.weft.client.read.RelayUse;
 import io.weft.client.read.Subscription;
 import io.weft.protocol.feed.FeedMessages;
 import io.weft.protocol.feed.Filter;
-import io.weft.protocol.memory.MemoryBudget;
 import io.weft.protocol.memory.MemoryShare;
-import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
 import io.weft.protocol.net.Principal;
@@ -22,7 +19,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,19 +68,12 @@ final class Subscriptions {
     private final ThrottledTask takingTurns;
     private boolean beating;
 
-    Subscriptions(
-            Loop loop,
-            String ownAddress,
-            Supplier<List<String>> indexServers,
-            MemoryBudget budget,
-            Counter pulledBytes) {
-        this.loop = loop;
-        this.memory = budget.share(MemoryUse.FEED_READS);
-        this.home = ReadLoop.inNode(loop, ownAddress, memory);
-        home.followIndexAt(indexServers);
-        home.countFetched(pulledBytes::increment);
+    Subscriptions(ReadLoop home, MemoryShare memory) {
+        this.loop = home.loop();
+        this.memory = memory;
+        this.home = home;
         this.answering = new OncePerTurn(loop::execute, this::answerAll);
-        this.takingTurns = new ThrottledTask(loop, LONGEST_WAIT_NS / ROUNDS, this::answerNext);
+        this.takingTurns = new ThrottledTask(loop, () -> LONGEST_WAIT_NS / ROUNDS, this::answerNext);
     }
 
     PieceSource open(Filter filter) {

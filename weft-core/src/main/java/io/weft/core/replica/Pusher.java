@@ -57,8 +57,8 @@ public final class Pusher {
 
     private static final int MAX_FILTERED_READERS = 1024;
 
-    /** Less than the two syncs that lie between a push and its order. */
-    private static final long LONGEST_REST_NS = 1_500_000;
+    /** Less than the two syncs that lie between a push and its order, however near the nodes are. */
+    private static final long LEAST_SLACK_NS = 1_500_000;
 
     private final Semaphore fullPlaces;
     private final Semaphore filteredPlaces;
@@ -67,6 +67,9 @@ public final class Pusher {
     private final Accounts accounts;
     private final Counter servedBytes;
     private final List<Lane> lanes = new CopyOnWriteArrayList<>();
+
+    /** How long a push can wait for others, and still come before its order. */
+    private volatile long slackNs = LEAST_SLACK_NS;
 
     public Pusher(Host host) {
         int fullReaders = host.settings().get(StoreSettings.PUSH_READERS);
@@ -87,8 +90,9 @@ public final class Pusher {
                 .onClose((session, cause) -> lane.remove(session));
     }
 
-    /** Any loop may call it, with records that will not change. */
-    public void push(long segment, int offset, ByteBuf records) {
+    /** Any loop may call it, with records that will not change. Storing them takes {@code storeNs} at least, and so does ordering them. */
+    public void push(long segment, int offset, ByteBuf records, long storeNs) {
+        slackNs = Math.max(LEAST_SLACK_NS, Math.min(2 * storeNs, 8 * LEAST_SLACK_NS));
         for (Lane lane : lanes) {
             lane.offer(segment, offset, records);
         }
@@ -139,7 +143,7 @@ public final class Pusher {
         Lane(Loop loop) {
             this.loop = loop;
             this.quotas = new Throttle(loop, accounts, Direction.READ);
-            this.sending = new ThrottledTask(loop, LONGEST_REST_NS, this::sendQueued);
+            this.sending = new ThrottledTask(loop, () -> slackNs, this::sendQueued);
         }
 
         void addFull(Session session) {
@@ -189,10 +193,10 @@ public final class Pusher {
 
         void offer(long segment, int offset, ByteBuf records) {
             if (hasReaders && queuedBytes.get() < MAX_QUEUED_BYTES) {
-                queuedBytes.addAndGet(records.readableBytes());
+                boolean isFull = queuedBytes.addAndGet(records.readableBytes()) > MAX_QUEUED_BYTES / 4;
                 queue.add(new Sent(segment, offset, records.retainedSlice()));
-                if (!notified.getAndSet(true)) {
-                    loop.execute(sending::request);
+                if (!notified.getAndSet(true) || isFull) {
+                    loop.execute(isFull ? sending::endRest : sending::request);
                 }
             }
         }
@@ -205,7 +209,8 @@ public final class Pusher {
             for (int left = queue.size(); left > 0; left--) {
                 send(queue.remove());
             }
-            return woken;
+            // The loops share the machine, so each rests for the others' packets too.
+            return woken > ThrottledTask.FEW ? woken * lanes.size() : woken;
         }
 
         private void send(Sent sent) {

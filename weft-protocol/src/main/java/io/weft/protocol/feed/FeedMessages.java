@@ -96,9 +96,13 @@ public final class FeedMessages {
     /**
      * @param shared always false, since it would send a filtered reader of release 0.3 to the cache of the whole log
      * @param server where to subscribe, or empty for the first in rank
+     * @param alone no other reader wants the whole log, so it should go to whichever relay takes its block from the brokers
      */
     public record Advice(
-            boolean shared, boolean subscribe, @Added String server) {}
+            boolean shared,
+            boolean subscribe,
+            @Added String server,
+            @Added boolean alone) {}
 
     @Tag(0x2E87F4B9)
     public record DropInterest(int reader) {}

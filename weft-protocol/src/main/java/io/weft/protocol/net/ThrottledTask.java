@@ -1,6 +1,8 @@
 package io.weft.protocol.net;
 
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Work that wakes many receivers, on one loop. Waking one costs more than the few messages that it gets, so after each round
@@ -14,40 +16,46 @@ public final class ThrottledTask {
     public static final int FEW = 4;
 
     private final Loop loop;
-    private final long longestRestNs;
+    private final LongSupplier longestRestNs;
     private final IntSupplier round;
     private final OncePerTurn running;
-    private boolean resting;
-    private boolean requested;
+    private Loop.@Nullable Timer alarm;
+    private long ranNs;
+    private long restNs;
 
     /** {@code round} returns how many it woke. */
-    public ThrottledTask(Loop loop, long longestRestNs, IntSupplier round) {
+    public ThrottledTask(Loop loop, LongSupplier longestRestNs, IntSupplier round) {
         this.loop = loop;
         this.longestRestNs = longestRestNs;
         this.round = round;
         this.running = new OncePerTurn(loop, this::run);
     }
 
-    /** Has a round run at the end of this turn, or of the rest. */
+    /** Has a round run at the end of this turn, or of the rest. A rest in which nobody asks wakes nothing. */
     public void request() {
-        requested = true;
-        if (!resting) {
+        if (alarm == null) {
             running.request();
         }
     }
 
+    /** Has a round run at the end of this turn. */
+    public void endRest() {
+        if (alarm != null) {
+            alarm.cancel();
+            alarm = null;
+        }
+        restNs = 0;
+        running.request();
+    }
+
     private void run() {
-        if (resting || !requested) {
+        long leftNs = restNs == 0 ? 0 : ranNs + restNs - loop.nowNs();
+        if (leftNs > 0) {
+            alarm = loop.schedule(leftNs, this::endRest);
             return;
         }
-        requested = false;
+        ranNs = loop.nowNs();
         int woken = round.getAsInt();
-        if (woken > FEW) {
-            resting = true;
-            loop.schedule(Math.min(longestRestNs, woken * REST_FOR_EACH_NS), () -> {
-                resting = false;
-                running.request();
-            });
-        }
+        restNs = woken > FEW ? Math.min(longestRestNs.getAsLong(), woken * REST_FOR_EACH_NS) : 0;
     }
 }

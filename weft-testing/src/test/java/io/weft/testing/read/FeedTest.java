@@ -52,9 +52,10 @@ class FeedTest {
         assertThat(keys.bytesReceived() / (double) all.bytesReceived()).isBetween(0.007, 0.017);
     }
 
-    @Test
-    void aFilteredReplayTakesRoundTripsOnlyForWhatItWants() {
-        assertThat(replayNs(reader -> reader.keyShare(0, 8).useRelays(true)))
+    @ParameterizedTest
+    @ValueSource(ints = {5, 8, 9, 11})
+    void aFilteredReplayTakesRoundTripsOnlyForWhatItWants(int seed) {
+        assertThat(replayNs(seed, reader -> reader.keyShare(0, 8).useRelays(true)))
                 .isLessThan(Duration.ofMillis(12 * 40).toNanos());
     }
 
@@ -89,6 +90,17 @@ class FeedTest {
                 .allSatisfy(relay -> assertThat(
                                 scene.cluster.machine(relay).traffic().bytesSent(Service.FEED))
                         .isBetween(3 * logBytes, 25 * logBytes));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5, 6})
+    void relaysDoNotCopyALoneReplay(int seed) {
+        Scene scene = new Scene(seed, 6).start();
+        scene.publish(40_000);
+
+        scene.assertReadAll(scene.app("replay", reader -> reader));
+
+        assertThat(scene.cluster.metric("weft.relay.pulled.bytes")).isLessThan(scene.bytesFromBrokers() * 1.2);
     }
 
     @Test
@@ -325,8 +337,8 @@ class FeedTest {
     }
 
     /** Simulated time for 40,000 messages over a slow link, with a buffer that holds about a thousand. */
-    private static long replayNs(UnaryOperator<ReaderBuilder> filter) {
-        Scene scene = new Scene(9, 2).start();
+    private static long replayNs(int seed, UnaryOperator<ReaderBuilder> filter) {
+        Scene scene = new Scene(seed, 2).start();
         scene.publish(40_000);
         scene.cluster.world().network().slow(scene.cluster.clientMachine("app"), Duration.ofMillis(20));
         App app = scene.app("app", reader -> filter.apply(reader.bufferBytes(200 << 10)));
