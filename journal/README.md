@@ -115,6 +115,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [How is access given and ended?](security.md) | By TLS, and by hashes of tokens and revoked keys that the root keeps |
 | [How is a cluster watched?](monitoring.md) | Over HTTP on each node's one port. "Ready" is proven by a commit |
 | [Which old releases are still spoken to?](old-releases.md) | Only the last one. Older clusters are stopped, and raised by their first leader |
+| [How does an operator find the slow node?](slow-stages.md) | Nodes report the timers that only they are to blame for, and the leader compares them |
 | [How is a node built and started?](launcher.md) | By a script that keeps each build apart from running nodes |
 
 ## Testing and measuring

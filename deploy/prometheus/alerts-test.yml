@@ -8,6 +8,7 @@ tests:
       - {series: 'weft_root_missing_voters{job="weft",instance="a"}', values: 0x29 1x40}
       - {series: 'weft_cluster_absent_voters{job="weft"}', values: 0x29 1x40}
       - {series: 'weft_cluster_under_replicated_segments{job="weft"}', values: 0x29 7x40}
+      - {series: 'weft_cluster_slow_stage_seconds{job="weft",node="2",stage="disk"}', values: _x30 0.2x40}
       - {series: 'weft_cluster_late_indexers{job="weft"}', values: 0x29 1x40}
       - {series: 'weft_archive_stuck{job="weft"}', values: 0x29 1x40}
       - {series: 'weft_disk_free_bytes{job="weft",instance="a"}', values: 50x29 5x40}
@@ -38,6 +39,7 @@ tests:
           - {labels: '{alertname="WeftDiskFilling"}', value: 1}
           - {labels: '{alertname="WeftDamagedCopy"}', value: 1}
           - {labels: '{alertname="WeftBatchesLost"}', value: 1}
+          - {labels: '{alertname="WeftNodeSlow"}', value: 1}
           - {labels: '{alertname="WeftAcknowledgementsSlow"}', value: 1}
           - {labels: '{alertname="WeftPublishersWait"}', value: 1}
           - {labels: '{alertname="WeftGroupFallingBehind"}', value: 1}

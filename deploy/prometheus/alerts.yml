@@ -78,6 +78,13 @@ groups:
         annotations:
           summary: Batches timed out, or were refused for rights, size, quota or disk. Their publishers were told.
 
+      - alert: WeftNodeSlow
+        expr: max by (job, node, stage) (max_over_time(weft_cluster_slow_stage_seconds[30s]))
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Node {{ $labels.node }} takes {{ $value | humanizeDuration }} in the stage '{{ $labels.stage }}'. See `weft status`."
+
       - alert: WeftAcknowledgementsSlow
         expr: >
           histogram_quantile(0.99,

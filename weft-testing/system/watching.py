@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Watches a secure cluster under load with a real Chromium and a real Prometheus, and kills a node.
+"""Watches a secure cluster under load with a real Chromium and a real Prometheus, slows a node, kills one, and starts without it.
 
 It needs chromium, chromedriver, prometheus and promtool on the PATH. WEFT_TEST_PORT is the first of ten ports to use.
 With WEFT_SCREENSHOT=FILE it lets the charts fill, and saves a picture of the page.
@@ -134,6 +134,8 @@ class WatchingTest(unittest.TestCase):
         self.assertEqual(self.browser.ask("se/log", {"type": "browser"}), [])
 
         nodes = json.loads(self.weft("cluster", "nodes", "--dir", self.folder, "--json"))
+        if not SCREENSHOT:
+            self.check_starved_node(nodes[1])
         os.kill(nodes[2]["pid"], signal.SIGKILL)
         wanted = ["down" if node["id"] == 3 else "up" for node in nodes]
         eventually("the killed node", lambda: self.browser.texts("#nodes .badge"), wanted.__eq__)
@@ -146,6 +148,30 @@ class WatchingTest(unittest.TestCase):
 
         os.kill(nodes[0]["pid"], signal.SIGKILL)
         eventually("the page to miss its node", lambda: self.browser.texts("#state"), ["no answer"].__eq__)
+        if not SCREENSHOT:
+            self.check_cold_start()
+
+    def check_starved_node(self, node: dict) -> None:
+        def observe() -> list[str]:
+            for _ in range(20):
+                os.kill(node["pid"], signal.SIGSTOP)
+                time.sleep(0.12)
+                os.kill(node["pid"], signal.SIGCONT)
+                time.sleep(0.02)
+            return self.browser.texts("#state, #notice")
+
+        words = f"Node {node['id']} is slow in the stage network"
+        eventually("a slow node", observe, lambda seen: seen[0] == "slow" and words in seen[1])
+        self.await_series(f'ALERTS{{alertname="WeftNodeSlow", node="{node["id"]}", stage="network"}}')
+        eventually("its end", lambda: self.browser.texts("#state"), ["healthy"].__eq__)
+
+    def check_cold_start(self) -> None:
+        """No token can be checked while node 1 waits for node 3."""
+        self.start(HOME / "bin/weft", "node", "--config", self.folder / "node-1.conf")
+        self.await_series('ALERTS{alertname="WeftColdStartWaits"}')
+        del self.environment["WEFT_TOKEN_FILE"]
+        self.weft("admin", "start-without", 3, "--tls-cert", self.folder / "node-1.pem", "--tls-key", self.folder / "node-1.key")
+        self.await_series("sum(weft_cluster_ready) == 2 and max(weft_root_missing_voters) == 0")
 
     def check_live_page(self):
         eventually("all nodes", lambda: self.browser.texts("#nodes .badge"), (["up"] * NODES).__eq__)
@@ -170,7 +196,7 @@ class WatchingTest(unittest.TestCase):
             for target in panel["targets"]:
                 self.await_series(target["expr"].replace("$job", "weft").replace("$__rate_interval", "30s"))
         named = (RULES / "alerts.yml").read_text() + (HOME / "docs/monitoring.md").read_text()
-        for name in sorted(set(re.findall(r"weft_\w+", named))):
+        for name in sorted(set(re.findall(r"weft_\w+", named)) - {"weft_cluster_slow_stage_seconds"}):
             self.await_series(f"{name} or {name}_bucket")
 
 

@@ -1,5 +1,6 @@
 package io.weft.core.membership;
 
+import io.weft.core.stage.StageReporter;
 import io.micrometer.core.instrument.Gauge;
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.Cluster;
@@ -64,6 +65,7 @@ public final class NodeAgent implements Agent {
     private final ClusterHandle control;
     private final Watcher watcher;
     private final HealthRelay health;
+    private final StageReporter stages;
     private final List<ClusterHandle> handles = new ArrayList<>();
     private final List<Runnable> waitingForJoin = new ArrayList<>();
     private volatile ClusterHandle.Knowledge knowledge;
@@ -91,8 +93,9 @@ public final class NodeAgent implements Agent {
         this.joiner = new Joiner(host, loop, timeoutNs, this::onGranted);
         this.knowledge = new ClusterHandle.Knowledge(joiner.self(), views.view(), finder.leader());
         this.own = new ClusterHandle(loop, () -> knowledge, this::doubtLeader, granted);
-        this.watcher = new Watcher(own, timeoutNs, finder::onPong);
+        this.watcher = new Watcher(own, timeoutNs, finder::onPong, host.metrics().timer("weft.node.ping.delay"));
         this.health = new HealthRelay(own, follower, new StatusService(settings, own), routes);
+        this.stages = new StageReporter(own, host.metrics());
         this.control = handle(controlLoop);
     }
 
@@ -257,6 +260,7 @@ public final class NodeAgent implements Agent {
         health.tick();
         if (knowledge.self().incarnation() != 0) {
             watcher.tick();
+        stages.tick();
         }
     }
 

@@ -40,6 +40,7 @@ public final class Pinger {
     private final Map<Long, Target> targets = new TreeMap<>();
     private long tickNs;
     private long lastTickNs;
+    private long tickDelayNs;
 
     /**
      * @param node the watcher's own id
@@ -74,6 +75,7 @@ public final class Pinger {
     /** Call this {@link #TICKS} times in each timeout. */
     public void tick() {
         int lateTicks = (int) Math.min(TICKS, (loop.nowNs() - lastTickNs) / tickNs - 1);
+        tickDelayNs = Math.max(0, loop.nowNs() - lastTickNs - tickNs);
         lastTickNs = loop.nowNs();
         for (Target target : targets.values()) {
             target.tick(lateTicks);
@@ -113,6 +115,15 @@ public final class Pinger {
         return target != null && target.unconnectedTicks < TICKS;
     }
 
+    /** This node's own delay: that of its last tick, and what the answers of all members have in common, if there are several. */
+    long ownDelayNs() {
+        long leastNs = targets.size() < 2 ? 0 : Long.MAX_VALUE;
+        for (Target target : targets.values()) {
+            leastNs = Math.min(leastNs, target.trips.delayNs());
+        }
+        return tickDelayNs + leastNs;
+    }
+
     private boolean isCutOff() {
         int others = 0;
         for (Target target : targets.values()) {
@@ -140,6 +151,7 @@ public final class Pinger {
         private final Member member;
         private final Routes routes =
                 new Routes().onNotice(Pong.class, this::onPong).onClose(this::onClose);
+        private final PingTimer trips = new PingTimer();
         private @Nullable Session session;
         private boolean hasAnswered;
         private int missed;
@@ -186,7 +198,9 @@ public final class Pinger {
             if (session == null) {
                 Endpoint watched = new Endpoint(member.address(), Service.PEER, NodeConnectionLimit.PING_LANE);
                 session = Session.connect(loop, watched, routes);
+ trips.onNewConnection();
             }
+ trips.onPing(loop.nowNs());
             session.tell(new Ping(member.incarnation()));
         }
 
@@ -194,6 +208,7 @@ public final class Pinger {
             if (member.id() != node && isCutOff()) {
                 targets.values().forEach(target -> target.missed = 0);
             }
+            trips.onPong(loop.nowNs());
             allowFor(missed - 1);
             hasAnswered = true;
             missed = 0;

@@ -1,5 +1,7 @@
 package io.weft.core.membership;
 
+import java.util.concurrent.TimeUnit;
+import io.micrometer.core.instrument.Timer;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.ReplicaPlacement;
 import io.weft.core.membership.MemberMessages.Accuse;
@@ -29,12 +31,14 @@ final class Watcher {
 
     private final Cluster cluster;
     private final Pinger pinger;
+    private final Timer ownDelay;
     private SortedMap<Integer, Member> members = ClusterView.EMPTY.members();
     private boolean reporting;
     private boolean accusationStands;
     private long ticket;
 
-    Watcher(Cluster cluster, long timeoutNs, ObjLongConsumer<Member> onPong) {
+    Watcher(Cluster cluster, long timeoutNs, ObjLongConsumer<Member> onPong, Timer ownDelay) {
+ this.ownDelay = ownDelay;
         this.cluster = cluster;
         this.pinger = new Pinger(cluster.loop(), cluster.self().id(), timeoutNs, this::report, onPong);
     }
@@ -49,6 +53,7 @@ final class Watcher {
             pinger.watch(watched(members.values(), cluster.self()));
         }
         pinger.tick();
+        ownDelay.record(pinger.ownDelayNs(), TimeUnit.NANOSECONDS);
         report();
     }
 

@@ -1,5 +1,6 @@
 package io.weft.core.root;
 
+import io.weft.core.stage.StageReporter.ReportStages;
 import io.micrometer.core.instrument.Gauge;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -267,6 +268,7 @@ public final class Root implements Requests, LocalRoot {
                 AskHealth.class,
                 (LeaderTerm leading, AskHealth ask, Reply<Status.Report> reply) ->
                         reporter.onAskHealth(leading, reply));
+        onLeader(ReportStages.class, (LeaderTerm leading, ReportStages times, Reply<Done> reply) -> reporter.onStages(times, reply));
         routes.onRequest(AskWaiting.class, (ask, reply) -> reply.send(new Waiting(node, consensus.waitingFor())));
         VoterWait wait = new VoterWait(loop, consensus);
         wait.addRoutes(routes);

@@ -1,5 +1,8 @@
 package io.weft.core.root;
 
+import io.weft.protocol.wire.Done;
+import io.weft.core.stage.StageReporter.ReportStages;
+import io.weft.core.stage.SlowStages;
 import io.weft.core.consensus.Consensus;
 import io.weft.core.membership.StatusViews;
 import io.weft.core.view.ArchiveBounds;
@@ -29,6 +32,7 @@ final class StatusReporter {
     private final Shards shards;
     private final Consensus consensus;
     private final ShardProbe probe;
+    private final SlowStages slowStages = new SlowStages(this::isVoter);
     private long nextTurnNs;
 
     StatusReporter(Loop loop, int node, RootMachine machine, Members members, Shards shards, Consensus consensus) {
@@ -58,6 +62,11 @@ final class StatusReporter {
 
     void onAskHealth(Leadership leading, Reply<Status.Report> reply) {
         answer(leading, this::isVoter, reply);
+    }
+
+    void onStages(ReportStages report, Reply<Done> reply) {
+        slowStages.add(report, machine.view(), loop.nowNs());
+        reply.send(new Done());
     }
 
     private void answer(Leadership leading, Predicate<Member> isListed, Reply<Status.Report> reply) {
@@ -118,7 +127,8 @@ final class StatusReporter {
                 machine.parts().stream()
                         .flatMap(part -> Stream.ofNullable(part.archiveStatus()))
                         .findAny()
-                        .orElse(null));
+                        .orElse(null),
+ slowStages.named(view, loop.nowNs()));
     }
 
     /** Those that store nothing, and those that are no members, as a first voter that has never joined. */

@@ -1,5 +1,7 @@
 package io.weft.core.store;
 
+import java.util.concurrent.TimeUnit;
+import io.micrometer.core.instrument.Timer;
 import io.netty.buffer.Unpooled;
 import io.weft.core.host.Disk;
 import io.weft.protocol.net.Loop;
@@ -54,8 +56,8 @@ final class DiskHealth {
     }
 
     /** Begins to test the disk. {@code onChange} runs on the loop when the state has changed. */
-    void watch(Loop loop, DiskLoops tester, Runnable onChange) {
-        Watch watch = new Watch(tester, onChange);
+    void watch(Loop loop, DiskLoops tester, Timer testTime, Runnable onChange) {
+        Watch watch = new Watch(loop, tester, testTime, onChange);
         loop.every(TICK_NS, watch::tick);
         watch.startTest();
     }
@@ -119,15 +121,20 @@ final class DiskHealth {
     }
 
     private final class Watch implements DiskLoops.Job {
+        private final Loop loop;
         private final DiskLoops tester;
+        private final Timer testTime;
         private final Runnable onChange;
         private boolean testing;
+        private long testBeganNs;
         private int ticksSinceTestBegan;
         private int failures;
         private long endedAtLastTick;
         private int ticksWithoutAnEnd;
 
-        Watch(DiskLoops tester, Runnable onChange) {
+        Watch(Loop loop, DiskLoops tester, Timer testTime, Runnable onChange) {
+this.loop = loop;
+this.testTime = testTime;
             this.tester = tester;
             this.onChange = onChange;
         }
@@ -144,6 +151,7 @@ final class DiskHealth {
 
         void startTest() {
             testing = true;
+            testBeganNs = loop.nowNs();
             ticksSinceTestBegan = 0;
             onWriteBegun();
             tester.submit(this);
@@ -158,6 +166,7 @@ final class DiskHealth {
         public void onDone(@Nullable IOException failure) {
             onWriteEnded();
             testing = false;
+            testTime.record(loop.nowNs() - testBeganNs, TimeUnit.NANOSECONDS);
             failures = failure == null ? 0 : failures + 1;
             if (failure == null) {
                 become(State.WORKING, null);

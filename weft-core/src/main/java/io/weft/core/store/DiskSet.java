@@ -77,7 +77,7 @@ public final class DiskSet implements SegmentStore {
         DiskLoops testers = new DiskLoops(host, loop, "store-probe", disks.size());
         for (DiskStore disk : disks) {
             disk.start(loop, keeper, onSuspect);
-            disk.health().watch(loop, testers, onHealthChange);
+            disk.health().watch(loop, testers, host.metrics().timer("weft.store.sync", "use", "test"), onHealthChange);
         }
     }
 

@@ -93,6 +93,11 @@ public final class Metrics {
                     "weft.cluster.late.indexers",
                     Tags.empty(),
                     report.lateIndexers().size());
+            constant(registry, "weft.cluster.slow.stages", Tags.empty(), report.slowStages().size());
+            for (Status.SlowStage slow : report.slowStages()) {
+                Tags tags = Tags.of("node", String.valueOf(slow.node()), "stage", slow.stage());
+                constant(registry, "weft.cluster.slow.stage.seconds", tags, slow.delayMs() / 1e3);
+            }
             constant(registry, "weft.log.local.start", Tags.empty(), report.localStart());
             Status.Archive archive =
                     Objects.requireNonNullElse(report.archive(), new Status.Archive("", 0, 0, 0, List.of(), ""));
@@ -138,7 +143,7 @@ public final class Metrics {
         }
         PrometheusMeterRegistry registry = newRegistry();
         constant(registry, "weft.cluster.ready", Tags.empty(), 0);
-        constant(registry, missing.getId().getName(), Tags.empty(), (long) missing.value());
+        constant(registry, missing.getId().getName(), Tags.empty(), missing.value());
         return Optional.of(registry.scrape());
     }
 
@@ -152,7 +157,7 @@ public final class Metrics {
         }
     }
 
-    private static void constant(MeterRegistry registry, String name, Tags tags, long value) {
+    private static void constant(MeterRegistry registry, String name, Tags tags, Number value) {
         Gauge.builder(name, () -> value).tags(tags).register(registry);
     }
 }

@@ -36,6 +36,7 @@ record Soundness(
         boolean healthy = report.ready()
                 && report.underReplicatedSegments() == 0
                 && report.absentVoters().isEmpty()
+                && report.slowStages().isEmpty()
                 && disks.failedDisks().isEmpty()
                 && survives == report.faults()
                 && report.nodes().stream().allMatch(node -> node.up() && !disks.includes(node.id()));

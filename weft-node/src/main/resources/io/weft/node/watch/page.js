@@ -2,6 +2,7 @@
 const PERIOD_MS = 1000;
 const TIMEOUT_MS = 8000;
 const SPAN_MS = 60_000;
+const MOST_SLOW_LINES = 6;
 const NONE = '–';
 
 const find = (selector) => document.querySelector(selector);
@@ -117,10 +118,12 @@ function fillTable(id, rows) {
 function nodeRow(node, {status, sample, soundness}, rate) {
   const vitals = sample.nodes.find((some) => some.node === node.id);
   const broker = vitals && node.roles.includes('broker');
+  const slow = status.slowStages.filter((some) => some.node === node.id).map((some) => some.stage).sort();
   const [tone, state] = !node.up ? ['bad', 'down']
     : soundness.unfit.includes(node.id) ? ['bad', 'disk failed or being checked']
     : soundness.barred.includes(node.id) ? ['bad', 'cannot store']
     : soundness.failedDisks.some(disk => disk.node === node.id) ? ['bad', 'a disk has failed']
+    : slow.length > 0 ? ['warn', `slow: ${slow.join(', ')}`]
     : node.draining ? ['warn', 'draining'] : ['good', 'up'];
   const vote = status.absentVoters.includes(node.id) ? 'absent voter' : 'voter';
   return [
@@ -135,8 +138,15 @@ function nodeRow(node, {status, sample, soundness}, rate) {
 
 function showState(tone, state, notice) {
   Object.assign(find('#state'), {className: `badge ${tone}`, textContent: state});
-  Object.assign(find('#notice'), {hidden: !notice, textContent: notice ?? ''});
+  Object.assign(find('#notice'), {className: tone, hidden: !notice, textContent: notice ?? ''});
   find('main').classList.toggle('stale', state === 'no answer');
+}
+
+/** The slowest stages, in an order that stays while their times change. */
+function slowness({slowStages}) {
+  const lines = slowStages.slice(0, MOST_SLOW_LINES)
+      .map((slow) => `Node ${slow.node} is slow in the stage ${slow.stage}: ${slow.detail}.`).sort();
+  return [...lines, ...slowStages.length > lines.length ? ['The table of nodes has more.'] : []].join('\n');
 }
 
 function draw(overview, points) {
@@ -145,6 +155,7 @@ function draw(overview, points) {
   const short = status.underReplicatedSegments;
   if (!status.ready) showState('bad', 'waiting', `The cluster waits for ${status.waitingFor}.`);
   else if (survives === null) showState('warn', 'degraded', "The state of the brokers' disks is not known.");
+  else if (status.slowStages.length > 0) showState('warn', survives < status.faults ? 'degraded' : 'slow', slowness(status));
   else if (!healthy) showState('warn', 'degraded');
   else showState('good', 'healthy');
 

@@ -45,6 +45,9 @@ class SoundnessTest {
     void anyOneLackIsEnough() {
         List<Status.Node> three = nodes(3, id -> true, 3);
 
+        assertThat(Soundness.of(report(1, true, three, 0, List.of(), new Status.SlowStage(2, "disk", 90, "")), GOOD_DISKS))
+                .as("a slow node")
+                .isEqualTo(new Soundness(false, 1, List.of(), List.of(), List.of()));
         assertThat(Soundness.of(report(1, false, three, 0, List.of()), GOOD_DISKS))
                 .as("not ready")
                 .isEqualTo(new Soundness(false, 1, List.of(), List.of(), List.of()));
@@ -67,7 +70,7 @@ class SoundnessTest {
     }
 
     private static Optional<Status.Report> report(
-            int leader, boolean ready, List<Status.Node> nodes, long shortOfCopies, List<Integer> absentVoters) {
+            int leader, boolean ready, List<Status.Node> nodes, long shortOfCopies, List<Integer> absentVoters, Status.SlowStage... slow) {
         return Optional.of(new Status.Report(
                 "test",
                 1,
@@ -83,7 +86,7 @@ class SoundnessTest {
                 shortOfCopies,
                 absentVoters,
                 List.of(),
-                null));
+null, List.of(slow)));
     }
 
     private static List<Status.Node> nodes(int size, IntPredicate up, int voters) {

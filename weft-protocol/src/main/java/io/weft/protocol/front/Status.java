@@ -20,6 +20,7 @@ public record Status() implements Request<Status.Report> {
      * @param wantedShards differs from the number of shards while the cluster reshards
      * @param absentVoters those that are down or still catching up. Stop no voter until there are none
      * @param lateIndexers the nodes whose part of the topic index has been behind the log for seconds
+     * @param slowStages up to 64, the slowest first
      */
     public record Report(
             String clusterId,
@@ -36,7 +37,8 @@ public record Status() implements Request<Status.Report> {
             long underReplicatedSegments,
             List<Integer> absentVoters,
             @Added List<Integer> lateIndexers,
-            @Added @Nullable Archive archive) {
+            @Added @Nullable Archive archive,
+ @Added List<SlowStage> slowStages) {
         /** The first position on the brokers' disks. */
         public long localStart() {
             return archive == null ? start : archive.localStart;
@@ -79,7 +81,7 @@ public record Status() implements Request<Status.Report> {
                     shortOfCopies,
                     absent,
                     lateIndexers,
-                    archive);
+archive, slowStages);
         }
     }
 
@@ -94,6 +96,15 @@ public record Status() implements Request<Status.Report> {
      */
     @Sized
     public record Archive(String url, long localStart, long end, long bytes, List<Integer> archivers, String problem) {}
+
+    /**
+     * A stage in which a node has been far slower than its peers for some seconds.
+     *
+     * @param stage {@code disk}, {@code root-log} or {@code network}
+     * @param detail the same in words, with the peers' time
+     */
+    @Sized
+    public record SlowStage(int node, String stage, long delayMs, String detail) {}
 
     /** A member. {@code segments} is how many still depend on it, and is counted only while it drains. */
     public record Node(
