@@ -116,6 +116,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [How is a cluster watched?](monitoring.md) | Over HTTP on each node's one port. "Ready" is proven by a commit |
 | [Which old releases are still spoken to?](old-releases.md) | Only the last one. Older clusters are stopped, and raised by their first leader |
 | [How does an operator find the slow node?](slow-stages.md) | Nodes report the timers that only they are to blame for, and the leader compares them |
+| [How does each pod get only its own key?](kubernetes.md) | One StatefulSet mounts single files of one secret, by the pod's index |
 | [How is a node built and started?](launcher.md) | By a script that keeps each build apart from running nodes |
 
 ## Testing and measuring

@@ -154,8 +154,9 @@ final class StatusCommand implements Callable<Integer> {
                     "THE TOPIC INDEX IS BEHIND on nodes " + report.lateIndexers()
                             + ", so lag, trims and Kafka's offsets wait. After an upgrade or a recovery it catches up by itself");
         }
-        report.slowStages().forEach(slow -> System.out.println(
-                "NODE " + slow.node() + " IS SLOW in the stage " + slow.stage() + ": " + slow.detail()));
+        report.slowStages()
+                .forEach(slow -> System.out.println(
+                        "NODE " + slow.node() + " IS SLOW in the stage " + slow.stage() + ": " + slow.detail()));
         if (behind) {
             System.out.println(
                     "RETENTION IS BEHIND: a trim waits for the topic index. Start any nodes that are down, or see `weft admin trim --force`");
@@ -170,7 +171,8 @@ final class StatusCommand implements Callable<Integer> {
                 report.nodes().stream()
                         .map(node -> List.of(
                                 node.id(),
-                                state(node) + (node.up() ? diskFaults(node.id(), unfit) + slowness(node.id(), report) : ""),
+                                state(node)
+                                        + (node.up() ? diskFaults(node.id(), unfit) + slowness(node.id(), report) : ""),
                                 node.address(),
                                 String.join(",", node.roles()),
                                 seat(report, node)))

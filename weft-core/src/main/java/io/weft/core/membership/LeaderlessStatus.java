@@ -90,7 +90,8 @@ final class LeaderlessStatus {
                 -1,
                 List.copyOf(absent),
                 List.of(),
-null, List.of());
+                null,
+                List.of());
     }
 
     private static Status.Node withUp(Status.Node node, boolean up) {

@@ -1,6 +1,5 @@
 package io.weft.core.membership;
 
-import io.weft.core.stage.StageReporter;
 import io.micrometer.core.instrument.Gauge;
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.Cluster;
@@ -15,6 +14,7 @@ import io.weft.core.membership.PeerMessages.CompareLeaders;
 import io.weft.core.membership.PeerMessages.Leader;
 import io.weft.core.membership.PeerMessages.Ping;
 import io.weft.core.membership.PeerMessages.Pong;
+import io.weft.core.stage.StageReporter;
 import io.weft.core.timeline.GrantedEnds;
 import io.weft.core.timeline.Lineage;
 import io.weft.core.timeline.Rollback;
@@ -93,7 +93,8 @@ public final class NodeAgent implements Agent {
         this.joiner = new Joiner(host, loop, timeoutNs, this::onGranted);
         this.knowledge = new ClusterHandle.Knowledge(joiner.self(), views.view(), finder.leader());
         this.own = new ClusterHandle(loop, () -> knowledge, this::doubtLeader, granted);
-        this.watcher = new Watcher(own, timeoutNs, finder::onPong, host.metrics().timer("weft.node.ping.delay"));
+        this.watcher =
+                new Watcher(own, timeoutNs, finder::onPong, host.metrics().timer("weft.node.ping.delay"));
         this.health = new HealthRelay(own, follower, new StatusService(settings, own), routes);
         this.stages = new StageReporter(own, host.metrics());
         this.control = handle(controlLoop);
@@ -260,7 +261,7 @@ public final class NodeAgent implements Agent {
         health.tick();
         if (knowledge.self().incarnation() != 0) {
             watcher.tick();
-        stages.tick();
+            stages.tick();
         }
     }
 

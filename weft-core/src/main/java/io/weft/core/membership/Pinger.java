@@ -198,9 +198,9 @@ public final class Pinger {
             if (session == null) {
                 Endpoint watched = new Endpoint(member.address(), Service.PEER, NodeConnectionLimit.PING_LANE);
                 session = Session.connect(loop, watched, routes);
- trips.onNewConnection();
+                trips.onNewConnection();
             }
- trips.onPing(loop.nowNs());
+            trips.onPing(loop.nowNs());
             session.tell(new Ping(member.incarnation()));
         }
 

@@ -1,6 +1,5 @@
 package io.weft.core.membership;
 
-import java.util.concurrent.TimeUnit;
 import io.micrometer.core.instrument.Timer;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.ReplicaPlacement;
@@ -13,6 +12,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 
@@ -38,7 +38,7 @@ final class Watcher {
     private long ticket;
 
     Watcher(Cluster cluster, long timeoutNs, ObjLongConsumer<Member> onPong, Timer ownDelay) {
- this.ownDelay = ownDelay;
+        this.ownDelay = ownDelay;
         this.cluster = cluster;
         this.pinger = new Pinger(cluster.loop(), cluster.self().id(), timeoutNs, this::report, onPong);
     }

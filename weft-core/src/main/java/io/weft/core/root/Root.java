@@ -1,6 +1,5 @@
 package io.weft.core.root;
 
-import io.weft.core.stage.StageReporter.ReportStages;
 import io.micrometer.core.instrument.Gauge;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -22,6 +21,7 @@ import io.weft.core.membership.MemberMessages.Heard;
 import io.weft.core.membership.MemberMessages.StepDown;
 import io.weft.core.membership.MemberMessages.Waiting;
 import io.weft.core.membership.NodeAgent;
+import io.weft.core.stage.StageReporter.ReportStages;
 import io.weft.core.timeline.LeaderTerms;
 import io.weft.core.timeline.Origin;
 import io.weft.core.view.Upgrade;
@@ -268,7 +268,9 @@ public final class Root implements Requests, LocalRoot {
                 AskHealth.class,
                 (LeaderTerm leading, AskHealth ask, Reply<Status.Report> reply) ->
                         reporter.onAskHealth(leading, reply));
-        onLeader(ReportStages.class, (LeaderTerm leading, ReportStages times, Reply<Done> reply) -> reporter.onStages(times, reply));
+        onLeader(
+                ReportStages.class,
+                (LeaderTerm leading, ReportStages times, Reply<Done> reply) -> reporter.onStages(times, reply));
         routes.onRequest(AskWaiting.class, (ask, reply) -> reply.send(new Waiting(node, consensus.waitingFor())));
         VoterWait wait = new VoterWait(loop, consensus);
         wait.addRoutes(routes);

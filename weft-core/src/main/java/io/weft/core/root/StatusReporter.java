@@ -1,16 +1,16 @@
 package io.weft.core.root;
 
-import io.weft.protocol.wire.Done;
-import io.weft.core.stage.StageReporter.ReportStages;
-import io.weft.core.stage.SlowStages;
 import io.weft.core.consensus.Consensus;
 import io.weft.core.membership.StatusViews;
+import io.weft.core.stage.SlowStages;
+import io.weft.core.stage.StageReporter.ReportStages;
 import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.Member;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Reply;
+import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import java.util.List;
 import java.util.function.Consumer;
@@ -128,7 +128,7 @@ final class StatusReporter {
                         .flatMap(part -> Stream.ofNullable(part.archiveStatus()))
                         .findAny()
                         .orElse(null),
- slowStages.named(view, loop.nowNs()));
+                slowStages.named(view, loop.nowNs()));
     }
 
     /** Those that store nothing, and those that are no members, as a first voter that has never joined. */

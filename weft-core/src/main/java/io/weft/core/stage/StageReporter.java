@@ -1,21 +1,21 @@
 package io.weft.core.stage;
 
-import io.weft.protocol.net.Routes;
-import io.weft.protocol.net.Session;
-import io.weft.protocol.net.Endpoint;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.view.ClusterView;
+import io.weft.protocol.net.Endpoint;
+import io.weft.protocol.net.Routes;
+import io.weft.protocol.net.Session;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Sized;
 import io.weft.protocol.wire.Tag;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a node's timers once in each period, and tells the root's leader of the stages that are not quick. A quick node sends nothing. */
 public final class StageReporter {

@@ -1,11 +1,11 @@
 package io.weft.core.store;
 
-import java.util.concurrent.TimeUnit;
 import io.micrometer.core.instrument.Timer;
 import io.netty.buffer.Unpooled;
 import io.weft.core.host.Disk;
 import io.weft.protocol.net.Loop;
 import java.io.IOException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -133,8 +133,8 @@ final class DiskHealth {
         private int ticksWithoutAnEnd;
 
         Watch(Loop loop, DiskLoops tester, Timer testTime, Runnable onChange) {
-this.loop = loop;
-this.testTime = testTime;
+            this.loop = loop;
+            this.testTime = testTime;
             this.tester = tester;
             this.onChange = onChange;
         }

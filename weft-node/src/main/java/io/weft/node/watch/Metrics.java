@@ -93,7 +93,11 @@ public final class Metrics {
                     "weft.cluster.late.indexers",
                     Tags.empty(),
                     report.lateIndexers().size());
-            constant(registry, "weft.cluster.slow.stages", Tags.empty(), report.slowStages().size());
+            constant(
+                    registry,
+                    "weft.cluster.slow.stages",
+                    Tags.empty(),
+                    report.slowStages().size());
             for (Status.SlowStage slow : report.slowStages()) {
                 Tags tags = Tags.of("node", String.valueOf(slow.node()), "stage", slow.stage());
                 constant(registry, "weft.cluster.slow.stage.seconds", tags, slow.delayMs() / 1e3);

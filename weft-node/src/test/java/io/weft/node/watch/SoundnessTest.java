@@ -45,7 +45,8 @@ class SoundnessTest {
     void anyOneLackIsEnough() {
         List<Status.Node> three = nodes(3, id -> true, 3);
 
-        assertThat(Soundness.of(report(1, true, three, 0, List.of(), new Status.SlowStage(2, "disk", 90, "")), GOOD_DISKS))
+        assertThat(Soundness.of(
+                        report(1, true, three, 0, List.of(), new Status.SlowStage(2, "disk", 90, "")), GOOD_DISKS))
                 .as("a slow node")
                 .isEqualTo(new Soundness(false, 1, List.of(), List.of(), List.of()));
         assertThat(Soundness.of(report(1, false, three, 0, List.of()), GOOD_DISKS))
@@ -70,7 +71,12 @@ class SoundnessTest {
     }
 
     private static Optional<Status.Report> report(
-            int leader, boolean ready, List<Status.Node> nodes, long shortOfCopies, List<Integer> absentVoters, Status.SlowStage... slow) {
+            int leader,
+            boolean ready,
+            List<Status.Node> nodes,
+            long shortOfCopies,
+            List<Integer> absentVoters,
+            Status.SlowStage... slow) {
         return Optional.of(new Status.Report(
                 "test",
                 1,
@@ -86,7 +92,8 @@ class SoundnessTest {
                 shortOfCopies,
                 absentVoters,
                 List.of(),
-null, List.of(slow)));
+                null,
+                List.of(slow)));
     }
 
     private static List<Status.Node> nodes(int size, IntPredicate up, int voters) {

@@ -38,7 +38,7 @@ public record Status() implements Request<Status.Report> {
             List<Integer> absentVoters,
             @Added List<Integer> lateIndexers,
             @Added @Nullable Archive archive,
- @Added List<SlowStage> slowStages) {
+            @Added List<SlowStage> slowStages) {
         /** The first position on the brokers' disks. */
         public long localStart() {
             return archive == null ? start : archive.localStart;
@@ -81,7 +81,8 @@ public record Status() implements Request<Status.Report> {
                     shortOfCopies,
                     absent,
                     lateIndexers,
-archive, slowStages);
+                    archive,
+                    slowStages);
         }
     }
 

@@ -27,6 +27,21 @@ class StatusReportTest {
 
     private static Status.Report report(int leader, List<Status.Node> nodes, long shortOfCopies, List<Integer> absent) {
         return new Status.Report(
-                "c", 2, 1, leader, 0, -1, false, "", nodes, List.of(), 1, shortOfCopies, absent, List.of(), null, List.of());
+                "c",
+                2,
+                1,
+                leader,
+                0,
+                -1,
+                false,
+                "",
+                nodes,
+                List.of(),
+                1,
+                shortOfCopies,
+                absent,
+                List.of(),
+                null,
+                List.of());
     }
 }

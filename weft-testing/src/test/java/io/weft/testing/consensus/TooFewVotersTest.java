@@ -85,6 +85,7 @@ class TooFewVotersTest {
         List<Status.Node> nodes = IntStream.rangeClosed(1, 7)
                 .mapToObj(id -> new Status.Node(id, true, "", List.of(), "", "", id, id <= voters, false, 0))
                 .toList();
-        return new Status.Report("test", 1, 2, 1, 0, 0, true, "", nodes, List.of(), 1, 0, List.of(), List.of(), null, List.of());
+        return new Status.Report(
+                "test", 1, 2, 1, 0, 0, true, "", nodes, List.of(), 1, 0, List.of(), List.of(), null, List.of());
     }
 }
