@@ -278,7 +278,7 @@ final class FeedLane {
             for (Piece piece : pieces) {
                 if (!isOpen() || piece.first() != position || creditBytes <= 0 || turnBytes <= 0 || !maySend()) {
                     piece.release();
-                } else if (whole) {
+                } else if (whole && piece.items().readableBytes() <= turnBytes) {
                     send(piece);
                 } else {
                     sendSelected(piece);

@@ -1,5 +1,6 @@
 package io.weft.testing.publish;
 
+import java.time.Duration;
 import static io.weft.testing.publish.ThinCluster.BATCH_BYTES;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -28,8 +29,6 @@ class UserQuotaTest {
         return LoadedCluster.seeds()
                 .boxed()
                 .flatMap(seed -> Stream.of(
-                        Arguments.of(1, BATCH_BYTES, 0, 4, seed),
-                        Arguments.of(100, BATCH_BYTES, 0, 4, seed),
                         Arguments.of(1, BATCH_BYTES, 21, 4, seed),
                         Arguments.of(100, BATCH_BYTES, 21, 4, seed),
                         Arguments.of(20, 2000, 3, 4, seed),
@@ -40,23 +39,41 @@ class UserQuotaTest {
     @MethodSource
     void aFloodGetsItsQuotaAndLeavesTheOthersAsQuick(
             int publishers, int bytes, int moreBrokers, int release, long seed) {
+        assertKeptApart(new Flood(QUOTA, 0, publishers, bytes, release), moreBrokers, seed);
+    }
+
+    /** The larger quota takes so much of three brokers that a user who only keeps to it slows the others. So that is what its flood is compared with. */
+    @ParameterizedTest
+    @CsvSource({"1000000, 0, 1", "1000000, 0, 100", "2000000, 1, 1", "2000000, 1, 100"})
+    void soDoesOneThatWouldOverloadThreeBrokers(int quota, int quotasBefore, int publishers) {
+        LoadedCluster.seeds().forEach(seed -> assertKeptApart(new Flood(quota, quotasBefore, publishers, BATCH_BYTES, 4), 0, seed));
+    }
+
+    private record Flood(int quota, int quotasBefore, int publishers, int bytes, int release) {
+        void offer(List<Sender> senders, double quotas, Duration time) {
+            senders.stream().filter(sender -> quotas > 0).forEach(sender -> sender.sendFor(time, quotas * quota / bytes / publishers, bytes));
+        }
+    }
+
+    private static void assertKeptApart(Flood load, int moreBrokers, long seed) {
         ThinCluster thin = new ThinCluster(seed, 1, moreBrokers);
         List<Sender> quiet = open(thin, new NamedUser("shop"), 10, 4);
-        List<Sender> flood = open(thin, new NamedUser("logs").addTo(thin.cluster, LIMITED), publishers, release);
+        List<Sender> flood = open(thin, new NamedUser("logs").addTo(thin.cluster, Map.of("publish.rate", String.valueOf(load.quota))), load.publishers, load.release);
+load.offer(flood, load.quotasBefore, ofSeconds(13));
         thin.offer(quiet, QUOTA, ofSeconds(24));
         thin.world.run(ofSeconds(3));
         Sender.takeP99Ns(quiet);
         thin.world.run(ofSeconds(10));
         long usualNs = Sender.takeP99Ns(quiet);
 
-        flood.forEach(sender -> sender.sendFor(ofSeconds(11), 10.0 * QUOTA / bytes / publishers, bytes));
+        load.offer(flood, 10, ofSeconds(11));
         thin.world.run(ofSeconds(1));
-        double share = thin.carried(flood, ofSeconds(10)) / BATCH_BYTES * bytes / QUOTA;
+        double share = thin.carried(flood, ofSeconds(10)) / BATCH_BYTES * load.bytes / load.quota;
 
         double slowdown = (double) Sender.takeP99Ns(quiet) / usualNs;
         System.out.printf(
-                "%d x %d bytes, %d more brokers, release %d, seed %d: %.3f of the quota, p99 %.2f times %.1f ms, %d resent (simulated)%n",
-                publishers, bytes, moreBrokers, release, seed, share, slowdown, usualNs / 1e6, thin.resends());
+                "%s, %d more brokers, seed %d: %.3f of the quota, p99 %.2f times %.1f ms, %d resent (simulated)%n",
+                load, moreBrokers, seed, share, slowdown, usualNs / 1e6, thin.resends());
         assertThat(share).isBetween(0.9, 1.1);
         assertThat(slowdown).isLessThan(1.5);
         Sender.assertAllOrdered(thin.cluster, thin.senders);
