@@ -32,10 +32,14 @@ where all nodes have a trickle and the flood moves to another node every 20 s.
 
 The first miss was most likely a burst: 24 brokers woke with six quotas between them, and the balance took that back. The second was a slow climb from a thousandth.
 With 30 or all 1,000 nodes flooded it gives 1.00 and 1.01, from 1,033 reports a second. That test has no network: a quota was not run on 1,000 whole nodes.
-The six floods of `UserQuotaTest` got 0.98 to 1.02, and the other user's p99 was 1.0 to 1.4 times its usual, on links of 8 MB/s where the quota doubles the load.
+Over four seeds the floods of `UserQuotaTest` get 0.97 to 1.04. On 6 and 24 brokers the other user's p99 is 0.8 to 1.3 times its usual.
+
+**What a quota admits still costs the others.** On three brokers with links of 8 MB/s, a flood under a quota of 2 MB/s first gave 1.2 to 1.4 times, and after unrelated changes 1.5 to 1.7.
+A user without a quota who offered just 2 MB/s gave 1.3 to 1.8. So the test now compares that flood with such a user, which gives 1.0 to 1.3. With a quota of 1 MB/s, against no load, it gives 1.2 to 1.5.
+Buckets an eighth as deep cut the first quarter second's burst from 2.6 quotas to 1.8, with no clear change of the p99. Keeping such users off the preferred brokers gained nothing. Neither was kept.
 
 **Reads.** Holding fetches at the replicas kept the bytes on the wire at 1.01 to 1.04 of the quota. But the application got 0.21 to 0.68 of it in the first minute, with stalls
-of up to 27 s, since a reader fetches megabytes ahead and out of order. So a user with a `read.rate` is now planned onto a subscription, and gets 0.93 to 0.99.
+of up to 27 s, since a reader fetches megabytes ahead and out of order. So a user with a `read.rate` is now planned onto a subscription, and gets 0.93 to 0.99, or 0.97 to 1.00 since pieces are cut to its turn.
 Replicas still count and hold fetches, for a reader that has an older plan.
 
 **Kafka's users without quotas.** Brokers see a listener as one client, whose partitions take turns. A client for each user would have multiplied connections, so the listener
@@ -60,7 +64,7 @@ Shares count values only, and the quota counts their headers too. The usual p99 
 | Weft's | 0.97, 0.97, 0.97 | 6.1, 5.4, 3.4; 6.3, 6.2, 3.1; 5.3, 4.5, 3.1 | 1.15, 1.32, 1.06 |
 | Kafka's | 0.99, 1.00, 0.99 | 7.0, 6.6, 5.4; 7.2, 6.7, 5.4; 6.8, 6.2, 5.2 | 1.07, 1.07, 1.02 |
 
-The nodes were still warming up in the first row: against the run after alone it is 1.5 to 2.0. The two seconds in which the flood's twenty clients
+The nodes were still warming up in the first row: against the run after alone it is 1.5 to 2.0. The script now warms them for longer. The two seconds in which the flood's twenty clients
 start and connect are left out. In the first of them the other's p99 was 10 to 25 ms, and with Kafka's 41 to 63.
 
 The main job without users, at 400,000 a second, took 15.3, 16.0 and 15.5 CPU seconds for a GB, and before the change 19.7, 16.4 and 15.8.

@@ -1,6 +1,5 @@
 package io.weft.testing.publish;
 
-import java.time.Duration;
 import static io.weft.testing.publish.ThinCluster.BATCH_BYTES;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +10,7 @@ import io.weft.protocol.admin.QuotaMessages.QuotaLimit;
 import io.weft.testing.cluster.NamedUser;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimMachine;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -46,20 +46,27 @@ class UserQuotaTest {
     @ParameterizedTest
     @CsvSource({"1000000, 0, 1", "1000000, 0, 100", "2000000, 1, 1", "2000000, 1, 100"})
     void soDoesOneThatWouldOverloadThreeBrokers(int quota, int quotasBefore, int publishers) {
-        LoadedCluster.seeds().forEach(seed -> assertKeptApart(new Flood(quota, quotasBefore, publishers, BATCH_BYTES, 4), 0, seed));
+        LoadedCluster.seeds()
+                .forEach(seed -> assertKeptApart(new Flood(quota, quotasBefore, publishers, BATCH_BYTES, 4), 0, seed));
     }
 
     private record Flood(int quota, int quotasBefore, int publishers, int bytes, int release) {
         void offer(List<Sender> senders, double quotas, Duration time) {
-            senders.stream().filter(sender -> quotas > 0).forEach(sender -> sender.sendFor(time, quotas * quota / bytes / publishers, bytes));
+            senders.stream()
+                    .filter(sender -> quotas > 0)
+                    .forEach(sender -> sender.sendFor(time, quotas * quota / bytes / publishers, bytes));
         }
     }
 
     private static void assertKeptApart(Flood load, int moreBrokers, long seed) {
         ThinCluster thin = new ThinCluster(seed, 1, moreBrokers);
         List<Sender> quiet = open(thin, new NamedUser("shop"), 10, 4);
-        List<Sender> flood = open(thin, new NamedUser("logs").addTo(thin.cluster, Map.of("publish.rate", String.valueOf(load.quota))), load.publishers, load.release);
-load.offer(flood, load.quotasBefore, ofSeconds(13));
+        List<Sender> flood = open(
+                thin,
+                new NamedUser("logs").addTo(thin.cluster, Map.of("publish.rate", String.valueOf(load.quota))),
+                load.publishers,
+                load.release);
+        load.offer(flood, load.quotasBefore, ofSeconds(13));
         thin.offer(quiet, QUOTA, ofSeconds(24));
         thin.world.run(ofSeconds(3));
         Sender.takeP99Ns(quiet);
