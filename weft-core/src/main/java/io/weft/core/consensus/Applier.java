@@ -21,10 +21,10 @@ final class Applier {
         return applied;
     }
 
-    void apply(long index, byte[] entry) {
+    void apply(long index, ByteBuf entry) {
         if (index > applied) {
             applied = index;
-            machine.apply(entry);
+            machine.apply(entry.slice());
         }
     }
 

@@ -1,6 +1,7 @@
 package io.weft.core.consensus;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.weft.protocol.wire.Handwritten;
 import io.weft.protocol.wire.Tag;
 import io.weft.protocol.wire.Wire;
@@ -39,7 +40,7 @@ sealed interface Change {
     record Entry(
             long index,
             int term,
-            byte @Nullable [] data,
+            @Nullable ByteBuf data,
             @Nullable Members members) implements Change, Handwritten {
         static final Reader<Entry> READER = Entry::read;
 
@@ -47,7 +48,7 @@ sealed interface Change {
             return new Entry(
                     in.readLong(),
                     in.readInt(),
-                    in.readBoolean() ? Wire.readBytes(in) : null,
+                    in.readBoolean() ? Unpooled.wrappedBuffer(Wire.readBytes(in)) : null,
                     in.readBoolean() ? Wire.read(in, Members.class) : null);
         }
 
@@ -55,7 +56,7 @@ sealed interface Change {
         public void write(ByteBuf out) {
             out.writeLong(index).writeInt(term).writeBoolean(data != null);
             if (data != null) {
-                Wire.writeBytes(out, data);
+                out.writeInt(data.readableBytes()).writeBytes(data, data.readerIndex(), data.readableBytes());
             }
             out.writeBoolean(members != null);
             if (members != null) {
@@ -65,7 +66,7 @@ sealed interface Change {
 
         @Override
         public int weight() {
-            return 32 + (data == null ? 0 : data.length);
+            return 32 + (data == null ? 0 : data.readableBytes());
         }
     }
 

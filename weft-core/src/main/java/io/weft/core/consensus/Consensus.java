@@ -88,7 +88,7 @@ public interface Consensus {
 
     /** What the log drives. Every voter applies the same entries in the same order. */
     interface StateMachine {
-        void apply(byte[] entry);
+        void apply(ByteBuf entry);
 
         void save(ByteBuf out);
 

@@ -13,6 +13,7 @@ import io.microraft.model.persistence.RaftTermPersistentState;
 import io.microraft.persistence.RaftStore;
 import io.microraft.statemachine.StateMachine;
 import io.microraft.transport.Transport;
+import io.netty.buffer.ByteBuf;
 import java.time.Clock;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -183,10 +184,10 @@ final class RaftAdapters extends Clock implements RaftNodeExecutor, Transport, R
 
     @Override
     public Object runOperation(long index, Object operation) {
-        if (operation instanceof byte[] entry) {
+        if (operation instanceof ByteBuf entry) {
             guarded(() -> {
                 context.applier().apply(index, entry);
-                instance.onApply(index, entry);
+                instance.onApply(index, entry.readableBytes());
             });
         }
         return operation;

@@ -12,6 +12,7 @@ import io.microraft.impl.state.RaftState;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.RaftMessage;
+import io.netty.buffer.Unpooled;
 import io.weft.core.consensus.Change.Entry;
 import io.weft.core.consensus.Messages.Append;
 import io.weft.core.consensus.Messages.Appended;
@@ -60,6 +61,7 @@ final class RaftInstance {
     private final RaftNodeImpl node;
     private final RaftState state;
     private final RaftLog log;
+    private final EntryArena arena = new EntryArena();
     private @Nullable Append answering;
     private @Nullable RaftGroupMembersState membersSource;
     private Members members;
@@ -181,6 +183,7 @@ final class RaftInstance {
                 }
             }
         }
+        entries = RaftModels.map(entries, arena::keep);
         answering = new Append(prevIndex, prevTerm, append.commitIndex(), entries, append.flow(), append.compacted());
         handle(from, term, answering);
     }
@@ -257,8 +260,8 @@ final class RaftInstance {
         }
     }
 
-    void onApply(long index, byte[] entry) {
-        snapshots.onApply(entry.length);
+    void onApply(long index, int entryBytes) {
+        snapshots.onApply(entryBytes);
         listener.onApply(index);
     }
 
@@ -267,7 +270,8 @@ final class RaftInstance {
         if (lastIndex() - commitIndex() >= MAX_UNCOMMITTED || !log.checkAvailableCapacity(MAX_UNCOMMITTED / 2)) {
             return 0;
         }
-        log.appendEntry(RaftModels.logEntry(new Entry(lastIndex() + 1, term(), data, null)));
+        log.appendEntry(RaftModels.logEntry(
+                arena.keep(new Entry(lastIndex() + 1, term(), Unpooled.wrappedBuffer(data), null))));
         return lastIndex();
     }
 

@@ -19,6 +19,7 @@ import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
 import io.microraft.persistence.RestoredRaftState;
+import io.netty.buffer.ByteBuf;
 import io.weft.core.consensus.Change.Base;
 import io.weft.core.consensus.Change.Entry;
 import io.weft.core.consensus.Change.Piece;
@@ -68,14 +69,14 @@ final class RaftModels {
         return new Entry(
                 entry.getIndex(),
                 entry.getTerm(),
-                operation instanceof byte[] data ? data : null,
+                operation instanceof ByteBuf data ? data : null,
                 operation instanceof UpdateRaftGroupMembersOp op
                         ? members(op.getMembers(), op.getVotingMembers())
                         : null);
     }
 
     static LogEntry logEntry(Entry entry) {
-        byte[] data = entry.data();
+        ByteBuf data = entry.data();
         Members members = entry.members();
         return FACTORY.createLogEntryBuilder()
                 .setIndex(entry.index())
@@ -202,7 +203,7 @@ final class RaftModels {
     }
 
     /** A stream would cost more than the one entry that an append usually has. */
-    private static <A, B> List<B> map(List<A> from, Function<A, B> convert) {
+    static <A, B> List<B> map(List<A> from, Function<A, B> convert) {
         List<B> mapped = new ArrayList<>(from.size());
         for (int i = 0; i < from.size(); i++) {
             mapped.add(convert.apply(from.get(i)));

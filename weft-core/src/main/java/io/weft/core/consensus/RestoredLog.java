@@ -1,5 +1,6 @@
 package io.weft.core.consensus;
 
+import io.netty.buffer.Unpooled;
 import io.weft.core.consensus.Change.Base;
 import io.weft.core.consensus.Change.Piece;
 import io.weft.core.host.Disk;
@@ -43,7 +44,7 @@ public final class RestoredLog {
                 term,
                 new Base(index, term, index, members),
                 pieces,
-                List.of(new Change.Entry(FIRST_ENTRY, term, firstEntry, null)));
+                List.of(new Change.Entry(FIRST_ENTRY, term, Unpooled.wrappedBuffer(firstEntry), null)));
         RosterFile.delete(rootDisk.folder(LogStore.FOLDER));
         LogFile file = new LogFile(rootDisk.folder(LogStore.FOLDER), clusterId, image);
         file.publish(List.of());

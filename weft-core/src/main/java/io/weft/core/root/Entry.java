@@ -44,12 +44,10 @@ final class Entry {
         return bytes;
     }
 
-    /** Returns a buffer whose next bytes are the id. */
-    static ByteBuf open(byte[] bytes) {
-        ByteBuf in = Unpooled.wrappedBuffer(bytes);
+    /** Reads the version, after which comes the id. */
+    static void open(ByteBuf in) {
         if (in.readByte() != VERSION) {
             throw new IllegalStateException("the root's log was written by a later version of Weft: upgrade this node");
         }
-        return in;
     }
 }

@@ -127,8 +127,8 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
     }
 
     @Override
-    public void apply(byte[] bytes) {
-        ByteBuf entry = Entry.open(bytes);
+    public void apply(ByteBuf entry) {
+        Entry.open(entry);
         long id = entry.readLong();
         stamp = new Stamp(id, entry.readLong());
         wallMs = Math.max(wallMs, stamp.wallMs);

@@ -59,14 +59,16 @@ final class LoneRoot implements Requests {
     }
 
     Object apply(Request<?> command) {
-        machine.apply(Entry.encode(1, 0, 0, Unpooled.buffer(), 0, List.of(Entry.Command.of(command))));
+        machine.apply(Unpooled.wrappedBuffer(
+                Entry.encode(1, 0, 0, Unpooled.buffer(), 0, List.of(Entry.Command.of(command)))));
         return outcomes.get(0);
     }
 
     List<Object> propose(Propose... slices) {
         ByteBuf proposals = Unpooled.buffer();
         List.of(slices).forEach(slice -> slice.write(proposals));
-        machine.apply(Entry.encode(1, 0, slices.length, proposals, proposals.readableBytes(), List.of()));
+        machine.apply(Unpooled.wrappedBuffer(
+                Entry.encode(1, 0, slices.length, proposals, proposals.readableBytes(), List.of())));
         return outcomes;
     }
 

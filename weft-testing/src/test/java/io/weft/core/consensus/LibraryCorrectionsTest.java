@@ -8,6 +8,7 @@ import static io.weft.core.consensus.ScriptedPeers.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.buffer.Unpooled;
 import io.weft.core.consensus.Change.Entry;
 import io.weft.core.consensus.Messages.Append;
 import io.weft.core.consensus.Messages.Appended;
@@ -154,7 +155,7 @@ class LibraryCorrectionsTest {
     void anEntryThatCannotBeAppliedStopsTheNode() {
         ScriptedPeers peers = new ScriptedPeers(log(2, 1));
 
-        peers.send(SECOND, 2, new Append(1, 1, 2, List.of(new Entry(2, 2, new byte[0], null)), 1, false));
+        peers.send(SECOND, 2, new Append(1, 1, 2, List.of(new Entry(2, 2, Unpooled.EMPTY_BUFFER, null)), 1, false));
 
         assertThatThrownBy(() -> peers.run(1, Appended.class)).hasRootCauseMessage("an empty entry");
     }

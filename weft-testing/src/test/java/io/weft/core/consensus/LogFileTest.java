@@ -3,6 +3,7 @@ package io.weft.core.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.netty.buffer.Unpooled;
 import io.weft.core.consensus.Change.Entry;
 import io.weft.core.host.Disk;
 import io.weft.protocol.net.Loop;
@@ -72,7 +73,7 @@ class LogFileTest {
     }
 
     private List<Change> entry(int bytes) {
-        return List.of(new Entry(Image.FIRST_INDEX + 1 + synced, 1, new byte[bytes], null));
+        return List.of(new Entry(Image.FIRST_INDEX + 1 + synced, 1, Unpooled.wrappedBuffer(new byte[bytes]), null));
     }
 
     private void appendWhile(LogFile file, int entryBytes, BooleanSupplier condition) {

@@ -1,6 +1,8 @@
 package io.weft.core.consensus;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.weft.core.consensus.Change.Entry;
 import io.weft.core.consensus.Messages.Append;
 import io.weft.core.consensus.Messages.Appended;
@@ -76,7 +78,7 @@ final class ScriptedPeers implements Replica.Owner, Consensus.StateMachine {
     /** A log of entries from index 2 on, all of one term. */
     static Image log(int term, long lastIndex) {
         List<Entry> entries = LongStream.rangeClosed(2, lastIndex)
-                .mapToObj(index -> new Entry(index, term, new byte[1], null))
+                .mapToObj(index -> new Entry(index, term, Unpooled.wrappedBuffer(new byte[1]), null))
                 .toList();
         return new Image(term, new Change.Base(1, 1, 1, SEATS), List.of(), entries);
     }
@@ -147,7 +149,8 @@ final class ScriptedPeers implements Replica.Owner, Consensus.StateMachine {
     }
 
     @Override
-    public void apply(byte[] entry) {
+    public void apply(ByteBuf bytes) {
+        byte[] entry = ByteBufUtil.getBytes(bytes);
         if (entry.length == 0) {
             throw new IllegalArgumentException("an empty entry");
         }

@@ -3,6 +3,7 @@ package io.weft.testing.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.weft.core.consensus.Consensus;
 import io.weft.core.consensus.RaftConsensus;
 import io.weft.core.host.Settings;
@@ -284,7 +285,8 @@ final class Group {
         }
 
         @Override
-        public void apply(byte[] entry) {
+        public void apply(ByteBuf bytes) {
+            byte[] entry = ByteBufUtil.getBytes(bytes);
             lastValue = ByteBuffer.wrap(entry).getLong();
             digest = digest * 1_000_003 + lastValue;
             if (lossAllowed && count < history.size() && history.get(count) != digest) {
