@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * A timer that is only ever moved earlier. Its task works out what is due and sets it again, so a deadline that keeps
  * moving away costs one comparison each time, and an owner with nothing to wait for has no timer at all.
  */
-final class DeadlineTimer implements Runnable {
+final class DeadlineTimer {
     static final long NEVER = Long.MAX_VALUE;
 
     private static final long LATE_NS = 20_000_000L;
@@ -16,7 +16,7 @@ final class DeadlineTimer implements Runnable {
     private final Timers timers;
     private final Runnable task;
     private long dueNs = NEVER;
-    private Loop.@Nullable Timer timer;
+    private long ringNs = NEVER;
     private boolean catchingUp;
 
     DeadlineTimer(Timers timers, Runnable task) {
@@ -29,31 +29,29 @@ final class DeadlineTimer implements Runnable {
     }
 
     void ringBy(long atNs) {
-        if (atNs != NEVER && atNs < dueNs) {
-            cancel();
+        if (atNs < dueNs) {
             dueNs = atNs;
-            timer = timers.schedule(atNs, this);
+            ringNs = timers.schedule(atNs, this);
         }
     }
 
     void cancel() {
-        if (timer != null) {
-            timer.cancel();
-        }
-        timer = null;
         dueNs = NEVER;
+        ringNs = NEVER;
     }
 
-    @Override
-    public void run() {
+    /** A time for which it was once set has come. */
+    void ring(long setForNs) {
+        if (setForNs != ringNs) {
+            return;
+        }
         // After a pause of this process, what looks like others' silence may only be unread.
         catchingUp = !catchingUp && timers.nowNs() > dueNs + LATE_NS;
         if (catchingUp) {
-            timer = timers.schedule(timers.nowNs() + CATCH_UP_NS, this);
-            return;
+            ringNs = timers.schedule(timers.nowNs() + CATCH_UP_NS, this);
+        } else {
+            cancel();
+            task.run();
         }
-        timer = null;
-        dueNs = NEVER;
-        task.run();
     }
 }

@@ -71,6 +71,9 @@ final class Link implements Receiver, Batch.Carrier {
     private final Waiters stranded;
     private final Endpoint endpoint;
     private final DeadlineTimer alarm;
+    /** Apart from the other, which each batch brings forward, so that it is set only once in a minute. */
+    private final DeadlineTimer idleAlarm;
+
     private final OncePerTurn flush;
     private final Unanswered unanswered = new Unanswered();
     private final Turns turns;
@@ -105,6 +108,7 @@ final class Link implements Receiver, Batch.Carrier {
         this.turns = new Turns(brokers, unanswered, broker.window, this::serveWaiters);
         this.waiters = turns.waiters;
         this.alarm = new DeadlineTimer(brokers.timers, this::onAlarm);
+        this.idleAlarm = new DeadlineTimer(brokers.timers, this::onIdleAlarm);
         this.flush = new OncePerTurn(loop, this::flush);
     }
 
@@ -302,6 +306,7 @@ final class Link implements Receiver, Batch.Carrier {
     void close() {
         disconnect();
         alarm.cancel();
+        idleAlarm.cancel();
         state = State.IDLE;
     }
 
@@ -412,6 +417,12 @@ final class Link implements Receiver, Batch.Carrier {
         stranded.wakeAll();
     }
 
+    private void onIdleAlarm() {
+        if (isUp()) {
+            onAlarm();
+        }
+    }
+
     private void onAlarm() {
         long nowNs = loop.nowNs();
         long quietNs = nowNs - quietSinceNs;
@@ -439,7 +450,7 @@ final class Link implements Receiver, Batch.Carrier {
         long quietNs = nowNs - sinceNs;
         noteSuspicion(nowNs);
         if (unanswered.isEmpty() && waiters.isEmpty()) {
-            alarm.ringBy(wantedNs + IDLE_NS);
+            idleAlarm.ringBy(wantedNs + IDLE_NS);
         } else if (unanswered.isEmpty() && pingedNs == DeadlineTimer.NEVER) {
             watchForCall(nowNs);
         } else if (quietNs >= patienceNs && pingedNs <= nowNs - pingNs) {

@@ -4,18 +4,16 @@ import io.netty.util.collection.LongObjectHashMap;
 import io.weft.protocol.net.Loop;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The timers of one loop's publishers and links. Every busy one of those has a deadline, which is nearly always far off
- * and finds nothing to do. So the far ones are rounded up to a tick, and those of a tick share one timer of the loop.
+ * The timers of one loop's publishers and links. Every busy one of those has a deadline, which nearly always finds nothing to
+ * do. So each is rounded up by at most an eighth of its wait, and those that then fall together share one timer of the loop.
  */
 final class Timers {
-    private static final int TICK_BITS = 21;
-    private static final long FAR_NS = 16L << TICK_BITS;
+    private static final long LONGEST_TICK_NS = 1L << 21;
 
     private final Loop loop;
-    private final LongObjectHashMap<List<Entry>> byTick = new LongObjectHashMap<>();
+    private final LongObjectHashMap<List<DeadlineTimer>> byTime = new LongObjectHashMap<>();
 
     Timers(Loop loop) {
         this.loop = loop;
@@ -25,51 +23,36 @@ final class Timers {
         return loop.nowNs();
     }
 
-    Loop.Timer schedule(long atNs, Runnable task) {
+    /** Returns the time with which the timer will be {@linkplain DeadlineTimer#ring rung}. That cannot be undone. */
+    long schedule(long atNs, DeadlineTimer timer) {
         long nowNs = loop.nowNs();
-        if (atNs < nowNs + FAR_NS) {
-            return loop.schedule(Math.max(atNs, nowNs) - nowNs, task);
+        long waitNs = Math.max(atNs, nowNs) - nowNs;
+        long tickNs = Math.min(Long.highestOneBit(waitNs / 8 + 1), LONGEST_TICK_NS);
+        long ringNs = (nowNs + waitNs + tickNs - 1) & -tickNs;
+        // The map does not scatter its keys, and these end in zeros. An odd factor keeps them distinct.
+        long key = ringNs * 0x9E3779B97F4A7C15L;
+        List<DeadlineTimer> together = byTime.get(key);
+        if (together == null) {
+            together = new ArrayList<>();
+            byTime.put(key, together);
+            loop.schedule(ringNs - nowNs, () -> ring(byTime.remove(key), ringNs));
         }
-        long tick = (atNs >> TICK_BITS) + 1;
-        List<Entry> entries = byTick.get(tick);
-        if (entries == null) {
-            entries = new ArrayList<>();
-            byTick.put(tick, entries);
-            loop.schedule((tick << TICK_BITS) - nowNs, () -> ring(byTick.remove(tick)));
-        }
-        Entry entry = new Entry(task);
-        entries.add(entry);
-        return entry;
+        together.add(timer);
+        return ringNs;
     }
 
     /** If a task throws, the rest still run. */
-    private void ring(List<Entry> entries) {
+    private void ring(List<DeadlineTimer> timers, long ringNs) {
         int next = 0;
         try {
-            while (next < entries.size()) {
-                Runnable task = entries.get(next++).task;
-                if (task != null) {
-                    task.run();
-                }
+            while (next < timers.size()) {
+                timers.get(next++).ring(ringNs);
             }
         } finally {
-            List<Entry> rest = entries.subList(next, entries.size());
-            if (!rest.isEmpty()) {
-                loop.execute(() -> ring(rest));
+            if (next < timers.size()) {
+                List<DeadlineTimer> rest = timers.subList(next, timers.size());
+                loop.execute(() -> ring(rest, ringNs));
             }
-        }
-    }
-
-    private static final class Entry implements Loop.Timer {
-        private @Nullable Runnable task;
-
-        Entry(Runnable task) {
-            this.task = task;
-        }
-
-        @Override
-        public void cancel() {
-            task = null;
         }
     }
 }
