@@ -141,8 +141,7 @@ public final class BenchCommand implements Callable<Integer> {
         int clients = workload.get(Workload.READER_CLIENTS);
         int readThreads = Math.min(2 * workload.get(Workload.READERS), cores * 3 / 4);
         List<Weft> reading = new ArrayList<>();
-        try (Weft publishing =
-                connect(Math.min(workload.get(Workload.PUBLISHERS) / PUBLISHERS_FOR_A_THREAD, cores * 3 / 8))) {
+        try (Weft publishing = connect(publishThreads(workload, cores))) {
             while (reading.size() < clients) {
                 reading.add(
                         clients == 1
@@ -168,7 +167,16 @@ public final class BenchCommand implements Callable<Integer> {
 
     /** Readers and publishers stand for other processes, so they share no threads, and many get more than a few. */
     private Weft connect(int threads) {
-        return threads > 4 ? server.builder().threads(threads).connect() : server.connect();
+        boolean aboveDefault = threads > Math.min(4, Runtime.getRuntime().availableProcessors() / 4);
+        return aboveDefault ? server.builder().threads(threads).connect() : server.connect();
+    }
+
+    /** A batch on a connection of its own costs about ten times as much, and such a client seldom shares its machine. */
+    private static int publishThreads(Workload workload, int cores) {
+        int publishers = workload.get(Workload.PUBLISHERS);
+        return workload.get(Workload.OWN_CONNECTIONS)
+                ? Math.min(publishers / (PUBLISHERS_FOR_A_THREAD / 10), Math.max(cores * 3 / 8, Math.min(4, cores - 1)))
+                : Math.min(publishers / PUBLISHERS_FOR_A_THREAD, cores * 3 / 8);
     }
 
     private Workload workload() throws IOException {

@@ -28,6 +28,12 @@ final class Generator {
     private static final int RUN = 32;
 
     private static final long RETRY_NS = 100_000;
+    /**
+     * Waking costs as much as making ten small batches. So a thread whose batches fall due within {@link #RETRY_NS} of each
+     * other sleeps at least this long. Their clocks run meanwhile.
+     */
+    private static final long BUSY_SLEEP_NS = 4 * RETRY_NS;
+
     private static final long IDLE_NS = 5_000_000;
     private static final long REOPEN_NS = 100_000_000;
 
@@ -98,7 +104,9 @@ final class Generator {
         ticker = new Tally.Ticker(run.timeline, window);
         run.sleepUntil(window.startNs());
         int rate = run.workload.get(Workload.RATE);
-        Schedule schedule = new Schedule(run.workload, share * rate / meanBatch, random.split());
+        double batchesPerS = share * rate / meanBatch;
+        Schedule schedule = new Schedule(run.workload, batchesPerS, random.split());
+        long leastSleepNs = batchesPerS * RETRY_NS > 1e9 ? BUSY_SLEEP_NS : 0;
         double churnPerNs =
                 run.workload.get(Workload.CHURN) / 1e9 * slots.size() / run.workload.get(Workload.PUBLISHERS);
         long churned = 0;
@@ -130,7 +138,7 @@ final class Generator {
             }
             if (!busy) {
                 long idleNs = rate == 0 || !waiting.isEmpty() ? RETRY_NS : IDLE_NS;
-                LockSupport.parkNanos(rate == 0 || allDue ? idleNs : Math.min(idleNs, dueNs - nowNs));
+                LockSupport.parkNanos(rate == 0 || allDue ? idleNs : Math.min(idleNs, Math.max(leastSleepNs, dueNs - nowNs)));
             }
         }
         for (; rate > 0 && dueNs < window.toNs() && !run.isAborted(); dueNs = window.startNs() + schedule.nextNs()) {
