@@ -112,7 +112,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
         }
         int length = Frames.sealForTrailer(frame, tail.readableBytes()).getInt(frame.readerIndex());
         if (Checksums.needsAnnouncing(frame.getByte(frame.readerIndex() + Integer.BYTES), length)) {
-            writer.write(checksums.announcement(length));
+            writer.writeAhead(checksums.announcement(length), Integer.BYTES + length);
         }
         return checksums.trailer(frame, tail);
     }

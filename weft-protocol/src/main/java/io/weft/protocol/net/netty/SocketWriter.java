@@ -65,6 +65,11 @@ final class SocketWriter {
     }
 
     void write(ByteBuf bytes) {
+        writeAhead(bytes, 0);
+    }
+
+    /** The same, for bytes that so many more will follow at once. */
+    void writeAhead(ByteBuf bytes, int nextBytes) {
         int length = bytes.readableBytes();
         if (length == 0) {
             bytes.release();
@@ -83,7 +88,7 @@ final class SocketWriter {
             return;
         }
         if (gathered == null) {
-            gathered = Transport.ALLOCATOR.directBuffer(Math.max(256, length));
+            gathered = Transport.ALLOCATOR.directBuffer(Math.max(256, length + (nextBytes > SMALL_BYTES ? 0 : nextBytes)));
         }
         if (gathered.maxFastWritableBytes() < length) {
             gathered.capacity(GATHER_BYTES);
