@@ -6,9 +6,10 @@ import io.weft.protocol.publish.BrokerOutcomes;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the broker for each of one publisher's batches. Nothing but speed depends on it. It looks in four places:
+ * Chooses the broker for each of one publisher's batches. Nothing but speed depends on it. It looks in five places:
  *
  * <ol>
+ *   <li>For a small batch, a neighbour to which this turn has sent something already, so that they share a packet.
  *   <li>The preferred brokers, in the order of the {@link Preference}. Each takes the part that its weight asks for.
  *   <li>The broker of the same node, for a Kafka listener, since that saves a hop. It waits there unless another has room to spare.
  *   <li>The publisher's own few, and more as its unanswered batches grow. They are among the {@link #NEIGHBOURS}
@@ -64,9 +65,8 @@ final class BrokerChooser {
         runBytes += inFlight.bytes() / Math.max(1, inFlight.size());
         boolean mayStay = avoid == null && inFlight.size() > 1 && runBytes < RUN_BYTES && nowNs - runEndsNs < 0;
         if (!mayStay || current == null || !current.isCrowded() || !isGood(current, nowNs)) {
-            Link preferred = avoid == null && brokers.underused ? preferred(publisher, nowNs) : null;
-            preferred = preferred == null && avoid == null ? local(nowNs) : preferred;
-            current = preferred != null ? preferred : draw(publisher, inFlight, batch, avoid, nowNs);
+            Link cheapest = avoid == null ? cheapest(publisher, batch, nowNs) : null;
+            current = cheapest != null ? cheapest : draw(publisher, inFlight, batch, avoid, nowNs);
             runBytes = 0;
             runEndsNs = nowNs + RUN_NS;
         }
@@ -98,6 +98,24 @@ final class BrokerChooser {
     private int spread(InFlight inFlight, int count) {
         long needed = inFlight.bytes() / BYTES_FOR_A_BROKER + inFlight.size() / BATCHES_FOR_A_BROKER;
         return (int) Math.min(count, leastSpread + needed);
+    }
+
+    private @Nullable Link cheapest(long publisher, Batch batch, long nowNs) {
+        Link link = brokers.local < 0 ? gathering(publisher, batch, nowNs) : null;
+        link = link == null && brokers.underused ? preferred(publisher, nowNs) : link;
+        return link == null ? local(nowNs) : link;
+    }
+
+    private @Nullable Link gathering(long publisher, Batch batch, long nowNs) {
+        int count = links.count();
+        int ranks = ownConnections ? 0 : Math.min(NEIGHBOURS, count);
+        for (int rank = -1; rank < ranks; rank++) {
+            Link link = rank < 0 ? current : links.peek(brokerAt(publisher, rank, count));
+            if (link != null && link.isGathering(batch, nowNs) && isGood(link, nowNs)) {
+                return link;
+            }
+        }
+        return null;
     }
 
     private @Nullable Link preferred(long publisher, long nowNs) {

@@ -170,6 +170,11 @@ final class Link implements Receiver, Batch.Carrier {
         return isUp() && turns.isFree(uplink(), batch, nowNs);
     }
 
+    /** Whether a batch may go now, and would cost no write of its own. */
+    boolean isGathering(Batch batch, long nowNs) {
+        return uplink != null && uplink.isGathering(batch.payloadBytes()) && isFree(batch, nowNs);
+    }
+
     /** Whether its broker has room to spare, and would call at once for a batch that the credit does not cover. */
     boolean hasSpare(long nowNs) {
         return isUp() && turns.hasSpare(uplink(), nowNs);

@@ -33,6 +33,12 @@ final class LinkPool {
         return byIndex.length;
     }
 
+    /** Null if it has not been wanted. */
+    @Nullable
+    Link peek(int index) {
+        return byIndex[index];
+    }
+
     Link want(int index, long nowNs) {
         Link link = byIndex[index];
         if (link == null) {

@@ -9,9 +9,11 @@ import org.jspecify.annotations.Nullable;
 /** The sending side of one connection to a broker. It gathers a turn's submissions into frames, and counts them against its credit. */
 final class Uplink {
     /** Smaller batches share a frame. Larger ones go to the socket from their own buffer. */
-    private static final int COPIED_BYTES = 2 << 10;
+    private static final int COPIED_BYTES = 8 << 10;
 
     private static final int FRAME_BYTES = 64 << 10;
+    /** Room for what goes with a batch, and for the transport's trailer. */
+    private static final int SPARE_BYTES = 128;
 
     final Connection connection;
     final LinkCredit credit = new LinkCredit();
@@ -19,6 +21,8 @@ final class Uplink {
     private final Runnable flushLater;
     private @Nullable ByteBuf frame;
     private int lastFrameBytes;
+    /** Of the batches since the last {@link #flush}. */
+    private int turnBytes;
 
     /** @param flushLater has {@link #flush} called at the end of the turn */
     Uplink(Connection connection, Runnable flushLater) {
@@ -32,7 +36,8 @@ final class Uplink {
 
     void batch(Batch.Owner owner, Batch batch) {
         int length = batch.payloadBytes();
-        ByteBuf out = frame();
+        ByteBuf out = frame(length <= COPIED_BYTES ? length : 0);
+        turnBytes = Math.min(turnBytes + length, FRAME_BYTES);
         Submissions.writeBatchPrefix(out, owner.confirmed(), length, batch.crc);
         credit.onSent(credit.units(length));
         if (length <= COPIED_BYTES) {
@@ -44,14 +49,24 @@ final class Uplink {
     }
 
     void question(byte kind, Batch.Owner owner, Batch batch) {
-        Submissions.writeQuestion(frame(), kind, owner.confirmed(), owner.id(), batch.sequence, batch.messages);
+        Submissions.writeQuestion(frame(0), kind, owner.confirmed(), owner.id(), batch.sequence, batch.messages);
     }
 
     void want(int firstUnits, int allUnits, int clients) {
-        credit.writeWant(frame(), firstUnits, allUnits, clients);
+        credit.writeWant(frame(0), firstUnits, allUnits, clients);
+    }
+
+    /** Whether a small batch would share the write that this turn's others need anyway. */
+    boolean isGathering(int bytes) {
+        return turnBytes > 0 && bytes <= COPIED_BYTES && turnBytes + bytes <= FRAME_BYTES - COPIED_BYTES;
     }
 
     void flush() {
+        turnBytes = 0;
+        sendFrame();
+    }
+
+    private void sendFrame() {
         if (frame != null) {
             lastFrameBytes = Math.min(frame.writerIndex(), FRAME_BYTES);
             connection.send(frame);
@@ -67,12 +82,12 @@ final class Uplink {
         connection.close();
     }
 
-    private ByteBuf frame() {
-        if (frame != null && frame.writerIndex() >= FRAME_BYTES - COPIED_BYTES - Submissions.QUESTION_BYTES) {
-            flush();
+    private ByteBuf frame(int copiedBytes) {
+        if (frame != null && frame.writerIndex() + copiedBytes + SPARE_BYTES > FRAME_BYTES) {
+            sendFrame();
         }
         if (frame == null) {
-            frame = connection.frame(FrameType.BATCHES, Math.max(256, lastFrameBytes));
+            frame = connection.frame(FrameType.BATCHES, Math.min(Math.max(copiedBytes, 2 * lastFrameBytes) + SPARE_BYTES, FRAME_BYTES - SPARE_BYTES));
             flushLater.run();
         }
         return frame;
