@@ -15,6 +15,9 @@ final class Batch {
     /** What a batch is charged in the publisher's buffer, besides its bytes. */
     private static final int OBJECT_BYTES = 256;
 
+    /** Summing so much again is quicker than joining two checksums. */
+    private static final int SUMMED_LATE_BYTES = 4 << 10;
+
     enum State {
         /** It is to be sent, or sent again. */
         QUEUED,
@@ -143,7 +146,7 @@ final class Batch {
         this.format = format;
         this.messages = builder.messages();
         // Here the bytes are still in the cache, and the loop has no time to spare when one publisher fills it.
-        this.crcAfterHeader = builder.crcAfterHeader();
+        this.crcAfterHeader = bytes.readableBytes() > SUMMED_LATE_BYTES ? builder.crcAfterHeader() : 0;
         this.bufferedBytes = bytes.capacity() + OBJECT_BYTES;
         this.createdNs = createdNs;
         this.receipt = receipt;
@@ -153,6 +156,10 @@ final class Batch {
     void stamp(long publisher, long newSequence, Records checksums) {
         sequence = newSequence;
         Batches.stamp(bytes, 0, publisher, sequence);
+        if (bytes.readableBytes() <= SUMMED_LATE_BYTES) {
+            crc = checksums.crc(bytes, 0, bytes.readableBytes());
+            return;
+        }
         int headerCrc = checksums.crc(bytes, 0, Batches.HEADER_BYTES);
         crc = Crcs.join(headerCrc, crcAfterHeader, bytes.readableBytes() - Batches.HEADER_BYTES);
     }

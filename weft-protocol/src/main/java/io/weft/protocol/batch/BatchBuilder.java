@@ -17,8 +17,6 @@ import org.jspecify.annotations.Nullable;
 public final class BatchBuilder {
     private static final int ROW_INTS = 4;
     private static final int MAX_VARINT_BYTES = 5;
-    /** Up to this size, the heap is cheaper than a pool that one thread takes from and another returns to. */
-    private static final int UNPOOLED_BYTES = 512;
 
     private final ByteBuf out;
     private final Records checksums = new Records();
@@ -34,8 +32,8 @@ public final class BatchBuilder {
     /** The buffer grows if it must, which copies it, so a good guess of the size saves time. */
     public BatchBuilder(ByteBufAllocator allocator, int expectedBytes) {
         int capacity = Math.max(expectedBytes, Batches.HEADER_BYTES);
-        out = capacity <= UNPOOLED_BYTES
-                ? new UnpooledHeapByteBuf(allocator, capacity, Integer.MAX_VALUE)
+        out = capacity <= SmallBuffer.MOST_BYTES
+                ? new SmallBuffer(allocator, capacity)
                 : allocator.buffer(capacity);
         out.writerIndex(Batches.HEADER_BYTES);
     }
