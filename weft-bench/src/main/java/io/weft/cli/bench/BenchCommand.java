@@ -201,15 +201,8 @@ public final class BenchCommand implements Callable<Integer> {
     }
 
     private int run(Bench bench, Workload workload) throws IOException {
-        bench.serverPids(serverPids()).startAt(startAt == null ? null : Instant.ofEpochSecond(startAt));
-        if (inStep) {
-            Scanner times = new Scanner(System.in, StandardCharsets.UTF_8);
-            bench.startWhen(() -> {
-                System.out.println("ready");
-                UsageException.require(times.hasNextLong(), "--in-step needs a time on standard input for each run");
-                return Instant.ofEpochMilli(times.nextLong());
-            });
-        }
+        Scanner times = new Scanner(System.in, StandardCharsets.UTF_8);
+        bench.serverPids(serverPids()).startWhen(() -> prepareStart(times));
         int status = 0;
         bench.progress(this::showProgress);
         bench.keepIfBroken(file -> System.err.println("weft: the history of this run is kept in " + file));
@@ -219,6 +212,17 @@ public final class BenchCommand implements Callable<Integer> {
             status |= status(print(bench.run(steps.get(i))));
         }
         return search ? status | search(bench.history(history).progress(second -> {}), workload) : status;
+    }
+
+    private @Nullable Instant prepareStart(Scanner times) {
+        // Otherwise the run's first collections would copy every publisher, and pause for up to 90 ms.
+        System.gc();
+        if (!inStep) {
+            return startAt == null ? null : Instant.ofEpochSecond(startAt);
+        }
+        System.out.println("ready");
+        UsageException.require(times.hasNextLong(), "--in-step needs a time on standard input for each run");
+        return Instant.ofEpochMilli(times.nextLong());
     }
 
     /** The runs that are no part of a search. */
