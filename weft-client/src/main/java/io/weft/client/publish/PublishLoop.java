@@ -188,7 +188,7 @@ public final class PublishLoop implements PipelineHome {
         for (; taken < CALLED_IN_A_TURN && called.peek() != null; taken++) {
             runAfterTurn(called.remove());
         }
-        long pauseNs = Math.min(brokers.latency.paceNs(), LONGEST_PAUSE_NS);
+        long pauseNs = Math.min(2 * brokers.latency.paceNs(), LONGEST_PAUSE_NS);
         callGapNs += (Math.min(nowNs - takenNs, 2 * LONGEST_PAUSE_NS) / Math.max(1, taken) - callGapNs) / 8;
         takenNs = nowNs;
         if (taken == CALLED_IN_A_TURN) {
