@@ -175,15 +175,18 @@ public final class BenchCommand implements Callable<Integer> {
     /** A batch on a connection of its own costs about ten times as much, and such a client seldom shares its machine. */
     private int publishThreads(Workload workload, int cores) {
         int publishers = workload.get(Workload.PUBLISHERS);
-        if (workload.get(Workload.OWN_CONNECTIONS)) {
-            return Math.min(publishers / (PUBLISHERS_FOR_A_THREAD / 10), Math.max(cores * 3 / 8, Math.min(4, cores - 1)));
+        if (workload.get(Workload.OWN_CONNECTIONS) && workload.hasSingleMessages()) {
+            return Math.min(
+                    publishers / (PUBLISHERS_FOR_A_THREAD / 10), Math.max(cores * 3 / 8, Math.min(4, cores - 1)));
         }
         int most = Math.min(publishers / PUBLISHERS_FOR_A_THREAD, cores * 3 / 8);
-        return search ? most : steps(workload).stream()
-                .mapToInt(step -> step.get(Workload.RATE))
-                .map(rate -> rate == 0 ? most : Math.min(most, rate / RATE_FOR_A_THREAD))
-                .max()
-                .orElse(most);
+        return search
+                ? most
+                : steps(workload).stream()
+                        .mapToInt(step -> step.get(Workload.RATE))
+                        .map(rate -> rate == 0 ? most : Math.min(most, rate / RATE_FOR_A_THREAD))
+                        .max()
+                        .orElse(most);
     }
 
     private Workload workload() throws IOException {

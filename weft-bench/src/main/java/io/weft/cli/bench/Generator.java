@@ -138,7 +138,8 @@ final class Generator {
             }
             if (!busy) {
                 long idleNs = rate == 0 || !waiting.isEmpty() ? RETRY_NS : IDLE_NS;
-                LockSupport.parkNanos(rate == 0 || allDue ? idleNs : Math.min(idleNs, Math.max(leastSleepNs, dueNs - nowNs)));
+                LockSupport.parkNanos(
+                        rate == 0 || allDue ? idleNs : Math.min(idleNs, Math.max(leastSleepNs, dueNs - nowNs)));
             }
         }
         for (; rate > 0 && dueNs < window.toNs() && !run.isAborted(); dueNs = window.startNs() + schedule.nextNs()) {

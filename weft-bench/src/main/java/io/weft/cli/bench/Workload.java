@@ -253,4 +253,8 @@ public final class Workload {
             throw new IllegalArgumentException(problem);
         }
     }
+
+    boolean hasSingleMessages() {
+        return get(BATCH) == 1 || (get(BATCHING) > 0 && get(BATCHING) < get(PUBLISHERS));
+    }
 }

@@ -15,14 +15,18 @@ import org.jspecify.annotations.Nullable;
  */
 final class Broker implements Receiver {
     private static final long PROBE_IDLE_NS = 10_000_000_000L;
+    private static final long WEIGHT_KEPT_NS = PROBE_IDLE_NS / 20;
 
     final BrokerHealth health;
     final UploadWindow window;
     /** When anything last came from it, on any connection. */
     long heardNs = Long.MIN_VALUE;
 
-    /** When it was last pinged only to learn its delay. */
-    long askedNs = Long.MIN_VALUE;
+    /** What part of the batches it wants as a preferred broker. */
+    int weight;
+
+    /** When it was last pinged only to learn its delay or its weight. */
+    private long askedNs = Long.MIN_VALUE;
 
     /** If it was left for its silence, when that began. */
     long silentSinceNs = DeadlineTimer.NEVER;
@@ -41,6 +45,23 @@ final class Broker implements Receiver {
         this.health = health;
         this.window = window;
         this.idle = new DeadlineTimer(timers, this::closeProbe);
+    }
+
+    /** Whether to ping it for its delay, which the caller then does. One that is suspect gets few batches, and so more pings. */
+    boolean mayAskDelay(long nowNs) {
+        long delayNs = health.delayNs(nowNs);
+        return askedNs < nowNs - delayNs
+                && mayAsk(health.isSuspect(nowNs) ? latency.pingNs() : latency.firstPingNs() + delayNs, nowNs);
+    }
+
+    boolean mayAskWeight(long nowNs) {
+        return mayAsk(WEIGHT_KEPT_NS, nowNs);
+    }
+
+    private boolean mayAsk(long afterNs, long nowNs) {
+        boolean isDue = Math.max(askedNs, heardNs) < nowNs - afterNs;
+        askedNs = isDue ? nowNs : askedNs;
+        return isDue;
     }
 
     void onHeard(long nowNs) {

@@ -30,6 +30,9 @@ final class BrokerChooser {
     private static final int BATCHES_FOR_A_BROKER = 256;
     private static final int RUN_BYTES = 64 << 10;
     private static final long RUN_NS = 100_000_000;
+    /** For a link on which the batch must first be called for, which costs a round trip. */
+    private static final double CHANCE_WITH_CALL = 0.25;
+
     private static final long UNUSABLE = Long.MAX_VALUE;
 
     private final Brokers brokers;
@@ -179,7 +182,7 @@ final class BrokerChooser {
                     link.refreshDelay(nowNs);
                 }
                 overloaded &= link.health().delayNs(nowNs) > brokers.latency.queuedNs();
-                double chance = share * link.health().idleness();
+                double chance = share * link.health().idleness() * (link.isFree(batch, nowNs) ? 1 : CHANCE_WITH_CALL);
                 chances += chance;
                 drawn = drawn == null || brokers.loop.random().nextDouble() * chances < chance ? link : drawn;
                 continue;

@@ -9,6 +9,7 @@ import io.weft.protocol.wire.Failure.Code;
 
 /** What an application is told about a batch that got no position. */
 final class Causes {
+    static final Failure SILENCE = new Failure(Failure.Code.UNREACHABLE, "it does not answer");
     static final Failure STOPPED = new Failure(
             Code.FENCED, "an earlier batch was lost, and this publisher stops at a loss: open a new one and resume");
     static final Failure CLOSED = new Failure(Code.INVALID, "this publisher has been closed");

@@ -1,8 +1,5 @@
 package io.weft.client.publish;
 
-import io.weft.protocol.net.Loop;
-import org.jspecify.annotations.Nullable;
-
 /**
  * A timer that is only ever moved earlier. Its task works out what is due and sets it again, so a deadline that keeps
  * moving away costs one comparison each time, and an owner with nothing to wait for has no timer at all.

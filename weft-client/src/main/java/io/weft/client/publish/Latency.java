@@ -106,7 +106,12 @@ final class Latency {
         return Math.min(usualRoundTripNs / 8, JITTER_NS);
     }
 
-    /** How long a broker that owes answers may be quiet before it is pinged. */
+    /** How long a broker that owes outcomes may be quiet before it is pinged. Sooner, most batches of a quiet loop would cost a ping. */
+    long firstPingNs() {
+        return Math.max(pingNs(), Math.min(2 * usualRoundTripNs, leastSilenceNs()));
+    }
+
+    /** How long the answer to a ping may take. */
     long pingNs() {
         return Math.max(leastSilenceNs(), congestionNs()) / 3;
     }

@@ -30,7 +30,6 @@ final class Link implements Receiver, Batch.Carrier {
     /** A broker that has nothing of ours is watched this often, while publishers wait for its call. They ask others too. */
     private static final long CALL_WATCH_NS = CONNECT_NS / 4;
 
-    private static final long WEIGHT_KEPT_NS = 500 * MS;
     /** How long it stays connected unwanted. One that is down is tried for a sixth of that. */
     private static final long IDLE_NS = 60_000 * MS;
 
@@ -84,7 +83,6 @@ final class Link implements Receiver, Batch.Carrier {
     private @Nullable Uplink uplink;
     private Copies copies = Copies.NONE;
 
-    private int weight;
     private long wantedNs;
     private long quietSinceNs;
     /** While it is down: since when it has not been heard. */
@@ -108,7 +106,7 @@ final class Link implements Receiver, Batch.Carrier {
         this.turns = new Turns(brokers, unanswered, broker.window, this::serveWaiters);
         this.waiters = turns.waiters;
         this.alarm = new DeadlineTimer(brokers.timers, this::onAlarm);
-        this.idleAlarm = new DeadlineTimer(brokers.timers, this::onIdleAlarm);
+        this.idleAlarm = new DeadlineTimer(brokers.timers, this::onAlarm);
         this.flush = new OncePerTurn(loop, this::flush);
     }
 
@@ -152,7 +150,7 @@ final class Link implements Receiver, Batch.Carrier {
 
     /** What part of the batches its lane wants as a preferred broker. */
     int weight() {
-        return weight;
+        return broker.weight;
     }
 
     /** Scales a delay up by what is on its way, which the broker may not have seen yet. */
@@ -187,17 +185,14 @@ final class Link implements Receiver, Batch.Carrier {
 
     /** The delay that kept a batch away may be old news, and with no batches only a ping brings new. */
     void refreshDelay(long nowNs) {
-        if (isUp()
-                && unanswered.isEmpty()
-                && broker.askedNs < nowNs - brokers.latency.pingNs() - health.delayNs(nowNs)) {
-            broker.askedNs = nowNs;
+        if (isUp() && unanswered.isEmpty() && broker.mayAskDelay(nowNs)) {
             ping(nowNs);
         }
     }
 
     /** The same for its weight, which changes slowly. */
     void refreshWeight(long nowNs) {
-        if (unanswered.isEmpty() && nowNs - quietSinceNs > WEIGHT_KEPT_NS) {
+        if (unanswered.isEmpty() && broker.mayAskWeight(nowNs)) {
             quietSinceNs = nowNs;
             ping(nowNs);
         }
@@ -261,7 +256,7 @@ final class Link implements Receiver, Batch.Carrier {
     /** Silence counts from now, unless the broker owes a word already. */
     private void expectAnswer(long nowNs) {
         quietSinceNs = unanswered.isEmpty() && pingedNs == DeadlineTimer.NEVER ? nowNs : quietSinceNs;
-        alarm.ringBy(nowNs + brokers.latency.pingNs());
+        alarm.ringBy(nowNs + brokers.latency.firstPingNs());
     }
 
     void question(byte kind, Batch.Owner owner, Batch batch) {
@@ -356,7 +351,7 @@ final class Link implements Receiver, Batch.Carrier {
         alarm.ringBy(loop.nowNs() + reconnect.nextNs(loop.random()));
     }
 
-    private void onLoad(int delayUs, int residenceUs, int newWeight, long nowNs) {
+    private void onLoad(int delayUs, int residenceUs, int weight, long nowNs) {
         health.onHeard(Math.max(0, delayUs) * 1000L);
         if (residenceUs == BrokerOutcomes.PONG && pingedNs != DeadlineTimer.NEVER) {
             health.onPath(nowNs - pingedNs, nowNs);
@@ -370,7 +365,7 @@ final class Link implements Receiver, Batch.Carrier {
         upload.onHeard(residenceUs == BrokerOutcomes.ARRIVING, nowNs);
         pingedNs = DeadlineTimer.NEVER;
         residenceNs = residenceUs * 1000L;
-        weight = newWeight;
+        broker.weight = weight;
         brokers.underused = weight > 0;
     }
 
@@ -407,6 +402,7 @@ final class Link implements Receiver, Batch.Carrier {
     private void goDown(Failure cause) {
         silentSinceNs = uplink == null ? loop.nowNs() : isDown() ? silentSinceNs : quietSinceNs;
         state = State.DOWN;
+        idleAlarm.cancel();
         pingedNs = DeadlineTimer.NEVER;
         health.onDown();
         turns.endReservation();
@@ -422,12 +418,6 @@ final class Link implements Receiver, Batch.Carrier {
         stranded.wakeAll();
     }
 
-    private void onIdleAlarm() {
-        if (isUp()) {
-            onAlarm();
-        }
-    }
-
     private void onAlarm() {
         long nowNs = loop.nowNs();
         long quietNs = nowNs - quietSinceNs;
@@ -438,10 +428,10 @@ final class Link implements Receiver, Batch.Carrier {
         } else if (isUp()) {
             watch(nowNs);
         } else if (quietNs >= copies.patienceNs) {
-            onClose(silence());
+            onClose(Causes.SILENCE);
         } else {
             if (state == State.CONNECTING && quietNs >= CONNECT_NS) {
-                goDown(silence());
+                goDown(Causes.SILENCE);
             }
             alarm.ringBy(nowNs + CONNECT_NS);
         }
@@ -460,16 +450,16 @@ final class Link implements Receiver, Batch.Carrier {
             watchForCall(nowNs);
         } else if (quietNs >= patienceNs && pingedNs <= nowNs - pingNs) {
             broker.silentSinceNs = sinceNs;
-            goDown(silence());
+            goDown(Causes.SILENCE);
             alarm.ringBy(nowNs + CONNECT_NS / 2);
-        } else if (quietNs >= pingNs) {
-            if (pingedNs != DeadlineTimer.NEVER) {
+        } else if (quietNs >= brokers.latency.firstPingNs()) {
+            if (pingedNs != DeadlineTimer.NEVER || quietNs >= 2 * pingNs) {
                 broker.probe(nowNs);
             }
             ping(nowNs);
             alarm.ringBy(nowNs + Math.max(pingNs / 2, Math.min(pingNs, patienceNs - quietNs)));
         } else {
-            alarm.ringBy(sinceNs + pingNs);
+            alarm.ringBy(sinceNs + brokers.latency.firstPingNs());
         }
     }
 
@@ -489,10 +479,6 @@ final class Link implements Receiver, Batch.Carrier {
             Objects.requireNonNull(batch.owner).wake();
         }
         wasSuspect = suspect;
-    }
-
-    private Failure silence() {
-        return new Failure(Failure.Code.UNREACHABLE, "it does not answer");
     }
 
     private void ping(long nowNs) {

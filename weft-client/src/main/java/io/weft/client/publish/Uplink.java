@@ -87,7 +87,9 @@ final class Uplink {
             sendFrame();
         }
         if (frame == null) {
-            frame = connection.frame(FrameType.BATCHES, Math.min(Math.max(copiedBytes, 2 * lastFrameBytes) + SPARE_BYTES, FRAME_BYTES - SPARE_BYTES));
+            frame = connection.frame(
+                    FrameType.BATCHES,
+                    Math.min(Math.max(copiedBytes, 2 * lastFrameBytes) + SPARE_BYTES, FRAME_BYTES - SPARE_BYTES));
             flushLater.run();
         }
         return frame;

@@ -10,6 +10,9 @@ final class Credit {
     int received;
 
     int lastBatch;
+    long lastBatchNs = Long.MIN_VALUE;
+    /** Whether its last two batches came close together. */
+    boolean isBusy;
     /** What it was last told that it may send. */
     int told;
     /** The most that it may be sending on credit that was given ahead, since it hears late when that is taken back. */

@@ -48,6 +48,9 @@ final class CreditPool {
     private static final long OVERDUE_NS = 20 * BrokerLane.TICK_NS;
     private static final long FORGOTTEN_NS = 10 * OVERDUE_NS;
 
+    /** Idle connections may also hold what the lane has taken in about this long, so those of a steady crowd need not ask. */
+    private static final long RECENT_NS = 4 * FORGOTTEN_NS;
+
     private static final double STRETCH = 1.5;
     private static final int SATURATED_TICKS = 40;
 
@@ -73,6 +76,8 @@ final class CreditPool {
     private long slackNs;
 
     private long nextTrialNs = Long.MIN_VALUE;
+    private double recentUnits;
+    private long recentAtNs;
     private int peakUnits;
     /** For how many ticks in a row there has been no room to spare. */
     private int fullTicks;
@@ -85,6 +90,7 @@ final class CreditPool {
         this.queue = new CallQueue(quotas, this::call);
         this.loop = loop;
         this.ring = ring;
+        this.recentAtNs = loop.nowNs();
         this.disksFull = disksFull;
         this.size = new DelayLimit(ring.capacity(), ring.unitBytes());
         this.idleUnits = BrokerOutcomes.units(BrokerOutcomes.IDLE_CREDIT_BYTES, ring.unitBytes());
@@ -135,7 +141,7 @@ final class CreditPool {
 
     /** Whether it should be told before its next outcome, which may be far off. */
     boolean runsLow(Credit credit) {
-        return credit.told < aheadUnits(credit) / 2;
+        return credit.isBusy && credit.told < aheadUnits(credit) / 2;
     }
 
     /** Whether it sends regardless of its quota, in frames that are small enough to be read at once. */
@@ -192,6 +198,9 @@ final class CreditPool {
         credit.ahead = Math.max(0, credit.ahead - units);
         credit.wanted = Math.max(0, credit.wanted - units);
         credit.progressNs = loop.nowNs();
+        credit.isBusy = credit.lastBatchNs > credit.progressNs - OVERDUE_NS - slackNs;
+        credit.lastBatchNs = credit.progressNs;
+        recentUnits += units;
         await(credit, Math.max(0, credit.called - units), 0, false);
         if (credit.neededUnits() == 0) {
             requeue(credit);
@@ -235,6 +244,8 @@ final class CreditPool {
      */
     void onTick(long delayNs, long unqueuedNs, long nowNs) {
         size.steer(peakUnits, unqueuedNs, nowNs);
+        recentUnits *= Math.exp((double) (recentAtNs - nowNs) / RECENT_NS);
+        recentAtNs = nowNs;
         fullTicks = isAmple() && large.isEmpty() ? 0 : fullTicks + 1;
         if (fullTicks > SATURATED_TICKS) {
             saturatedUntilNs = nowNs + FORGOTTEN_NS;
@@ -372,7 +383,8 @@ final class CreditPool {
             return 0;
         }
         int share = Math.max(1, OVERCOMMIT * freeUnits(1) / Math.max(OVERCOMMIT, ring.writers() + 1));
-        int ofCrowd = Math.max(leastAheadUnits, IDLE_OVERCOMMIT * poolUnits() / Math.max(1, queue.connections()));
+        double ofAll = Math.max(IDLE_OVERCOMMIT * poolUnits(), loop.nowNs() - recentAtNs < RECENT_NS ? recentUnits : 0);
+        int ofCrowd = (int) Math.max(leastAheadUnits, ofAll / Math.max(1, queue.connections()));
         int whenIdle = Math.min(idleUnits + 2 * credit.lastBatch, ofCrowd);
         return Math.min(Math.min(share, allowedUnits(credit)), whenIdle + 2 * credit.client.unansweredUnits());
     }

@@ -53,7 +53,8 @@ final class DelayLimit {
         this.leastStepUnits = Math.max(1, 2048.0 / unitBytes);
         this.leastUnits = LEAST_BYTES / unitBytes;
         this.diskQueueUnits = DISK_QUEUE_BYTES / unitBytes;
-        this.units = mostUnits;
+        // A whole ring that is called for at once would take a thin link many seconds.
+        this.units = Math.min(mostUnits, diskQueueUnits);
     }
 
     double units() {

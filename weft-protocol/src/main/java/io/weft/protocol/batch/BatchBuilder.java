@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.UnpooledHeapByteBuf;
 import io.weft.protocol.record.Records;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,9 +31,7 @@ public final class BatchBuilder {
     /** The buffer grows if it must, which copies it, so a good guess of the size saves time. */
     public BatchBuilder(ByteBufAllocator allocator, int expectedBytes) {
         int capacity = Math.max(expectedBytes, Batches.HEADER_BYTES);
-        out = capacity <= SmallBuffer.MOST_BYTES
-                ? new SmallBuffer(allocator, capacity)
-                : allocator.buffer(capacity);
+        out = capacity <= SmallBuffer.MOST_BYTES ? new SmallBuffer(allocator, capacity) : allocator.buffer(capacity);
         out.writerIndex(Batches.HEADER_BYTES);
     }
 

@@ -116,11 +116,10 @@ class BrokerChoiceTest {
         List<Sender> senders = Sender.open(cluster, weft.publisher().ownConnections(), 100);
         cluster.world().run(ofSeconds(1));
         int[] frames = {0};
-        cluster.world()
-                .network()
-                .intercept(frame -> frame.type() == FrameType.OUTCOMES && ++frames[0] % 100 == 0 && frames[0] <= 2000
-                        ? Verdict.delay(ofMillis(180))
-                        : Verdict.DELIVER);
+        weightless = true; // So every broker has other connections in use.
+        countPayloads(frame -> frame.type() == FrameType.OUTCOMES && ++frames[0] % 100 == 0 && frames[0] <= 2000
+                ? Verdict.delay(ofMillis(180))
+                : Verdict.DELIVER);
 
         senders.forEach(sender -> sender.sendFor(ofSeconds(2), 20));
         Sender.assertAllOrdered(afterRunning(2), senders);
@@ -227,7 +226,7 @@ class BrokerChoiceTest {
 
         for (int broker = 1; broker <= 5; broker++) {
             cluster.world().network().partition(List.of(app), List.of(cluster.machine(broker)));
-            senders.forEach(Sender::send);
+            senders.forEach(sender -> sender.send(9000)); // Smaller ones would all go to one broker.
             cluster.world().run(ofMillis(135));
             cluster.world().network().heal();
             cluster.world().run(ofMillis(20));

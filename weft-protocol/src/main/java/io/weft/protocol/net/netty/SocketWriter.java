@@ -88,7 +88,8 @@ final class SocketWriter {
             return;
         }
         if (gathered == null) {
-            gathered = Transport.ALLOCATOR.directBuffer(Math.max(256, length + (nextBytes > SMALL_BYTES ? 0 : nextBytes)));
+            gathered =
+                    Transport.ALLOCATOR.directBuffer(Math.max(256, length + (nextBytes > SMALL_BYTES ? 0 : nextBytes)));
         }
         if (gathered.maxFastWritableBytes() < length) {
             gathered.capacity(GATHER_BYTES);
