@@ -1,6 +1,7 @@
 package io.weft.core.consensus;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.weft.protocol.wire.Handwritten;
 import io.weft.protocol.wire.Tag;
@@ -42,14 +43,21 @@ sealed interface Change {
             int term,
             @Nullable ByteBuf data,
             @Nullable Members members) implements Change, Handwritten {
-        static final Reader<Entry> READER = Entry::read;
+        static final Reader<Entry> READER = in -> view(in).copy();
 
-        static Entry read(ByteBuf in) {
+        /** Its data is a view of the input. */
+        static Entry view(ByteBuf in) {
             return new Entry(
                     in.readLong(),
                     in.readInt(),
-                    in.readBoolean() ? Unpooled.wrappedBuffer(Wire.readBytes(in)) : null,
+                    in.readBoolean() ? in.readSlice(Wire.readLength(in, 1)) : null,
                     in.readBoolean() ? Wire.read(in, Members.class) : null);
+        }
+
+        Entry copy() {
+            return data == null
+                    ? this
+                    : new Entry(index, term, Unpooled.wrappedBuffer(ByteBufUtil.getBytes(data)), members);
         }
 
         @Override

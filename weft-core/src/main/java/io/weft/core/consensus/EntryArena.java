@@ -17,7 +17,7 @@ final class EntryArena {
     Entry keep(Entry entry) {
         ByteBuf data = entry.data();
         if (data == null || data.readableBytes() > MOST_BLOCK_BYTES / 8) {
-            return entry;
+            return entry.copy();
         }
         int length = data.readableBytes();
         if (block.writableBytes() < length) {

@@ -82,9 +82,10 @@ final class Messages {
                     in.readLong(), in.readInt(), in.readLong(), readEntries(in), in.readLong(), in.readBoolean());
         }
 
+        /** They are good only while the frame is, so whoever keeps them copies them. */
         private static List<Entry> readEntries(ByteBuf in) {
             Entry[] entries = new Entry[Wire.readLength(in, Long.BYTES)];
-            Arrays.setAll(entries, i -> Entry.read(in));
+            Arrays.setAll(entries, i -> Entry.view(in));
             return Arrays.asList(entries);
         }
 

@@ -2,6 +2,7 @@ package io.weft.protocol.net.netty;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.util.concurrent.FastThreadLocal;
 import io.weft.protocol.net.FrameType;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
@@ -17,6 +18,16 @@ final class Checksums {
     static final int TRAILER_BYTES = 8;
 
     private static final int UNANNOUNCED_BYTES = 1 << 10;
+
+    /** A view of a slice makes two objects, so small frames are copied. */
+    private static final int COPIED_BYTES = 4 << 10;
+
+    private static final FastThreadLocal<byte[]> COPY = new FastThreadLocal<>() {
+        @Override
+        protected byte[] initialValue() {
+            return new byte[COPIED_BYTES];
+        }
+    };
 
     private final CRC32C crc = new CRC32C();
     private final ByteBuf trailer = Unpooled.unreleasableBuffer(Unpooled.buffer(TRAILER_BYTES));
@@ -69,9 +80,13 @@ final class Checksums {
     }
 
     private void add(ByteBuf bytes, int index, int length) {
-        if (length > 0 && bytes.nioBufferCount() == 1) {
+        if (length <= COPIED_BYTES) {
+            byte[] copy = COPY.get();
+            bytes.getBytes(index, copy, 0, length);
+            crc.update(copy, 0, length);
+        } else if (bytes.nioBufferCount() == 1) {
             crc.update(bytes.internalNioBuffer(index, length));
-        } else if (length > 0) {
+        } else {
             for (ByteBuffer part : bytes.nioBuffers(index, length)) {
                 crc.update(part);
             }
