@@ -83,8 +83,37 @@ The slowest ack in ms, in a `Fleet` with two batches in flight. Seeds 1 and 4 lo
 
 The spares' third run declared a live broker dead. They could also put copies in fewer racks with no fault.
 
-**The aim of 600 ms is still missed.** The last verdict came within 350 ms in the four runs that we read. The remaining links then carry about 0.55 where 0.40 is offered,
-so the backlog takes up to a second, and the slowest acks come while it drains, at about twice the median or more. Serving the oldest first is the thing to try. Real machines have not run this.
+That still missed 600 ms. The last verdict came within 350 ms in the four runs that we read. The remaining links then carry about 0.55 where 0.40 is offered,
+so the backlog takes up to a second, and the slowest acks come while it drains, at about twice the median or more. Real machines have not run this.
+
+The backlog arose because writers kept sending to the dead rack until the verdicts: 5 to 24% was carried for 300 ms, of 40%. Now a writer that finds two of a rack's machines silent leaves the rack by itself.
+The slowest ack in ms, for each seed. The zone is now always the same one, so the seeds are not those above.
+
+| Step | The leader is elsewhere | It is in the zone |
+| --- | --- | --- |
+| Before | 625, 528, 605, 661, 519 | 1,447 |
+| Writers leave a silent rack | 381, 360, 469, 382, 316 | 1,263 |
+| And nine distinct copy sets (below). Other seeds, but for the first | 291, 450, 488, 342 | 2,196, 707, 859, 1,985 |
+| And no hedge beyond the budget while other replicas are heard. Not kept | 292, 450, 488, 342 | 1,940, 1,313, 823, 1,621 |
+| A window for first sends in its place | 303, 463, 492, 351 | 1,232, 676, 868, 871 |
+| **And for hedges** | 290, 486, 477, 333 | 1,027, 625, 756, 803 |
+
+Without a leader no segment can be registered, so each lane fills its ring. The slowest broker then put all of that into its link at once, took its own queue for silent replicas, hedged it all, and was declared dead.
+**With the leader in the zone, 600 ms is still missed.** Nothing is stored for 200 ms, and the slowest acks come while the backlog drains. Serving the oldest first is the thing to try.
+
+## Few brokers had few copy sets
+
+With one batch in flight at 75%, seven brokers did not catch up after the eighth was killed. The middle links were full, and the quickest at 60 to 80%.
+Nine permutations of so few brokers repeat sets. Writers now look through up to 27 for nine different ones. The slowest ack in 3 s, in ms, for two seeds:
+
+| Fault | Before | With all the steps above |
+| --- | --- | --- |
+| A killed broker | 1,142 and rising, 376 | 225, 421 |
+| A paused one | 640, 307 | 226, 371 |
+| Syncs of 100 ms | 288, 246 | 210, 213 |
+| 2% loss | 240, 273 | 221, 253 |
+| A cut from half of the others | 416, 146 | **589**, 124 |
+| A fifth of a processor | 894, 990 | 309, **648** |
 
 ## When processors are short
 

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * any other, and the version never goes back.
  */
 final class ViewLog {
-    /** A follower that is further behind than the changes kept gets the whole view. */
+    /** A follower that is further behind than the changes kept gets the whole view. So at least as many are kept as that has segments. */
     private static final int KEPT_CHANGES = 2048;
 
     private final List<ViewChange> recent = new ArrayList<>();
@@ -37,8 +37,9 @@ final class ViewLog {
                 view = view.with(change);
                 recent.add(change);
             }
-            if (recent.size() > 2 * KEPT_CHANGES) {
-                recent.subList(0, recent.size() - KEPT_CHANGES).clear();
+            int kept = Math.max(KEPT_CHANGES, view.unclosedSegments().size());
+            if (recent.size() > kept + KEPT_CHANGES) {
+                recent.subList(0, recent.size() - kept).clear();
             }
             onChange.run();
         }

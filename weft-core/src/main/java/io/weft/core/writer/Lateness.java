@@ -12,10 +12,10 @@ import org.jspecify.annotations.Nullable;
 /** Turns one signal, the time from an append to its sync, into a writer's {@link DelayEstimator} and its replicas' health. */
 final class Lateness {
     /** With nowhere else to go, a new connection may still get through where the old one hangs. */
-    private static final long HUNG_NS = 10_000_000_000L;
+    private static final long HUNG_NS = 100 * PeerHealth.TOLERANCE_NS;
 
     /** A replica that has owed a sync for this long is probed, and replicas are judged at least this often. */
-    private static final long PROBE_AFTER_NS = 10_000_000;
+    private static final long PROBE_AFTER_NS = DelayEstimator.silentNs(0);
 
     /** Large appends are not very late until a thin link could have carried them. A copy would only share that link. */
     private static final long THIN_LINK_NS_PER_BYTE = 1_000;
@@ -90,7 +90,10 @@ final class Lateness {
     void onSynced(OpenSegment segment, int replica, int end, boolean detour, long nowNs) {
         long tookNs = nowNs - segment.timedSinceNs();
         int copies = segment.peers.length;
+        segment.peers[replica].heardNs = nowNs;
+        int unansweredBytes = segment.unansweredBytes();
         int answers = segment.onSynced(replica, end);
+        peers.window.onStored(unansweredBytes - segment.unansweredBytes(), patience.usualNs(), nowNs);
         if (answers > 0 && !peers.isLocal(segment.peers[replica])) {
             segment.peers[replica].health.onAnswer(tookNs, nowNs);
         }
@@ -206,6 +209,9 @@ final class Lateness {
                     avoid(peer, waitNs > stalledNs(nowNs), nowNs);
                 }
             }
+        }
+        if (peer.silent) {
+            peers.onSilent(peer, nowNs);
         }
         peer.health.setLate(longestNs > 0 && peer.isUsable());
         return longestNs;

@@ -82,6 +82,17 @@ final class OpenSegment {
         return least;
     }
 
+    /** What no two replicas have synced. One may be the local one, so these bytes may not have left the node. */
+    int unansweredBytes() {
+        int most = 0;
+        int second = 0;
+        for (int end : synced) {
+            second = Math.max(second, Math.min(most, end));
+            most = Math.max(most, end);
+        }
+        return length - second;
+    }
+
     /** When the timed append was sent. */
     long timedSinceNs() {
         return timedSinceNs;

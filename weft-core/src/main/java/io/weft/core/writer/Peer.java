@@ -1,6 +1,7 @@
 package io.weft.core.writer;
 
 import io.weft.core.segment.SegmentInfo.Replica;
+import io.weft.core.view.Member;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.PeerHealth;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** One writer's connection to one incarnation of a replica. */
 final class Peer {
     final Replica replica;
+    final Member broker;
     final Endpoint endpoint;
     final PeerHealth health;
     final Probe probe;
@@ -20,13 +22,16 @@ final class Peer {
     /** Whether it was late when last judged, and did not answer its probe either. */
     boolean silent;
 
+    long heardNs = Long.MIN_VALUE;
+
     /** Whether it has been asked if it has room, and has not answered. */
     boolean asking;
     /** Whether it is down because its disk is full. */
     boolean full;
 
-    Peer(Loop loop, Replica replica, Endpoint endpoint, PeerHealth health) {
+    Peer(Loop loop, Replica replica, Member broker, Endpoint endpoint, PeerHealth health) {
         this.replica = replica;
+        this.broker = broker;
         this.endpoint = endpoint;
         this.health = health;
         this.probe = new Probe(loop, endpoint);

@@ -7,8 +7,10 @@ import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.segment.SegmentInfo;
 import io.weft.core.segment.SegmentInfo.Replica;
 import io.weft.core.segment.StoreMessages;
+import io.weft.core.view.ClusterView;
 import io.weft.core.view.FullestBrokers;
 import io.weft.core.view.Member;
+import io.weft.core.view.Tree;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.PeerGroup;
 import io.weft.protocol.net.PeerHealth;
@@ -18,6 +20,7 @@ import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
 import io.weft.protocol.wire.Failure;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,8 +39,8 @@ import org.slf4j.event.Level;
 /** The replicas that one writer knows: its connections to them, and which it would choose, by {@link ReplicaPlacement} and health. */
 final class Peers {
     private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
-    private static final long LOSS_COUNTS_NS = 5_000_000_000L;
-    private static final long ASK_TIMEOUT_NS = 2_000_000_000L;
+    private static final long LOSS_COUNTS_NS = 50 * PeerHealth.TOLERANCE_NS;
+    private static final long JOINS_WAIT_NS = 20 * PeerHealth.TOLERANCE_NS;
 
     private static final long FIRST_PAUSE_NS = 100 * PeerHealth.TOLERANCE_NS;
     /** With fewer, some brokers' links stay partly idle. Each costs an open segment, and is one more set whose loss would lose data. */
@@ -45,19 +48,26 @@ final class Peers {
 
     final PeerGroup group = new PeerGroup(FIRST_PAUSE_NS, 12 * FIRST_PAUSE_NS);
 
+    final SendWindow window = new SendWindow();
+
     private final Cluster cluster;
     private final MeterRegistry metrics;
     private final Routes routes;
     private final int lane;
     private final int copies;
     private final Map<Replica, Peer> peers = new LinkedHashMap<>();
+    private final SilentRack silentRack = new SilentRack(peers.values());
     private Map<Integer, Member> members = Map.of();
+    /** Later members, which differ only by some that have joined. */
+    private Map<Integer, Member> grown = Map.of();
+
+    private long placedNs;
     private ReplicaPlacement placement;
     /** Where on the ring the search for replicas starts. */
     private int from;
 
-    /** One for each copy set, once they are needed. */
-    private List<ReplicaPlacement> alternatives = List.of();
+    /** By permutation, once they are needed. */
+    private final Map<Integer, ReplicaPlacement> alternatives = new HashMap<>();
 
     private Map<Integer, ?> facts = Map.of();
     private Set<Integer> fullest = Set.of();
@@ -89,7 +99,8 @@ final class Peers {
 
     /** Catches up with the view, and returns whether {@link #choose} may now answer differently. */
     boolean refresh() {
-        if (members != cluster.view().members()) {
+        if (members != cluster.view().members() && !awaitsMoreJoins()) {
+            placedNs = cluster.loop().nowNs();
             Map<Integer, Member> before = members;
             members = cluster.view().members();
             if (before.values().stream()
@@ -98,7 +109,7 @@ final class Peers {
                 lossCountsUntilNs = cluster.loop().nowNs() + LOSS_COUNTS_NS;
             }
             placement = new ReplicaPlacement(members.values(), copies);
-            alternatives = List.of();
+            alternatives.clear();
             List<String> addresses = members.values().stream()
                     .filter(member -> member.has(Role.BROKER))
                     .map(Member::address)
@@ -121,11 +132,28 @@ final class Peers {
             return false;
         }
         makeRoom(List.of());
+        if (choose(List.of()) == null) {
+            silentRack.end();
+        }
         avoided = inState(State.AVOIDED).size();
         List<Replica> best = choose(List.of());
         racks = best == null ? 0 : racks(best);
         changed = false;
         return true;
+    }
+
+    /** Each choice of replicas goes through all members and may register spares, so a large cluster's joins are taken in lots. */
+    private boolean awaitsMoreJoins() {
+        ClusterView view = cluster.view();
+        if (racks == 0 || !Tree.mayBeLarge(view) || cluster.loop().nowNs() - placedNs > JOINS_WAIT_NS) {
+            return false;
+        }
+        if (grown != view.members()
+                && members.values().stream()
+                        .allMatch(old -> old.equals(view.members().get(old.id())))) {
+            grown = view.members();
+        }
+        return grown == view.members();
     }
 
     /** Pardons avoided replicas if there are too few others beside the given ones, and if that helps. */
@@ -158,12 +186,17 @@ final class Peers {
         pressed = isPressed;
     }
 
+    void onSilent(Peer peer, long nowNs) {
+        silentRack.onSilent(peer, cluster.self(), nowNs);
+    }
+
     void pardonAll() {
         peers.values().forEach(peer -> peer.health.pardon());
     }
 
     /** Lets pauses run out, asks those that refused whether they have room, and hangs up on those not wanted. */
     void review(long nowNs, Predicate<Replica> wanted) {
+        changed |= silentRack.endsAt(nowNs);
         for (Peer peer : peers.values()) {
             peer.health.onTick(nowNs);
             if (!peer.is(State.DOWN)) {
@@ -175,7 +208,7 @@ final class Peers {
                 session(peer)
                         .call(
                                 new StoreMessages.AskRoom(),
-                                ASK_TIMEOUT_NS,
+                                Probe.TIMEOUT_NS,
                                 done -> {
                                     peer.asking = false;
                                     peer.full = false;
@@ -216,15 +249,14 @@ final class Peers {
 
     /** The best set and some others, in as many racks. */
     List<List<Replica>> copySets() {
-        if (alternatives.isEmpty()) {
-            alternatives = IntStream.range(0, COPY_SETS)
-                    .mapToObj(permutation -> new ReplicaPlacement(members.values(), copies, permutation))
-                    .toList();
-        }
         Set<Set<Replica>> seen = new HashSet<>();
-        return alternatives.stream()
+        // Among few brokers, many permutations give the same set.
+        return IntStream.range(0, 3 * COPY_SETS)
+                .mapToObj(permutation -> alternatives.computeIfAbsent(
+                        permutation, unused -> new ReplicaPlacement(members.values(), copies, permutation)))
                 .flatMap(alternative -> Stream.ofNullable(place(alternative, this::isUsable)))
                 .filter(replicas -> keepsRacks(replicas) && seen.add(Set.copyOf(replicas)))
+                .limit(COPY_SETS)
                 .toList();
     }
 
@@ -288,7 +320,8 @@ final class Peers {
     }
 
     private @Nullable List<Replica> place(ReplicaPlacement by, Predicate<Replica> usable) {
-        List<Member> chosen = by.complete(List.of(), from, member -> usable.test(replica(member)));
+        List<Member> chosen =
+                by.complete(List.of(), from, member -> !silentRack.has(member) && usable.test(replica(member)));
         return chosen == null ? null : chosen.stream().map(Peers::replica).toList();
     }
 
@@ -309,13 +342,14 @@ final class Peers {
     }
 
     private Peer peer(Replica replica) {
-        String address = Objects.requireNonNull(members.get(replica.node())).address();
+        Member broker = Objects.requireNonNull(members.get(replica.node()));
         return peers.computeIfAbsent(
                 replica,
                 key -> new Peer(
                         cluster.loop(),
                         key,
-                        new Endpoint(address, Service.STORE, lane),
+                        broker,
+                        new Endpoint(broker.address(), Service.STORE, lane),
                         new PeerHealth(group, (last, next) -> onChange(key, last, next))));
     }
 

@@ -4,6 +4,7 @@ import io.weft.core.segment.StoreMessages;
 import io.weft.protocol.net.DelayEstimator;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.PeerHealth;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Session;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * the disk is. That tells a frozen replica from a queue sooner than the appends can.
  */
 final class Probe {
-    private static final long TIMEOUT_NS = 2_000_000_000L;
+    static final long TIMEOUT_NS = 20 * PeerHealth.TOLERANCE_NS;
 
     private final Loop loop;
     private final Endpoint endpoint;

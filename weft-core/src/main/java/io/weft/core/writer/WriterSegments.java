@@ -90,6 +90,9 @@ final class WriterSegments {
     /** The place for a chunk that has none, or null if it must wait. */
     @Nullable
     OpenSegment placeFor(Chunk chunk, long nowNs) {
+        if (spreading && peers.window.isFull(all)) {
+            return null;
+        }
         OpenSegment next;
         do {
             next = balancer.next(chunk.length(), nowNs);
@@ -114,6 +117,9 @@ final class WriterSegments {
     /** A segment with no late replica that does not have the chunk yet, or null. Only a stall justifies fewer racks. */
     @Nullable
     OpenSegment detourFor(Chunk chunk, boolean stalled) {
+        if (spreading && peers.window.isDraining(all, loop.nowNs())) {
+            return null;
+        }
         for (OpenSegment segment : all) {
             if (!chunk.isIn(segment) && takes(segment, chunk) && isDetour(segment.info, stalled)) {
                 return segment;

@@ -72,6 +72,33 @@ class FleetTest {
         assertThat(fleet.trimmedReaders).isZero();
     }
 
+    /** The others' links are then 87% full, which takes all nine copy sets. */
+    @Test
+    void sevenBrokersCarryTheLoadOfEightWithOneBatchInFlight() {
+        Fleet fleet = new Fleet(SEED + 1, 8, 1);
+        start(fleet, 0.75, 1, 4);
+        fleet.run(ofSeconds(1));
+
+        survive(fleet, "a killed broker", fleet.broker(4)::kill, () -> {});
+    }
+
+    @Test
+    void aLostZoneWithoutTheLeaderStallsNobodyFor500Ms() {
+        Fleet fleet = new Fleet(SEED, 12, 3);
+        int zone = fleet.cluster.status().rootLeader() % 3 == 1 ? 2 : 1;
+        start(fleet, 0.4, 2, 3);
+        fleet.run(ofSeconds(1));
+
+        survive(
+                fleet,
+                "a lost zone",
+                () -> fleet.cluster.ids().stream()
+                        .filter(node -> node % 3 == zone)
+                        .forEach(node -> fleet.cluster.machine(node).cutPower()),
+                () -> {});
+        Sender.assertAllOrdered(fleet.cluster, fleet.senders);
+    }
+
     /** A segment was open at some time if it has grown since. */
     @Test
     void openSegmentsOnManyCopySetsTakeAFifthOfTheRetentionAtMost() {

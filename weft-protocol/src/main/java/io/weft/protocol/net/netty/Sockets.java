@@ -31,7 +31,8 @@ public final class Sockets {
     private static final long UNSENT_IN_KERNEL_BYTES = 512 << 10;
     private static final int CONNECT_TIMEOUT_MS = 5_000;
     private static final int KEEPALIVE_SECONDS = 10;
-    private static final int KEEPALIVE_IDLE_SECONDS = 60;
+    /** Some networks forget a path that has been idle for 30 s, which would delay a failover onto it. */
+    private static final int KEEPALIVE_IDLE_SECONDS = 2 * KEEPALIVE_SECONDS;
 
     private static final Logger LOG = LoggerFactory.getLogger(Sockets.class);
     private static final byte[] RENO = "reno".getBytes(StandardCharsets.US_ASCII);
