@@ -29,6 +29,7 @@ Five real nodes with one lane each, on a busy machine. A slow disk was a loop de
 | --- | --- |
 | Idle, for 70 s | Nobody |
 | Single messages without a rate for 35 s, at 372,000 a second | Nobody |
+| Batches without a rate for 35 s, at 431 MB/s on one shared disk, whose syncs took 22 ms | Nobody |
 | Two slow disks, idle or at 2,000 messages a second | Those two, in `disk` and `root-log`, after 12 to 14 s, and for about 7 s after the end |
 
 `SlowStagesTest` has the same in the simulator, with slow links, a starved processor, stalls and an overload of thin links.

@@ -44,3 +44,8 @@ So five voters with four restarts at any time and three campaigns have not been 
 ## Runs
 
 `StartWithoutTest` cuts the power under checked load in the simulator, with and without an old disk, and `StartWithoutCommandTest` kills five real nodes, with and without TLS.
+
+Five real nodes with TLS were also killed under one running `weft publish`, on a busy machine, and the leader stayed down. Acknowledgements resumed 3.8 s after the command began, and 3.3 s with
+another voter's disk rolled back. All 22,286 lines were read back once and in order.
+
+In the run before, the command was first tried with a token. It retried for 33 s before it advised a certificate, which used up the publisher's 30 s. It now says so after 6 s.

@@ -33,6 +33,10 @@ final class StartWithoutCommand implements Callable<Integer> {
     public Integer call() throws InterruptedException {
         try (Weft weft = server.builder().connectLazily()) {
             Admin admin = weft.admin();
+            if (!server.credentials().token().isEmpty()) {
+                // It seldom works without the root. This says so in seconds, while publishers still wait.
+                admin.status().join();
+            }
             admin.startWithout(nodes).join();
             long deadlineNs = System.nanoTime() + PATIENCE.toNanos();
             while (true) {

@@ -61,6 +61,12 @@ class StartWithoutCommandTest {
                     assertThat(other.isRunning()).as(other.lastWords()).isTrue();
                 }
 
+                if (secure) {
+                    Cli withToken = Cli.at(cluster.servers())
+                            .with("WEFT_CA_FILE", cluster.folder().resolve("ca.pem"))
+                            .with("WEFT_TOKEN_FILE", cluster.folder().resolve("admin.token"));
+                    assertThat(withToken.run(step).expect(1).err()).contains("with a node's certificate");
+                }
                 weft.run(step).expect(0);
 
                 drill.awaitStatus("publishing resumes", report -> report.ready());
