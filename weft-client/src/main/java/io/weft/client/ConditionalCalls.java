@@ -1,6 +1,7 @@
 package io.weft.client;
 
 import io.weft.client.context.Call;
+import io.weft.client.publish.HandOff;
 import io.weft.client.publish.KeyedBatch;
 import io.weft.client.publish.KeyedSender;
 import io.weft.client.publish.PublishLoop;
@@ -48,6 +49,7 @@ final class ConditionalCalls {
     /** By topic: the position below which it has no message. */
     private final Map<String, RecentPosition> origins = new HashMap<>();
 
+    private final HandOff<Runnable> fromCallers;
     private final KeySearches searches;
     private final Set<OpenCall> open = new LinkedHashSet<>();
     private @Nullable KeyedSender sender;
@@ -61,6 +63,7 @@ final class ConditionalCalls {
         this.publishing = publishing;
         this.reading = reading;
         this.loop = publishing.loop();
+        this.fromCallers = publishing.newHandOff(Runnable::run);
         this.searches = new KeySearches(weft, loop);
         this.end = new RecentPosition(
                 loop,
@@ -75,7 +78,7 @@ final class ConditionalCalls {
         try {
             OpenCall call = new OpenCall(batch, bytes);
             used = true;
-            loop.execute(call::begin);
+            fromCallers.add(call::begin);
             return call.result;
         } catch (RuntimeException | Error e) {
             room.release(bytes);
@@ -90,7 +93,7 @@ final class ConditionalCalls {
             then.run();
             return;
         }
-        loop.execute(() -> {
+        fromCallers.add(() -> {
             closed = true;
             onDrained = then;
             closeIfDrained();

@@ -11,17 +11,12 @@ import io.weft.protocol.record.Records;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
-import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the publishers of one loop, passes each its reports, and holds what they share: brokers, links and memory. */
 public final class PublishLoop implements PipelineHome {
-    private static final int CALLED_IN_A_TURN = 1024;
-    private static final long LONGEST_PAUSE_NS = 1_000_000L;
 
     private final ClientContext context;
     private final Loop loop;
@@ -34,14 +29,9 @@ public final class PublishLoop implements PipelineHome {
     private final OncePerTurn runWoken;
     private final Prefetcher prefetcher = new Prefetcher();
     /** The publishers that callers have given work since they last had none, so each is in it about once. */
-    private final Queue<Pipeline> called = new MpscUnboundedAtomicArrayQueue<>(CALLED_IN_A_TURN);
+    private final HandOff<Pipeline> called;
 
-    private final AtomicBoolean calledWillBeTaken = new AtomicBoolean();
-    private final Runnable takeCalled = this::takeCalled;
     private @Nullable LinkPool shared;
-    private long takenNs;
-    /** The usual time between two calls. */
-    private long callGapNs = LONGEST_PAUSE_NS;
 
     private boolean closed;
 
@@ -53,9 +43,10 @@ public final class PublishLoop implements PipelineHome {
         this.context = context;
         this.loop = context.loop();
         this.number = number;
-        this.takenNs = loop.nowNs();
+
         this.brokers = new Brokers(context, number);
         this.budget = new BufferBudget(loop, maxBufferBytes, checkMayBlock);
+        this.called = newHandOff(this::runAfterTurn);
         this.runWoken = new OncePerTurn(loop, this::runWoken);
     }
 
@@ -93,6 +84,10 @@ public final class PublishLoop implements PipelineHome {
                     onOpened.accept(pipeline);
                 },
                 onFailure);
+    }
+
+    public <T> HandOff<T> newHandOff(Consumer<T> taker) {
+        return new HandOff<>(loop, brokers.latency, taker);
     }
 
     /** On the loop. The caller closes it. */
@@ -145,9 +140,6 @@ public final class PublishLoop implements PipelineHome {
     @Override
     public void call(Pipeline pipeline) {
         called.add(pipeline);
-        if (!calledWillBeTaken.get() && !calledWillBeTaken.getAndSet(true)) {
-            loop.execute(takeCalled);
-        }
     }
 
     @Override
@@ -175,31 +167,6 @@ public final class PublishLoop implements PipelineHome {
                         link, code, BrokerOutcomes.sequence(frame, at), BrokerOutcomes.value(frame, at), nowNs);
             }
             link.onReport(code, nowNs);
-        }
-    }
-
-    /**
-     * A crowd is spread over several turns, so that the loop's sockets are not kept waiting. While calls come thick and
-     * fast, the loop comes for them at short intervals instead of being woken for each, so they share a wake-up and a write.
-     */
-    private void takeCalled() {
-        long nowNs = loop.nowNs();
-        int taken = 0;
-        for (; taken < CALLED_IN_A_TURN && called.peek() != null; taken++) {
-            runAfterTurn(called.remove());
-        }
-        long pauseNs = Math.min(2 * brokers.latency.paceNs(), LONGEST_PAUSE_NS);
-        callGapNs += (Math.min(nowNs - takenNs, 2 * LONGEST_PAUSE_NS) / Math.max(1, taken) - callGapNs) / 8;
-        takenNs = nowNs;
-        if (taken == CALLED_IN_A_TURN) {
-            loop.afterTurn(() -> loop.execute(takeCalled));
-        } else if (taken > 0 && callGapNs < pauseNs / 2) {
-            loop.schedule(pauseNs, takeCalled);
-        } else {
-            calledWillBeTaken.set(false);
-            if (called.peek() != null && !calledWillBeTaken.getAndSet(true)) {
-                loop.execute(takeCalled);
-            }
         }
     }
 
