@@ -42,6 +42,9 @@ final class ExtentPool {
 
     private static final int MOST_SPARES = 32 + LEAST_SMALL_SPARES;
 
+    /** A heavy load may free this many at once, when trims catch up. Those beyond the usual number then go bit by bit. */
+    private static final int MOST_SPARES_AMID_LOAD = 3 * MOST_SPARES;
+
     /** A spare is deleted after this long, unless it is large and the load is heavy. */
     private static final long IDLE_NS = 8 * LogHead.TICK_NS;
 
@@ -238,7 +241,7 @@ final class ExtentPool {
                 .takeWhile(Objects::nonNull)
                 .forEach(this::delete);
         if (shrinking.get() == null) {
-            shrinking.set(pollLast(isOld));
+            shrinking.set(pollLast(isOld.or(spare -> spare.isLarge() && spares.size() > MOST_SPARES)));
             shrink(shrinking.get());
         }
     }
@@ -283,7 +286,8 @@ final class ExtentPool {
                 !extent.hasFooter && passingBytes() < MOST_PASSING_BYTES && extent.fileBytes > 2L * passingBytes();
         return !extent.unfit
                 && !crowds
-                && spares.size() + coming < MOST_SPARES
+                && spares.size() + coming
+                        < (isBusy() && extent.fileBytes > LARGE_BYTES ? MOST_SPARES_AMID_LOAD : MOST_SPARES)
                 && extent.fileBytes <= extentBytes() + 2L * ExtentFormat.MAX_COMMIT_BYTES;
     }
 
