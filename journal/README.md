@@ -69,6 +69,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [How is one user held to a rate in the whole cluster?](quotas.md) | The root's leader divides it among the nodes by demand, and keeps a balance. Lanes, feed servers and listeners hold the user to their shares |
 | [What happens to frames when a node is short of memory?](frames-take-turns.md) | They wait in order and run to their end. Only a peer that stands still or trickles is closed |
 | [What may a refusal or a restart cost a publisher?](refusals-and-resuming.md) | Only the refused message. A resumed load checks that its input is the same |
+| [How is a compare-and-set checked without the root?](conditions.md) | In the key's shard, from soft state. A failed condition fails for good, so no call is remembered |
 
 ## Speed
 

@@ -1,0 +1,79 @@
+# Conditions on a key
+
+## The problem
+
+Programs choose one order to decide things on it: "assign this load unless somebody has". Without a condition, each had to store every attempt and read back who won,
+or misuse publishers' names as versions. The aim was a linearizable compare-and-set at 100,000 appends a second within a p99 of 20 ms, over ten million keys, at no cost to other publishers.
+[The internals](../docs/internals/conditions.md) describe the result.
+
+## How a repeat gets its first outcome
+
+The first two options were only reasoned about.
+
+| Option | Verdict |
+| --- | --- |
+| Each call is a small publisher, whose outcome the shard commits and keeps | The plan. At 100,000 calls a second and a timeout of 30 s that is 3 million outcomes in checkpoints, or a second message to confirm each. A copy that is later than the expiry still needs another rule |
+| Each client opens a publisher in every bucket that it uses | 1,024 identities for a client, and one slow call holds up other keys |
+| The shard remembers no call | Chosen |
+
+A failed condition fails for good, so a second copy can do no harm. It can only be told of a conflict with its own first copy. The client knows when that is possible, and then looks for itself in the log.
+So slices, checkpoints and the root gain nothing, and the work is in the rare case.
+
+It has three costs. A call needs the right to read. A timeout is an unknown outcome, since there is no identity under which to give up. And a position past the log's end must be refused,
+or two copies could both pass: the client checks that, with one more round trip when the position is newer than all that it has seen.
+
+The client's own count of copies is not enough. A broker sends its descriptors again to a new owner, unasked, so it now says when it has.
+
+## What a new owner knows
+
+The plan was that a new owner knows nothing, and that clients ask the archive about older conditions. We guessed that those would be rare. They are not: "this key must be new" and
+"the key's version is still this" both name old positions, so after a takeover most such calls lie below the floor.
+
+`weft bench conditions --rate 50000 --warmup 2 --seconds 4 --since version` on five nodes, with `weft admin reshard 3` after 4 s. The host was short of processors, as below.
+
+| Design | p99 in three runs |
+| --- | --- |
+| Clients scan or read by key, whichever seems cheaper (a6c88a59) | 0.9 s (the reshard may have come too late), unfinished after 15 s, 7.8 s |
+| The owner loads its keys, and clients scan only the last seconds (6e85cd8a) | Unfinished, 6.7 s, 2.9 s |
+
+These runs do not prove a gain. Loading stays because the slow time then ends: without it, every first use of a key is slow for as long as the owner lasts.
+
+Loading at first gained nothing on a busy machine: 11 s before, 5 to 14 s after, at 20,000 calls a second. Readers that catch up share a background budget, and the clients were still scanning the whole topic.
+We took that for the cause, and they now scan only the last seconds. That gave 6 to 8 s there, which is within its noise.
+
+**This is the weak point.** Loading takes as long as reading the topic, or as much of it as fills the table. Calls that name a reader's position do not need it: through a reshard at 20,000 a second, their p99 was 15 ms and the longest 174 ms.
+Not built: key hashes in the slices, for a standby to follow. They would add 16 bytes to about 24, and know only what came after the standby began.
+
+## The table
+
+One floor for a shard would rise with its first forgotten key. A floor for each set of 16 costs half a byte for a key, and stays at 0 until that set overflows.
+Each bucket has a table of its own, because doubling one large array would stop the root's loop, on which the shards usually run.
+
+## Speed
+
+Five nodes and the clients on one 32-core AMD EPYC, with `weft bench conditions --rate 140000`: 10 s with `--since version` after a warm-up of 12 s, and then 5 s with the reader's position.
+Other tenants of the host took processor time, and the tail follows that. The two commits decide these calls in the same way. No run that finished had a violation.
+
+| Commit | Processor seconds lost in about a minute | Version: appends a second, p50 / p99 ms | Reader |
+| --- | --- | --- | --- |
+| 6e85cd8a | 1,042 | Unfinished | Unfinished |
+| a6c88a59 | 662 | Unfinished | Unfinished |
+| a6c88a59 | 168 | 95,226, 16 / 87 | 92,836, 28 / 104 |
+| 6e85cd8a | 152 | 96,588, 14 / 101 | 96,607, 13 / 117 |
+| a6c88a59 | 83 | 97,101, 12 / 63 | 101,655, 7.6 / 26 |
+| 6e85cd8a | 33 | 102,713, 6.7 / 22 | 104,204, 5.8 / 18 |
+
+The runs used 1.1 million of the ten million keys, for which the tables took 82 MB. They double at their first overflow, so below their bound they are about a third full.
+
+Each call woke the client's loop, and left in a frame of its own. Collecting calls as publishers do took that loop from 0.72 to 0.50 cores at 70,000 calls a second, in one run each on a busy machine.
+
+## Checks
+
+| Check | Result |
+| --- | --- |
+| `weft-testing/simulate --conditions 0 600`, at 6e85cd8a | No violation in 706,389 ordered calls and 972,452 conflicts. 4,282 were lost and 7,089 unknown. A quarter of the seeds have timeouts of about a second or less, and clients crash |
+| `ProcessFaultsTest.contendedConditionsAreLinearizable` | Three real nodes through a kill, a pause, a partition, cut clients and four reshards: no violation, and no call lost or unknown |
+| `spec/check conditions.pml` | Holds in 458,168 states. Each of nine guards breaks it when removed |
+| Four mutations of the code | Each fails `ConditionsTest`. Without the broker's report of a repeat, only one of its eight seeds does, so a named test covers that too |
+
+The simulator found no fault in the first version.
