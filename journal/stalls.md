@@ -1,0 +1,52 @@
+# What stalls the main job near the disk's limit, and where do its cores go?
+
+## The problem
+
+Five nodes held 500,000 messages a second with a p99 of 10 to 13 ms. A step to 700,000 then had 343 to 736 ms, one peak of three was a third lower, and 6,400/s just afterwards had 11 to 27 ms.
+
+A build with probes logged, for each 100 ms, the longest acknowledgement, commit and pause, and the bytes discarded, read, evacuated and newly allocated. Each step's worst moments were then read off.
+All runs are `bench/point --retention 1GiB --prime 18 --warmup 1` with steps of 5 to 10 s, on JDK 25 and 32 cores. Unless it says otherwise, a figure is one run, and "before" and "after" are from different hosts of one kind.
+
+## The causes
+
+| Cause | How it showed | The change | Before | After |
+| --- | --- | --- | --- | --- |
+| A collection copies into memory that was never touched | The worst moments at 500,000 and 700,000/s each had a pause, with system time in the collector's log | Touch the first heap at the start, and let it grow only for live data | Mean pause 8 to 14 ms in a machine's first run, 3 to 5 in its second | 4 to 5 in the first |
+| The tail cache grows on the appending thread | Inferred: the long stalls followed steps to a higher rate. A cold client alone did not cause one (p99 16 ms) | Another thread touches each slab first | | Not measured by itself |
+| Evacuation reads ahead through the other copies of an extent | Reads of 20 to 50 MB beside most bad moments at 850,000/s | It reads past the page cache | 50 to 79 MB/s read | 8 to 35 |
+| Deleting an extent discards it in one request, and all writes wait | Each bad moment at 6,400/s | Cut it by a MiB at a time | p99 22 ms | 11, 11, 12 |
+| Trims that catch up free more extents than the pool keeps | 400 MB discarded, and a commit of 156 ms | The surplus is cut in the same way | | Not measured by itself |
+
+One feedback is left. Under overload trims lag, so the log takes new extents, and a disk writes those more slowly: 2.7 GB/s with 500 MB/s of them, against 3.4 with 160. That is the likely cause of the low peaks.
+
+## The disk
+
+The bare probe took 4.6 GB/s, and the log 3.4 at its peak. **Wrong guesses:** that the tail cache's cold memory, or its dirty cache lines, slow the device. A probe wrote from 4 MiB to 1 GiB for each writer, untouched, just copied, or copied with
+non-temporal stores. All twelve kinds were alike, and on a busy machine they moved together between 3.3 and 4.4 GB/s. So 850,000/s is about four fifths of what this disk gives beside busy processors.
+
+## The cores
+
+Over half of the brokers' and stores' samples are the kernel's, and most of those are sleeping, waking and small sends. Checksums and copies in Java are a twelfth. So only fewer hand-offs would save much.
+
+| Variant | Cores, and ack p50 / p99 at 500,000/s | At 850,000/s | p50 at 6,400/s |
+| --- | --- | --- | --- |
+| **As it is** | 6.7, 6.2 / 13 | 8.4, 12 / 25 | 3.0 |
+| [Appends on the broker's thread](alternatives/one-loop-for-a-lane.patch) | 5.8, 6.3 / 11 | 7.5, 16 / 210 | 3.0 |
+| Pushes on the broker's thread, and one thread for the collector | 5.9, 6.2 / 16 | 7.0, 15 / 54 | |
+| A second commit only from 256 KiB | 6.9, 7.9 / 237 | Fell behind, into the feedback above | |
+| Only from 1 MiB, and a third from 4 | 6.1, 6.3 / 11 | 7.9, 19 / 102 | |
+| All rounds paced at 0.7 ms, not 2 | 6.6, 5.1 / 12 | 7.6, 14 / 52 | |
+| Loops spin for 0.7 ms before they sleep | 14.6, 5.9 / 13 | 14.7, 12 / 46 | 5.2 |
+
+Sharing a thread saves an eighth each time, but one thread then bounds a broker, so it was left out. No variant comes near three cores.
+Spinning was expected to shorten a light load's wait, and lengthened it. The likely cause is that the kernel finishes a durable write on the processor that spins.
+
+On separate machines packets cost more than bytes. [Three rounds in flight](alternatives/three-rounds-in-flight.patch) for a writer that spreads would save some, but took `FleetTest`'s p99 from under 60 ms to 71.
+The simulator charges nothing for a packet, and real machines were not tried.
+
+## Space and replay
+
+In 15 s of a light load, five nodes' segments took at most 187 MB at 3,000 single messages a second, and 319 MB at 6,400 in batches. Release 0.3 took 185 and 322.
+
+A cold replay of 2 GB ran at 1.75 and 1.78 GB/s, reading 1.46 times its bytes. Past the page cache it read 1.16 times, at 1.76 and 1.77, or 1.83 with sixteen disk loops in place of four.
+From the page cache it ran at only 2.26. So read-ahead is not what limits it, and reads stay cached.
