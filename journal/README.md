@@ -82,6 +82,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [What does a batch cost the client and the broker?](small-batches.md) | Mostly cache misses, with no single hot spot |
 | [How much can one shard order?](shard-speed.md) | Between two and three million batches a second, limited by cache misses. The aim of five million is missed |
 | [What do single messages cost the root, the links and the collector?](single-messages.md) | Half as much once slices are packed. Beyond a rate they bypass the leader, and a small heap keeps pauses short |
+| [How does ordering stay cheap with 48 brokers and single messages?](ordering-rounds.md) | Its rounds slow down as the cluster grows, and index servers fetch slices further ahead |
 | [What do nodes allocate?](allocation.md) | Little, since slices and epochs are encoded once and passed on as bytes |
 | [How do bytes cross sockets with few copies?](transport.md) | On Netty, with a loop and a frame decoder of our own |
 
