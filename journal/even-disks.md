@@ -30,6 +30,9 @@ So it now ignores differences below half a second of a broker's load.
 
 **Moves raced a broker that had returned.** Its own copies were still unlisted, so it looked empty. They now wait for 5 s after the members or such copies last changed.
 
+**It cost a tenth of the peak on thin links.** `OverloadTest` carried 0.89 of its peak, 0.91 with moves alone, and 1.00 with neither. Such links are full far below 64 MiB/s,
+and under credit a full link's delay stays level, so the background budget saw no harm. Brokers now report that they spread or are saturated.
+
 ## What it costs
 
 - A broker can be over its limit by a sixteenth for up to 4 s.

@@ -161,7 +161,7 @@ public final class Store {
         KeptCheckpoints kept = new KeptCheckpoints(cluster, copies);
         CopyManager manager = new CopyManager(cluster, copies, checker, managerDisk, kept, retentionBytes);
         new PublishersRoom(cluster, copies, manager, managerDisk).start(host.settings());
-        new RoomReporter(cluster, copies, manager, managerDisk).start();
+        new RoomReporter(cluster, copies, manager, managerDisk, host.background()).start();
         new CopyOfferer(host, cluster, manager, checker, managerDisk, bulkDisk).start();
         Scrubber scrubber = new Scrubber(host, loop, copies, manager, checker, bulkDisk);
         LongConsumer onSuspect = segment -> loop.execute(() -> scrubber.suspect(segment));

@@ -125,7 +125,7 @@ final class Latency {
     long silenceNs(long nowNs) {
         long leftNs = Math.max(falseAlarmsUntilNs, nowNs) - nowNs;
         int alarms = (int) ((leftNs + FALSE_ALARM_MEMORY_NS - 1) / FALSE_ALARM_MEMORY_NS);
-        return Math.max(congestionNs(), Backoff.pauseNs(leastSilenceNs(), 4 * MOST_SILENCE_NS, alarms));
+        return Math.max(congestionNs(), Backoff.pauseNs(leastSilenceNs(), 2 * MOST_SILENCE_NS, alarms));
     }
 
     private long leastSilenceNs() {

@@ -36,6 +36,7 @@ final class FullestPolicy {
     private final int copies;
     private Map<Integer, Double> aheadBytes = Map.of();
     private double bytesPerS;
+    private long pressed;
 
     FullestPolicy(int copies) {
         this.copies = copies;
@@ -45,6 +46,7 @@ final class FullestPolicy {
     void onTick(List<Room> rooms, Int2LongMap closedBytes) {
         double total = closedBytes.values().longStream().sum();
         double weights = rooms.stream().mapToDouble(FullestPolicy::weight).sum();
+        pressed = rooms.stream().filter(Room::pressed).count();
         bytesPerS += (total * 1e9 / Rebalancer.TICK_NS - bytesPerS) / LOAD_TICKS;
         aheadBytes = rooms.stream()
                 .collect(Collectors.toMap(room -> room.broker().id(), room -> {
@@ -55,7 +57,8 @@ final class FullestPolicy {
     }
 
     SortedSet<Integer> choose(List<Room> rooms, Set<Integer> before) {
-        double brokersNeeded = Math.max(copies, bytesPerS / BackgroundBudget.LIGHT_BYTES_PER_S);
+        double brokersNeeded =
+                isHeavy() ? rooms.size() : Math.max(copies, bytesPerS / BackgroundBudget.LIGHT_BYTES_PER_S);
         ToDoubleFunction<Room> excess = room ->
                 ahead(room) - (before.contains(room.broker().id()) ? 0 : gap(room)) + Math.max(0, -room.bytes());
         SortedSet<Integer> fullest = new TreeSet<>();
@@ -83,7 +86,7 @@ final class FullestPolicy {
 
     /** Whether the load needs all brokers. */
     boolean isHeavy() {
-        return bytesPerS > aheadBytes.size() * BackgroundBudget.LIGHT_BYTES_PER_S;
+        return pressed > aheadBytes.size() / 3 || bytesPerS > aheadBytes.size() * BackgroundBudget.LIGHT_BYTES_PER_S;
     }
 
     /** What a broker takes before that shows here. Acting on smaller differences would only make the load swing. */

@@ -26,7 +26,7 @@ final class Rooms {
     private Int2LongOpenHashMap closedBytes = new Int2LongOpenHashMap();
 
     /** @param diskBound its disks run out before its {@code retention.bytes}, which does not count the archive's files */
-    record Room(Member broker, long bytes, long capacityBytes, boolean diskBound) {}
+    record Room(Member broker, long bytes, long capacityBytes, boolean diskBound, boolean pressed) {}
 
     Rooms(RootState root, ClosedSegments closed, Copies copies, Retention retention) {
         this.root = root;
@@ -77,7 +77,7 @@ final class Rooms {
         long limitBytes = retention.limitOf(broker.id());
         long leftBytes = limitBytes - closed.batchBytesOn(broker.id()) - closed.uncountedBytesOn(broker.id());
         return disks.spareBytes() < leftBytes
-                ? new Room(broker, disks.spareBytes(), disks.capacityBytes(), true)
-                : new Room(broker, leftBytes, limitBytes, false);
+                ? new Room(broker, disks.spareBytes(), disks.capacityBytes(), true, disks.pressed())
+                : new Room(broker, leftBytes, limitBytes, false, disks.pressed());
     }
 }

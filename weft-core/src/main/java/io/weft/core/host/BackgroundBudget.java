@@ -39,6 +39,7 @@ public final class BackgroundBudget {
     private double publishedBytesPerS;
     private long publishedBytes;
     private boolean started;
+    private volatile long pressedUntilNs = Long.MIN_VALUE;
     private long paidNs;
     private long intervalNs;
     private long appendedNs;
@@ -104,6 +105,11 @@ public final class BackgroundBudget {
         growingNs = nowNs + Math.max(growingNs - nowNs, pauseNs);
         // This tells of a lull sooner than a signal that gets few of the appends.
         lullNs = growingNs;
+    }
+
+    /** Whether a writer here has lately lacked headroom. */
+    public boolean isPressed(long nowNs) {
+        return nowNs < pressedUntilNs;
     }
 
     /** A new source of delays, for one loop. */
@@ -237,7 +243,9 @@ public final class BackgroundBudget {
         /** Nobody waits for a move, so it leaves a busy broker's headroom to bursts and failures. */
         double ceilingBytesPerS() {
             return work == Work.REBALANCE
-                    ? Math.max(LIGHT_BYTES_PER_S - appendedBytesPerS, Work.REPAIR.floorShare * appendedBytesPerS)
+                    ? Math.max(
+                            isPressed(paidNs) ? 0 : LIGHT_BYTES_PER_S - appendedBytesPerS,
+                            Work.REPAIR.floorShare * appendedBytesPerS)
                     : MOST_BYTES_PER_S;
         }
 
@@ -304,6 +312,13 @@ public final class BackgroundBudget {
         /** This node's broker took these bytes from publishers. Call it before their {@link #onDelay}. */
         public void onPublished(long taken) {
             published += taken;
+        }
+
+        /** Without headroom, credit holds delays level, so they do not show what other work takes. */
+        public void setPressed(boolean pressed, long nowNs) {
+            if (pressed) {
+                pressedUntilNs = nowNs + PATIENCE_NS;
+            }
         }
 
         /** An append or a commit of messages took this long. Its bytes are given where they reach this node's disk. */

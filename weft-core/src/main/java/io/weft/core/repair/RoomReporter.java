@@ -2,6 +2,7 @@ package io.weft.core.repair;
 
 import io.weft.core.catalog.CatalogMessages.ReportRoom;
 import io.weft.core.cluster.Cluster;
+import io.weft.core.host.BackgroundBudget;
 import io.weft.core.store.DiskLoops;
 import io.weft.core.store.SegmentStore;
 
@@ -14,15 +15,19 @@ public final class RoomReporter {
     private final SegmentStore store;
     private final CopyManager manager;
     private final DiskLoops disk;
+    private final BackgroundBudget background;
+    private boolean toldPressed;
     private long toldTerm = -1;
     private long toldBytes;
     private long stepBytes;
 
-    public RoomReporter(Cluster cluster, SegmentStore store, CopyManager manager, DiskLoops disk) {
+    public RoomReporter(
+            Cluster cluster, SegmentStore store, CopyManager manager, DiskLoops disk, BackgroundBudget background) {
         this.cluster = cluster;
         this.store = store;
         this.manager = manager;
         this.disk = disk;
+        this.background = background;
     }
 
     /** It looks as often as a gigabyte a second could fill a step. Random waits keep a new leader from hearing all brokers at once. */
@@ -43,14 +48,16 @@ public final class RoomReporter {
         long capacityBytes = heldBytes + Math.max(0, spareBytes);
         long term = cluster.view().leaderTerm();
         stepBytes = Math.max(LEAST_STEP_BYTES, capacityBytes / STEPS);
-        if (term == toldTerm && Math.abs(spareBytes - toldBytes) < stepBytes) {
+        boolean pressed = background.isPressed(cluster.loop().nowNs());
+        if (term == toldTerm && pressed == toldPressed && Math.abs(spareBytes - toldBytes) < stepBytes) {
             start();
             return;
         }
         cluster.askRoot(
-                new ReportRoom(cluster.self().id(), spareBytes, capacityBytes),
+                new ReportRoom(cluster.self().id(), spareBytes, capacityBytes, pressed),
                 done -> {
                     toldTerm = term;
+                    toldPressed = pressed;
                     toldBytes = spareBytes;
                     start();
                 },

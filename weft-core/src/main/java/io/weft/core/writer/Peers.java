@@ -186,6 +186,10 @@ final class Peers {
         pressed = isPressed;
     }
 
+    boolean isPressed() {
+        return pressed;
+    }
+
     void onSilent(Peer peer, long nowNs) {
         silentRack.onSilent(peer, cluster.self(), nowNs);
     }

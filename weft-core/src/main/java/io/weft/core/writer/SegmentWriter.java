@@ -491,6 +491,7 @@ public final class SegmentWriter {
         long nowNs = loop.nowNs();
         retention.onView(cluster.view());
         peers.review(nowNs, segments::uses);
+        delays.setPressed(batches && peers.isPressed(), nowNs);
         segments.finish(segment -> lifetime.ends(segment, nowNs));
         flush.request();
     }
