@@ -1,5 +1,6 @@
 package io.weft.client.read;
 
+import io.weft.protocol.net.PeerHealth;
 import io.weft.protocol.feed.FeedMessages.Echo;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Session;
@@ -16,11 +17,11 @@ import java.util.Map;
  */
 final class Delays {
     /** How often a server should be probed at least. The moments must be random, or a fault with a period could hide. */
-    static final long PERIOD_NS = 100_000_000;
+    static final long PERIOD_NS = PeerHealth.TOLERANCE_NS;
 
     private static final int SAMPLES = 5;
-    private static final long MARGIN_NS = 5_000_000;
-    private static final long TIMEOUT_NS = 2_000_000_000L;
+    private static final long MARGIN_NS = PERIOD_NS / 20;
+    private static final long TIMEOUT_NS = 20 * PERIOD_NS;
 
     /** Older echoes say nothing about a server now. */
     private static final long FRESH_NS = 10 * PERIOD_NS;

@@ -1,5 +1,7 @@
 package io.weft.client.read;
 
+import io.weft.protocol.net.PeerGroup;
+import io.weft.protocol.net.PeerHealth;
 import io.weft.protocol.net.Backoff;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
@@ -20,10 +22,7 @@ import java.util.function.Consumer;
  */
 final class SlowRelays {
     /** It probes for this long after the last pull that it heard of, so an idle reader sends nothing. */
-    private static final long WATCH_NS = 5_000_000_000L;
-
-    private static final long FIRST_REST_NS = 1_000_000_000L;
-    private static final long LONGEST_REST_NS = 60_000_000_000L;
+    private static final long WATCH_NS = 50 * Delays.PERIOD_NS;
 
     /** With how many other servers a subscriber compares its own at each probe, while that may be slow. */
     private static final int WITNESSES = 3;
@@ -35,8 +34,10 @@ final class SlowRelays {
 
     private final Delays delays;
     private final Set<String> suspects = new LinkedHashSet<>();
-    private final Map<String, Long> restingUntilNs = new LinkedHashMap<>();
-    private final Map<String, Backoff> rests = new LinkedHashMap<>();
+    private final PeerGroup group = new PeerGroup(10 * Delays.PERIOD_NS, 12 * WATCH_NS);
+    /** Of those that have ever been left. */
+    private final Map<String, PeerHealth> health = new LinkedHashMap<>();
+
     private final Consumer<String> onSlow;
     private final Set<String> awaited = new LinkedHashSet<>();
 
@@ -76,13 +77,12 @@ final class SlowRelays {
             return;
         }
         suspects.removeIf(server -> !judge(server));
-        restingUntilNs.keySet().forEach(onSlow);
+        resting().forEach(onSlow);
         // One that the cluster has given up may still have pulls, so it is forgotten only once it has been left.
-        suspects.removeIf(server -> restingUntilNs.containsKey(server) && !ring.contains(server));
-        rests.keySet().retainAll(ring);
-        restingUntilNs.keySet().retainAll(ring);
+        suspects.removeIf(server -> resting().contains(server) && !ring.contains(server));
+        health.keySet().retainAll(ring);
         // A reader may be stalled while a suspect is undecided.
-        long periodNs = restingUntilNs.keySet().containsAll(suspects) ? Delays.PERIOD_NS : Delays.PERIOD_NS / 2;
+        long periodNs = resting().containsAll(suspects) ? Delays.PERIOD_NS : Delays.PERIOD_NS / 2;
         loop.schedule(Backoff.jitterNs(periodNs, loop.random()), this::probe);
         suspects.addAll(awaited);
         if (suspects.stream().anyMatch(delays::mayBeSlow)) {
@@ -97,16 +97,22 @@ final class SlowRelays {
 
     /** Returns whether it must be watched further. */
     private boolean judge(String server) {
-        Long untilNs = restingUntilNs.get(server);
-        boolean mayLeave = restingUntilNs.size() < Math.max(1, ring.size() / 3) || !ring.contains(server);
-        // A subscriber's move is much work for the next server, so in an overload each move would cause more.
-
-        if (untilNs == null && mayLeave && delays.isAloneSlow(server)) {
-            Backoff rest = rests.computeIfAbsent(server, unused -> new Backoff(FIRST_REST_NS, LONGEST_REST_NS));
-            restingUntilNs.put(server, loop.nowNs() + rest.nextNs());
-        } else if (untilNs != null && untilNs - loop.nowNs() <= 0 && delays.lateEchoes(server) == 0) {
-            restingUntilNs.remove(server);
+        boolean mayLeave = resting().size() < Math.max(1, ring.size() / 3) || !ring.contains(server);
+        PeerHealth known = health.get(server);
+        if (known != null && known.state() == PeerHealth.State.AVOIDED) {
+            if (delays.lateEchoes(server) == 0) {
+                known.onTick(loop.nowNs());
+            }
+        } else if (mayLeave && delays.isAloneSlow(server)) {
+            health.computeIfAbsent(server, unused -> new PeerHealth(group)).avoid(loop.nowNs());
         }
-        return restingUntilNs.containsKey(server) || delays.mayBeSlow(server);
+        return resting().contains(server) || delays.mayBeSlow(server);
+    }
+
+    private List<String> resting() {
+        return health.entrySet().stream()
+                .filter(server -> server.getValue().state() == PeerHealth.State.AVOIDED)
+                .map(Map.Entry::getKey)
+                .toList();
     }
 }

@@ -55,6 +55,10 @@ public final class PeerHealth {
     private double logWeight;
     private double weight = 1;
 
+    public PeerHealth(PeerGroup group) {
+        this(group, (last, next) -> {});
+    }
+
     /** {@code onChange} gets the last state and the next. */
     public PeerHealth(PeerGroup group, BiConsumer<State, State> onChange) {
         this.group = group;
@@ -111,7 +115,7 @@ public final class PeerHealth {
 
     /** Begins a pause, unless one has yet to end. */
     public void avoid(long nowNs) {
-        if (!avoided || nowNs - avoidedUntilNs >= 0) {
+        if (!isPaused(nowNs)) {
             if (nowNs - avoidedUntilNs >= lastPauseNs) {
                 pauses.reset();
             }
@@ -121,6 +125,10 @@ public final class PeerHealth {
             avoided = true;
             update();
         }
+    }
+
+    public boolean isPaused(long nowNs) {
+        return avoided && nowNs - avoidedUntilNs < 0;
     }
 
     public long avoidedUntilNs() {

@@ -1,5 +1,8 @@
 package io.weft.protocol.segment;
 
+import io.weft.protocol.net.PeerGroup;
+import io.weft.protocol.net.DelayEstimator;
+import io.weft.protocol.net.PeerHealth;
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.net.Endpoint;
@@ -33,9 +36,9 @@ import org.jspecify.annotations.Nullable;
  * located afresh. A fetch ends only with its bytes, a lasting failure or a cancel. The caller bounds how many are open.
  */
 public final class Fetcher {
-    private static final long TICK_NS = 25_000_000;
-    private static final long LEAST_PATIENCE_NS = 100_000_000;
-    private static final long MOST_PATIENCE_NS = 5_000_000_000L;
+    private static final long TICK_NS = PeerHealth.TOLERANCE_NS / 4;
+    private static final long LEAST_PATIENCE_NS = PeerHealth.TOLERANCE_NS;
+    private static final long MOST_PATIENCE_NS = 50 * LEAST_PATIENCE_NS;
 
     /** A source that has sent nothing for this long is disconnected, and one that is alive is overtaken at any cost. */
     private static final long LAST_PATIENCE_NS = 4 * MOST_PATIENCE_NS;
@@ -43,9 +46,9 @@ public final class Fetcher {
     /** Answers that nobody wants any more are worth a new connection from this size on. */
     private static final int WASTED_BYTES = 1 << 20;
 
-    private static final long IDLE_NS = 60_000_000_000L;
+    private static final long IDLE_NS = 3 * LAST_PATIENCE_NS;
     /** How much slower the favoured replica may be. Keeping to one saves connections and packets. */
-    private static final long LOYALTY_NS = 12_000_000;
+    private static final long LOYALTY_NS = 6 * DelayEstimator.MARGIN_NS;
 
     /** A reader that is behind waits for its own requests. It must not take that for slowness and turn to the disks. */
     private static final long QUEUED_NS_A_BYTE = 20;
@@ -59,6 +62,7 @@ public final class Fetcher {
     private final Records records = new Records();
     private final Selections selections = new Selections();
     private final Map<Endpoint, Source> sources = new LinkedHashMap<>();
+    private final PeerGroup replicas = new PeerGroup(30 * LEAST_PATIENCE_NS, LAST_PATIENCE_NS);
     private final HedgeBudget hedges;
     private Predicate<String> isNear = address -> true;
     private int nextId;
@@ -309,7 +313,7 @@ public final class Fetcher {
     private final class Source {
         private final Endpoint endpoint;
         private final Map<Integer, Attempt> attempts = new LinkedHashMap<>();
-        private final SourceHealth health = new SourceHealth(loop.nowNs());
+        private final SourceHealth health = new SourceHealth(replicas, loop.nowNs());
         private final FilterNumbers filters = new FilterNumbers();
         private @Nullable Session session;
         private long outstandingBytes;

@@ -1,25 +1,27 @@
 package io.weft.protocol.segment;
 
+import io.weft.protocol.net.PeerGroup;
+import io.weft.protocol.net.PeerHealth;
+import io.weft.protocol.net.DelayEstimator;
 import io.weft.protocol.net.Connection;
 
 /** How quick and how alive one replica has been for a {@link Fetcher}. Bytes of an unfinished answer, or word to wait, show life. */
 final class SourceHealth {
-    private static final long SHUN_NS = 3_000_000_000L;
-    private static final long QUICK_NS = 3_000_000;
-    private static final long FADE_NS = 500_000_000;
-    private static final long MOST_INVESTED_NS = 5_000_000_000L;
+    private static final long QUICK_NS = DelayEstimator.MARGIN_NS * 3 / 2;
+    private static final long FADE_NS = 5 * PeerHealth.TOLERANCE_NS;
+    private static final long MOST_INVESTED_NS = 10 * FADE_NS;
 
+    private final PeerHealth health;
     private long latencyNs;
     private long answeredNs;
     private long aliveNs;
-    private long shunnedUntilNs;
     private long receivedBytes;
 
     /** Whether it has shown life since its last whole answer. */
     private boolean begun;
 
-    SourceHealth(long nowNs) {
-        shunnedUntilNs = nowNs;
+    SourceHealth(PeerGroup replicas, long nowNs) {
+        health = new PeerHealth(replicas);
         restart(nowNs);
     }
 
@@ -66,10 +68,10 @@ final class SourceHealth {
     }
 
     void shun(long nowNs) {
-        shunnedUntilNs = nowNs + SHUN_NS;
+        health.avoid(nowNs);
     }
 
     boolean isShunned(long nowNs) {
-        return shunnedUntilNs - nowNs > 0;
+        return health.isPaused(nowNs);
     }
 }
