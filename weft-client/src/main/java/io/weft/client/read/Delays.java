@@ -1,8 +1,8 @@
 package io.weft.client.read;
 
-import io.weft.protocol.net.PeerHealth;
 import io.weft.protocol.feed.FeedMessages.Echo;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.PeerHealth;
 import io.weft.protocol.net.Session;
 import io.weft.protocol.wire.Failure;
 import java.util.Arrays;

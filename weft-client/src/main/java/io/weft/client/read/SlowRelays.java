@@ -1,10 +1,10 @@
 package io.weft.client.read;
 
-import io.weft.protocol.net.PeerGroup;
-import io.weft.protocol.net.PeerHealth;
 import io.weft.protocol.net.Backoff;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.PeerGroup;
+import io.weft.protocol.net.PeerHealth;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Sessions;

@@ -31,6 +31,9 @@ public final class Pinger {
     public static final int TICKS = 5;
 
     private static final int LONG_TICKS = 4 * TICKS;
+    /** A large network may take seconds to set up a path, and most of all when a whole cluster starts or a rack is lost. */
+    private static final int NEW_PATH_TICKS = 8 * LONG_TICKS;
+
     private static final int PATIENT_FOR_TICKS = 40 * TICKS;
 
     private final Loop loop;
@@ -41,6 +44,7 @@ public final class Pinger {
     private long tickNs;
     private long lastTickNs;
     private long tickDelayNs;
+    private boolean large;
 
     /**
      * @param node the watcher's own id
@@ -59,6 +63,11 @@ public final class Pinger {
     public void setTimeout(long timeoutNs) {
         tickNs = timeoutNs / TICKS;
         lastTickNs = loop.nowNs();
+    }
+
+    /** In a large cluster, a member has far longer for its first answer. Those that have watched it before do not wait for that. */
+    public void setLargeCluster(boolean isLarge) {
+        large = isLarge;
     }
 
     /** Watches these members and no others. */
@@ -140,7 +149,7 @@ public final class Pinger {
     private List<Long> select(Predicate<Target> condition) {
         List<Long> selected = new ArrayList<>(0);
         targets.forEach((incarnation, target) -> {
-            if (condition.test(target)) {
+            if (condition.test(target) && (target.hasAnswered || !large || target.missed >= NEW_PATH_TICKS)) {
                 selected.add(incarnation);
             }
         });

@@ -6,12 +6,13 @@ import io.weft.core.cluster.ReplicaPlacement;
 import io.weft.core.membership.MemberMessages.Accuse;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.Member;
+import io.weft.core.view.Tree;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
@@ -50,6 +51,7 @@ final class Watcher {
     void tick() {
         if (cluster.view().members() != members) {
             members = cluster.view().members();
+            pinger.setLargeCluster(Tree.mayBeLarge(cluster.view()));
             pinger.watch(watched(members.values(), cluster.self()));
         }
         pinger.tick();
@@ -75,13 +77,17 @@ final class Watcher {
     }
 
     private static List<Member> successors(Collection<Member> members, int node) {
-        Comparator<Member> nearest = Comparator.comparingLong(
-                member -> Integer.toUnsignedLong(HashCommon.murmurHash3(member.id()) - HashCommon.murmurHash3(node)));
-        return members.stream()
-                .filter(member -> member.up() && member.id() != node)
-                .sorted(nearest)
-                .limit(REACH)
-                .toList();
+        TreeMap<Long, Member> nearest = new TreeMap<>();
+        for (Member member : members) {
+            long distance = Integer.toUnsignedLong(HashCommon.murmurHash3(member.id()) - HashCommon.murmurHash3(node));
+            if (member.up() && member.id() != node && (nearest.size() < REACH || distance < nearest.lastKey())) {
+                nearest.put(distance, member);
+                if (nearest.size() > REACH) {
+                    nearest.pollLastEntry();
+                }
+            }
+        }
+        return List.copyOf(nearest.values());
     }
 
     private void report() {

@@ -18,6 +18,7 @@ import io.weft.core.store.DiskLoops;
 import io.weft.core.store.DiskSet;
 import io.weft.core.timeline.Rollback;
 import io.weft.core.view.ClusterView;
+import io.weft.core.view.Tree;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -44,7 +45,10 @@ import org.slf4j.LoggerFactory;
 public final class CopyManager {
     private static final Logger LOG = LoggerFactory.getLogger(CopyManager.class);
     private static final long TICK_NS = 50_000_000;
-    private static final long ASK_AGAIN_NS = 2_000_000_000L;
+    private static final long ASK_AGAIN_NS = 40 * TICK_NS;
+    /** So the leader gets as many questions a second in a large cluster as in a middling one. */
+    private static final long ASK_GAP_FOR_A_MEMBER_NS = TICK_NS / 32;
+
     private static final int MAX_ASKED = 4096;
 
     private final Cluster cluster;
@@ -81,6 +85,7 @@ public final class CopyManager {
     private boolean trimming;
     private long nextFloorsNs;
     private long nextShedNs;
+    private long askedFatesNs;
     private long nextWarningNs;
 
     /** {@code disk} has one loop, so files are renamed in the order of asking. */
@@ -100,6 +105,7 @@ public final class CopyManager {
         this.retentionBytes = retentionBytes;
         this.nextFloorsNs = cluster.loop().nowNs();
         this.nextShedNs = nextFloorsNs;
+        this.askedFatesNs = nextFloorsNs;
         this.nextWarningNs = nextFloorsNs;
         cluster.loop().every(TICK_NS, this::tick);
         tick();
@@ -216,11 +222,13 @@ public final class CopyManager {
                 && !cluster.self().departing()) {
             nextShedNs = nowNs + ASK_AGAIN_NS;
             sortUnlisted();
-        } else {
+        } else if (!Tree.mayBeLarge(view)
+                || nowNs - askedFatesNs >= view.members().size() * ASK_GAP_FOR_A_MEMBER_NS) {
             long[] closed = first(
                     unsettled,
                     id -> id < view.nextSegment() && !view.unclosedSegments().containsKey(id));
             if (closed.length > 0 || (listed.hasSystemSegments() && nowNs - nextFloorsNs >= 0)) {
+                askedFatesNs = nowNs;
                 nextFloorsNs = nowNs + ASK_AGAIN_NS;
                 ask(
                         new AskFates(self.node(), closed, deletions),

@@ -10,6 +10,7 @@ import io.weft.core.membership.Pinger;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.Member;
 import io.weft.core.view.SlowNodes;
+import io.weft.core.view.Tree;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
 import java.util.ArrayList;
@@ -135,6 +136,7 @@ final class FailureDetector {
         pinger.watch(Stream.concat(important.map(view.members()::get), accused)
                 .filter(member -> member != null && member.up())
                 .toList());
+        pinger.setLargeCluster(Tree.mayBeLarge(view));
         pinger.tick();
         shardFailover.onPinged(timeoutNs / Pinger.TICKS / 2);
         judge();

@@ -1,14 +1,14 @@
 package io.weft.protocol.segment;
 
-import io.weft.protocol.net.PeerGroup;
-import io.weft.protocol.net.DelayEstimator;
-import io.weft.protocol.net.PeerHealth;
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.feed.Filter;
+import io.weft.protocol.net.DelayEstimator;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.HedgeBudget;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.PeerGroup;
+import io.weft.protocol.net.PeerHealth;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;

@@ -1,9 +1,9 @@
 package io.weft.protocol.segment;
 
+import io.weft.protocol.net.Connection;
+import io.weft.protocol.net.DelayEstimator;
 import io.weft.protocol.net.PeerGroup;
 import io.weft.protocol.net.PeerHealth;
-import io.weft.protocol.net.DelayEstimator;
-import io.weft.protocol.net.Connection;
 
 /** How quick and how alive one replica has been for a {@link Fetcher}. Bytes of an unfinished answer, or word to wait, show life. */
 final class SourceHealth {

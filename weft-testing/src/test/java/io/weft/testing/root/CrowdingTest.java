@@ -11,7 +11,9 @@ import io.weft.protocol.wire.Wire;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimMachine;
 import io.weft.testing.sim.SimNetwork.Verdict;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** When the root is in trouble, the other nodes of a large cluster must not add to it. */
@@ -52,6 +54,23 @@ class CrowdingTest {
         long before = framesAt(List.of(4, 5));
         cluster.world().run(ofSeconds(2));
         assertThat(framesAt(List.of(4, 5)) - before).isLessThan(4L * NODES);
+    }
+
+    @Test
+    void nobodyIsDeclaredDeadBecauseANewPathTakesASecond() {
+        List<SimMachine> voters = cluster.machines().subList(0, 5);
+        Set<List<SimMachine>> paths = new HashSet<>();
+        cluster.world()
+                .network()
+                .intercept(frame -> frame.from() != frame.to()
+                                && !voters.contains(frame.from())
+                                && paths.add(List.of(frame.from(), frame.to()))
+                        ? Verdict.delay(ofSeconds(1))
+                        : Verdict.DELIVER);
+
+        cluster.start().world().run(ofSeconds(3));
+
+        assertThat(cluster.status().nodes()).allMatch(node -> node.up() && node.incarnation() <= NODES);
     }
 
     private long framesAt(List<Integer> voters) {
