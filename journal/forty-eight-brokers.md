@@ -55,3 +55,8 @@ Is that why the p99 is 70 ms even at low rates? Loopback has no round trip to sp
 | --- | --- | --- | --- | --- |
 | 600,000 | 27 / 55 | 23 / 50 | 30 / 67 | 28 / 71 |
 | 850,000 | 88 / 300 | 47 / 136 | 46 / 99 | 63 / 670 |
+
+## Third question
+
+Written before the run. By the simulator's counts, df251d3b spares most batches their call for credit, sends far fewer packets to readers, shards and voters, and fetches stored slices faster.
+The simulator gives packets no cost. Does that bring the real tail within 100 ms, and between which roles do the remaining packets go?
