@@ -60,3 +60,21 @@ Is that why the p99 is 70 ms even at low rates? Loopback has no round trip to sp
 
 Written before the run. By the simulator's counts, df251d3b spares most batches their call for credit, sends far fewer packets to readers, shards and voters, and fetches stored slices faster.
 The simulator gives packets no cost. Does that bring the real tail within 100 ms, and between which roles do the remaining packets go?
+
+On other machines, whose links allowed 5.7 to 6.2 M, with 3 GiB of retention:
+
+| Ack p50 / p99, ms | Clients on any machines | Their median p99 | Clients on the steadiest machines | `dispatch`, on any |
+| --- | --- | --- | --- | --- |
+| 1.2 M | | | | 49 / 108 |
+| 1.8 M | | | | 61 / 165 |
+| 2.5 M | | | | 110 / 1,124, and 2.27 M delivered |
+| 2.8 M | 36 / 4,874 | 82 | | |
+| 3.2 M | 40 / 5,112 | 105 | 45 / 271, as a starved leader handed over | |
+| 3.6 M | 44 / 6,660 | 100 | 41 / 86 | |
+| 4.0 M | 53 / 3,848 | 140 | 66 / 208, for 90 s with faults | |
+
+In the first column one or two clients lost 30 to 40% of their processors, and a bare round trip from them took 52 to 84 ms in the median. No server can mend that.
+So the load was moved to the 25 machines that had lost least, **which left the worst ones to the brokers.** Later runs do the same.
+
+At 4 M the slowest ack was 360 ms with two brokers killed, 416 with one paused, 305 with a shard's owner killed and 709 with the leader paused. It was 803 when the paused broker came back.
+Pacing had cut the sequencers' packets, but raised the wait for ordering from 13 to 16 ms, and from 27 to 36 for single messages. No run had a violation, or a lost or unknown message, among 765 M.
