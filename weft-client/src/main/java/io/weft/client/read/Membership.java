@@ -130,8 +130,7 @@ public final class Membership {
 
     /** {@code check} is for positions that may lie past the end of the log, where the group would skip what comes. */
     public Call<Done> commit(Assignment under, List<Progress> progress, boolean check) {
-        Slots slots = Slots.where(
-                slot -> progress.stream().anyMatch(part -> part.slots().has(slot)));
+        Slots slots = progress.stream().map(Progress::slots).reduce(Slots.NONE, Slots::with);
         Subject subject = new Subject(under.member(), under.generation(), slots, check);
         Steps.Action store = (leftNs, onDone, onFailure) -> Change.unguarded(
                         home.client(),

@@ -1,5 +1,6 @@
 package io.weft.client.read;
 
+import io.netty.buffer.CompositeByteBuf;
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.net.Endpoint;
@@ -129,10 +130,16 @@ final class Pushes {
             }
         }
 
-        private void onPushed(Session from, ByteBuf body) {
-            MalformedException.require(body.readableBytes() > FetchMessages.PUSHED_HEADER_BYTES, "truncated push");
-            long segment = body.readLong();
-            int offset = body.readInt();
+        private void onPushed(Session from, ByteBuf frame) {
+            MalformedException.require(frame.readableBytes() > FetchMessages.PUSHED_HEADER_BYTES, "truncated push");
+            long segment = frame.readLong();
+            int offset = frame.readInt();
+            // Within a node the header is a buffer of its own, and each view of the two together would be a copy.
+            List<ByteBuf> parts = frame instanceof CompositeByteBuf both ? both.decompose(frame.readerIndex(), frame.readableBytes()) : List.of();
+            take(segment, offset, parts.size() == 1 ? parts.get(0) : frame);
+        }
+
+        private void take(long segment, int offset, ByteBuf body) {
             int span = selections == null
                     ? checksums.intactPrefix(body, segment, offset)
                     : selections.check(body, segment, offset) + 1 - offset;

@@ -19,6 +19,10 @@ import java.util.function.Consumer;
  * that are behind take turns, one pass to a task, since shards load through the same loop and must not wait for a crowd of readers.
  */
 final class TagScan {
+    /** A follower keeps one of so many turns for itself. */
+    private static final int KEPT_TURN = 4;
+
+    private final Loop loop;
     private final Epochs epochs;
     private final TagTable<EntryFollower> table = new TagTable<>();
     private final List<EntryFollower> taking = new ArrayList<>();
@@ -31,6 +35,7 @@ final class TagScan {
     private int hungry;
 
     TagScan(Loop loop, Epochs epochs, Counter scanned) {
+        this.loop = loop;
         this.epochs = epochs;
         this.scanned = scanned;
         this.nextTurn = new OncePerTurn(loop::execute, this::giveTurn);
@@ -91,15 +96,35 @@ final class TagScan {
     /** Only the first few have their epochs fetched. More would push each other's out of the cache. */
     private void giveTurn() {
         waiting.removeIf(follower -> !follower.isBehind());
-        for (EntryFollower next : waiting.stream().limit(epochs.runsAtOnce()).toList()) {
-            if (epochs.readMessages(next.position()) instanceof Lookup.Found found) {
-                waiting.remove(next);
-                pass(found.epochs(), next.position());
-                next.onTurnEnded();
+        for (EntryFollower due : waiting.stream().limit(epochs.runsAtOnce()).toList()) {
+            if ((loop.random().nextInt(KEPT_TURN) > 0 && tryPass(stragglerOf(due))) || tryPass(due)) {
+                waiting.remove(due);
+                due.onTurnEnded();
                 nextTurn.request();
                 return;
             }
         }
+    }
+
+    private boolean tryPass(EntryFollower first) {
+        if (epochs.readMessages(first.position()) instanceof Lookup.Found found) {
+            pass(found.epochs(), first.position());
+            return true;
+        }
+        return false;
+    }
+
+    /**
+     * To whom a follower gives most of its turns: the last of those that are nearer to it than it is to the end. That at most doubles its way,
+     * and they then share their passes, where with equal turns they would never meet.
+     */
+    private EntryFollower stragglerOf(EntryFollower follower) {
+        long lowest = follower.position() - (epochs.endPosition() - follower.position());
+        EntryFollower last = follower;
+        for (EntryFollower other : waiting) {
+            last = other.position() >= lowest && other.position() < last.position() ? other : last;
+        }
+        return last;
     }
 
     private void passSlice(long from) {

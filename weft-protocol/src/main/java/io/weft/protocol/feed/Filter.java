@@ -77,7 +77,7 @@ public record Filter(
         List<String> both =
                 Stream.concat(topics.stream(), other.topics.stream()).distinct().toList();
         boolean any = topics.isEmpty() || other.topics.isEmpty() || both.size() > MAX_TOPICS;
-        return new Filter(any ? List.of() : both, Slots.where(slot -> slots.has(slot) || other.slots.has(slot)));
+        return new Filter(any ? List.of() : both, slots.with(other.slots));
     }
 
     public boolean wants(String topic) {

@@ -23,12 +23,20 @@ public record Slots(long[] words) {
 
     public static Slots where(IntPredicate member) {
         long[] words = new long[COUNT / Long.SIZE];
-        IntStream.range(0, COUNT).filter(member).forEach(slot -> words[slot / Long.SIZE] |= 1L << slot);
+        for (int slot = 0; slot < COUNT; slot++) {
+            words[slot / Long.SIZE] |= member.test(slot) ? 1L << slot : 0;
+        }
         return new Slots(words);
     }
 
     public boolean has(int slot) {
         return (words[slot / Long.SIZE] & 1L << slot) != 0;
+    }
+
+    public Slots with(Slots others) {
+        long[] both = new long[words.length];
+        Arrays.setAll(both, word -> words[word] | others.words[word]);
+        return new Slots(both);
     }
 
     public Slots without(Slots others) {

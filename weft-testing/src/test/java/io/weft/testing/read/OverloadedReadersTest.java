@@ -87,6 +87,24 @@ class OverloadedReadersTest {
         assertThat(scene.cluster.metric("weft.index.scanned") - before).isBetween(3_000.0, 10 * 3_000.0);
     }
 
+    @Test
+    void soDoThoseThatStandSomeWayApart() {
+        Scene scene = new Scene(1, 0).batchMessages(1);
+        scene.cluster.set("index.cache.bytes", "4KiB");
+        scene.start().publish(6_000);
+        scene.run(1_000);
+        double before = scene.cluster.metric("weft.index.scanned");
+        Loop loop = Objects.requireNonNull(scene.cluster.machine(2).host()).newLoop("crowd");
+        Endpoint server = new Endpoint(scene.cluster.machine(1).address(), Service.INDEX);
+        Routes routes = new Routes().onFrame(FrameType.EPOCHS, (session, frame) -> {});
+
+        loop.execute(() -> IntStream.range(0, 10).forEach(i -> Session.connect(loop, server, routes)
+                .tell(new FollowSelected(100L * i, 1 << 20, new Filter(List.of("topic-" + i), Slots.ALL)))));
+        scene.run(5_000);
+
+        assertThat(scene.cluster.metric("weft.index.scanned") - before).isBetween(6_000.0, 3 * 6_000.0);
+    }
+
     private static void stallNowAndThen(SimCluster cluster) {
         cluster.machines().forEach(machine -> machine.disk().stall(ofMillis(40)));
         cluster.world().after(ofMillis(250), () -> stallNowAndThen(cluster));
