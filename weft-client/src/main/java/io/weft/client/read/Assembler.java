@@ -77,7 +77,7 @@ public final class Assembler implements ChunkSource {
     /** The same, but it may leave out batches of which a filter passes nothing. */
     public Assembler(
             ReadContext context, long from, long to, @Nullable Filter filter, int bufferBytes, Listener listener) {
-        this(List.of(context), from, to, filter, bufferBytes, bufferBytes, () -> false, listener);
+        this(List.of(context), from, to, filter, bufferBytes, bufferBytes, 0, () -> false, listener);
     }
 
     /**
@@ -94,6 +94,7 @@ public final class Assembler implements ChunkSource {
             @Nullable Filter filter,
             int firstBytes,
             int bufferBytes,
+            long pushedBytes,
             BooleanSupplier followsTail,
             Listener listener) {
         this.loop = workers.get(0).loop();
@@ -104,7 +105,7 @@ public final class Assembler implements ChunkSource {
         this.cutPosition = from;
         this.probedPosition = from;
         this.aheadBytes = Math.min(firstBytes, bufferBytes);
-        this.ahead = new PushedRecords(bufferBytes / 2, filter != null);
+        this.ahead = new PushedRecords(pushedBytes, filter != null);
         this.pushes = new Pushes(workers, filter, ahead);
         this.filter = filter;
         this.followsTail = followsTail;

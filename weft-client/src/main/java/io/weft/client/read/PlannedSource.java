@@ -59,8 +59,9 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
      * What is to be read, and how.
      *
      * @param readScope the only rights by which a server may choose the topics, if the filter names none and they are known
+     * @param pushedBytes how much may wait for its order
      */
-    record Wish(Filter filter, long readScope, RelayUse relays, int bufferBytes) {}
+    record Wish(Filter filter, long readScope, RelayUse relays, int bufferBytes, long pushedBytes) {}
 
     private enum Path {
         DIRECT,
@@ -245,6 +246,7 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
                         filter.isAll() ? null : filter,
                         FIRST_BYTES,
                         wish.bufferBytes,
+                        wish.pushedBytes,
                         () -> to == Long.MAX_VALUE && followsTail.getAsBoolean(),
                         this);
             case SUBSCRIBED ->

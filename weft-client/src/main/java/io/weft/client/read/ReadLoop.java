@@ -73,7 +73,7 @@ public final class ReadLoop {
             int number) {
         this.tails = tails;
         this.fanouts = Stream.of(RelayUse.values())
-                .map(use -> new Fanout(client.loop(), () -> node.isEmpty()))
+                .map(use -> new Fanout(client.loop(), () -> !isInNode()))
                 .toList();
         this.client = client;
         this.topicIndex = new TopicIndexClient(client.loop(), this::findIndexers);
@@ -214,6 +214,10 @@ public final class ReadLoop {
     /** Whether it has been told to {@link #drawOn} a share of memory. */
     boolean isMetered() {
         return !sharing;
+    }
+
+    boolean isInNode() {
+        return !node.isEmpty();
     }
 
     FeedClient feeds() {

@@ -164,7 +164,9 @@ final class SharedTail implements ChunkSource.Listener {
     private void reopen() {
         if (!members.isEmpty() && source == null) {
             long readScope = scoped ? Principal.ALL_TOPICS : Principal.UNKNOWN_SCOPE;
-            PlannedSource.Wish wish = new PlannedSource.Wish(filter, readScope, relays, largestBuffer());
+            // What is pushed while the order stalls must not have to be fetched again. A node has set no memory aside for that.
+            long pushedBytes = home.isInNode() ? largestBuffer() / 2 : Math.min(allBuffers() / 2, (long) MOST_BUFFERS * largestBuffer());
+            PlannedSource.Wish wish = new PlannedSource.Wish(filter, readScope, relays, largestBuffer(), pushedBytes);
             source = new PlannedSource(home, wish, position, Long.MAX_VALUE, () -> true, this);
         }
     }
@@ -175,11 +177,7 @@ final class SharedTail implements ChunkSource.Listener {
             return;
         }
         moving = source != null && source.stalledTicks() <= PlannedSource.STALLED_TICKS;
-        long allBuffers = 0;
-        for (Subscription member : members.keySet()) {
-            allBuffers += member.wish().bufferBytes();
-        }
-        long oldestKept = readBytes - Math.min(allBuffers, (long) MOST_BUFFERS * largestBuffer());
+        long oldestKept = readBytes - Math.min(allBuffers(), (long) MOST_BUFFERS * largestBuffer());
         fanouts.keySet().forEach(fanout -> fanout.loop().execute(() -> fanout.tick(oldestKept)));
         if (++ticks % NARROWING_TICKS == 0 && shrunk) {
             shrunk = false;
@@ -197,6 +195,10 @@ final class SharedTail implements ChunkSource.Listener {
     private static long size(Filter of) {
         return (long) (of.topics().isEmpty() ? Filter.MAX_TOPICS : of.topics().size())
                 * of.slots().size();
+    }
+
+    private long allBuffers() {
+        return members.keySet().stream().mapToLong(member -> member.wish().bufferBytes()).sum();
     }
 
     private int largestBuffer() {

@@ -112,6 +112,12 @@ public final class BackgroundBudget {
         return nowNs < pressedUntilNs;
     }
 
+    /** Whether readers that are behind take a good part of their floor, or more. */
+    public synchronized boolean isPacingReaders() {
+        Account readers = account(Work.CATCHING_UP);
+        return readers.usedBytesPerS > readers.floorBytesPerS() / 2;
+    }
+
     /** A new source of delays, for one loop. */
     public Signal signal() {
         return new Signal();

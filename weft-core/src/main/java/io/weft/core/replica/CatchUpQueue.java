@@ -15,7 +15,7 @@ final class CatchUpQueue {
     /** A reader is behind once it reads a segment that was last written this long ago, which no failover takes. */
     private static final long BEHIND_NS = 1_500_000_000L;
 
-    /** It has caught up once it reads this near to the end of one that is being written. */
+    /** It has caught up once it reads only this near to the end of one that is being written. */
     private static final long TAIL_NS = 250_000_000;
 
     private static final int TAIL_BYTES = 1 << 20;
@@ -33,8 +33,10 @@ final class CatchUpQueue {
     private long heldBytes;
     private long creditBytes;
     private boolean behind;
+    private boolean wasAtTail;
     private boolean waiting;
     private long owedNs;
+    private long heldNs;
 
     private record Held(Runnable fetch, int bytes) {}
 
@@ -55,8 +57,15 @@ final class CatchUpQueue {
         }
         long ageNs = loop.nowNs() - copy.writtenNs();
         boolean atTail = ageNs < TAIL_NS && copy.readableBytes() - end < TAIL_BYTES;
-        behind = ageNs > BEHIND_NS || (!atTail && (behind || !held.isEmpty()));
-        return behind;
+        // The end of one segment can be older than the middle of another.
+        behind &= !atTail || loop.nowNs() - heldNs < BEHIND_NS;
+        wasAtTail |= atTail && !behind;
+        // A reader that is behind opens further sessions as it goes.
+        boolean isOld = ageNs > BEHIND_NS || (ageNs > TAIL_NS && !wasAtTail && budget.isPacingReaders());
+        boolean holds = isOld || (!atTail && (behind || !held.isEmpty()));
+        behind |= holds;
+        heldNs = holds ? loop.nowNs() : heldNs;
+        return holds;
     }
 
     void add(Runnable fetch, int bytes) {
@@ -88,6 +97,11 @@ final class CatchUpQueue {
         }
         owedNs = nowNs + next.bytes * 1_000_000_000L / BackgroundBudget.LEAST_BYTES_PER_S;
         return next.fetch;
+    }
+
+    /** Whether it is the budget that holds its fetches. */
+    boolean isWaiting() {
+        return waiting;
     }
 
     int size() {

@@ -127,6 +127,7 @@ public final class FetchLane {
         private final Set<Answer> answers = new LinkedHashSet<>();
 
         private long busyBytes;
+        private long saidWaitingNs = loop.nowNs() - Connection.WAITING_NS;
         private boolean paused;
         private boolean serving;
 
@@ -200,6 +201,11 @@ public final class FetchLane {
                 }
             }
             serving = false;
+            // Otherwise the reader would ask the other replicas too, and spend their budgets on copies.
+            if (catchingUp.isWaiting() && loop.nowNs() - saidWaitingNs >= Connection.WAITING_NS / 4) {
+                saidWaitingNs = loop.nowNs();
+                connection.sayWaiting();
+            }
             if (paused != queued.size() + catchingUp.size() >= MAX_QUEUED) {
                 paused = !paused;
                 connection.setReading(!paused);

@@ -123,6 +123,31 @@ class PushTest {
         assertThat(damaged[0]).isPositive();
     }
 
+    @Test
+    void aSharedTailKeepsWhatIsPushedWhileTheOrderStalls() {
+        scene.cluster.set("segment.bytes", "16MiB");
+        scene.start();
+        List<App> apps = IntStream.range(0, 8)
+                .mapToObj(i -> scene.sibling("app", reader -> reader.bufferBytes(256 << 10)))
+                .toList();
+        scene.startLoad(Duration.ofMillis(5));
+        scene.run(2_000);
+        long endNs = scene.cluster.world().nowNs() + Duration.ofMillis(500).toNanos();
+        long[] fetched = {0};
+        scene.cluster.world().network().intercept(frame -> {
+            boolean isOwn = frame.to() == apps.get(0).machine;
+            long leftNs = endNs - scene.cluster.world().nowNs();
+            fetched[0] += isOwn && frame.type() == FrameType.BYTES ? frame.body().readableBytes() : 0;
+            return isOwn && frame.type() == FrameType.EPOCHS && leftNs > 0 ? Verdict.delay(Duration.ofNanos(leftNs)) : Verdict.DELIVER;
+        });
+
+        scene.run(1_000);
+        scene.stopLoad();
+
+        apps.forEach(scene::assertReadAll);
+        assertThat(fetched[0]).isLessThan(50_000);
+    }
+
     private static boolean isPush(Frame frame) {
         return frame.type() == FrameType.APPEND && frame.service() == Service.FETCH;
     }
