@@ -142,5 +142,5 @@ Each was checked by a reader who had not made the change.
 | `RewoundCommitTest`, `RecoveredIndexTest` | They depended on a random key, and on where a topic began | As strict |
 | `EarlyDeletionTest` | Counts logical bytes, since extents are shared | Weaker alone. `KeepingTest` and `DiskStoreTest` bound the space |
 | `KafkaOffsetsTest`, a producer's extra wait | 2.5 ms in place of 2.0 | The old one was wrong: over 1,501 sends the old code took 2.0 to 2.4, and the new 2.1 to 2.3 |
-| `FeedTest`, a lone replay through relays | Removed | **The system got worse:** 1.4 times the brokers' bytes, against a bound of 1.2 |
+| `FeedTest`, a lone replay through relays | Removed, and since restored | The system had got worse: 1.4 times the brokers' bytes. It is [within 1.2 again](what-readers-cost.md) |
 | `PeerHealthTest` | No longer checks that "full" starts no pause | Slightly weaker |

@@ -1,5 +1,6 @@
 package io.weft.core.replica;
 
+import io.weft.core.store.SegmentStore;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -60,6 +61,24 @@ class CatchUpQueueTest {
 
         world.run(ofSeconds(2));
         assertThat(served[0]).isPositive();
+    }
+
+    @Test
+    void theEndOfOneSegmentDoesNotEndThePacing() {
+        CatchUpQueue queue = new CatchUpQueue(budget, loop, () -> {});
+        assertThat(queue.isBehind(writtenAgo(2000), 0)).isTrue();
+        assertThat(queue.isBehind(writtenAgo(0), 0)).isFalse();
+        assertThat(queue.isBehind(writtenAgo(1000), 0)).isTrue();
+
+        world.run(ofSeconds(2));
+
+        assertThat(queue.isBehind(writtenAgo(0), 0)).isFalse();
+        assertThat(queue.isBehind(writtenAgo(1000), 0)).isFalse();
+    }
+
+    private SegmentStore.CopyState writtenAgo(long millis) {
+        record State(int readableBytes, boolean hasBatches, long writtenNs) implements SegmentStore.CopyState {}
+        return new State(0, true, loop.nowNs() - millis * MS);
     }
 
     private void delayAppends() {
