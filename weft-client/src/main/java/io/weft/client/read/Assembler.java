@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,7 +78,7 @@ public final class Assembler implements ChunkSource {
     /** The same, but it may leave out batches of which a filter passes nothing. */
     public Assembler(
             ReadContext context, long from, long to, @Nullable Filter filter, int bufferBytes, Listener listener) {
-        this(List.of(context), from, to, filter, bufferBytes, bufferBytes, 0, () -> false, listener);
+        this(List.of(context), from, to, filter, bufferBytes, bufferBytes, () -> 0, () -> false, listener);
     }
 
     /**
@@ -94,7 +95,7 @@ public final class Assembler implements ChunkSource {
             @Nullable Filter filter,
             int firstBytes,
             int bufferBytes,
-            long pushedBytes,
+            LongSupplier pushedBytes,
             BooleanSupplier followsTail,
             Listener listener) {
         this.loop = workers.get(0).loop();

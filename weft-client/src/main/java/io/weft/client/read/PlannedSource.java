@@ -9,6 +9,7 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.wire.Failure;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,9 +60,9 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
      * What is to be read, and how.
      *
      * @param readScope the only rights by which a server may choose the topics, if the filter names none and they are known
-     * @param pushedBytes how much may wait for its order
+     * @param pushedBytes how much may wait for its order. Any loop may ask
      */
-    record Wish(Filter filter, long readScope, RelayUse relays, int bufferBytes, long pushedBytes) {}
+    record Wish(Filter filter, long readScope, RelayUse relays, int bufferBytes, LongSupplier pushedBytes) {}
 
     private enum Path {
         DIRECT,

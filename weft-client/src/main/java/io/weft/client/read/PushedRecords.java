@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +30,7 @@ final class PushedRecords {
     private static final int LONGEST_WAIT_TICKS = 2;
 
     private final boolean filtered;
-    private final long limitBytes;
-    private final long toleratedBytes;
+    private final LongSupplier limitBytes;
     private final TreeMap<Place, Run> runs =
             new TreeMap<>(Comparator.comparingLong(Place::segment).thenComparingInt(Place::offset));
     private final Set<Run> oldestFirst = new LinkedHashSet<>();
@@ -65,8 +65,7 @@ final class PushedRecords {
     }
 
     /** A filtered reader gets few bytes, so it tolerates little waste. */
-    PushedRecords(long limitBytes, boolean filtered) {
-        this.toleratedBytes = filtered ? Math.min(limitBytes, FILTERED_TOLERANCE_BYTES) : limitBytes;
+    PushedRecords(LongSupplier limitBytes, boolean filtered) {
         this.limitBytes = limitBytes;
         this.filtered = filtered;
     }
@@ -131,6 +130,7 @@ final class PushedRecords {
         evict();
         usedBytes -= usedBytes / MAX_AGE_TICKS;
         wastedBytes -= wastedBytes / MAX_AGE_TICKS;
+        long toleratedBytes = Math.min(limitBytes.getAsLong(), filtered ? FILTERED_TOLERANCE_BYTES : Long.MAX_VALUE);
         return wastedBytes > (usedBytes + toleratedBytes) / 4;
     }
 
@@ -157,7 +157,7 @@ final class PushedRecords {
     private void evict() {
         while (!oldestFirst.isEmpty()) {
             Run oldest = oldestFirst.iterator().next();
-            if (heldBytes <= limitBytes && ticks - oldest.tick < MAX_AGE_TICKS) {
+            if (heldBytes <= limitBytes.getAsLong() && ticks - oldest.tick < MAX_AGE_TICKS) {
                 return;
             }
             wastedBytes += oldest.unusedBytes;

@@ -1,7 +1,7 @@
 package io.weft.client.read;
 
-import io.netty.buffer.CompositeByteBuf;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.CompositeByteBuf;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.FrameType;
@@ -135,7 +135,9 @@ final class Pushes {
             long segment = frame.readLong();
             int offset = frame.readInt();
             // Within a node the header is a buffer of its own, and each view of the two together would be a copy.
-            List<ByteBuf> parts = frame instanceof CompositeByteBuf both ? both.decompose(frame.readerIndex(), frame.readableBytes()) : List.of();
+            List<ByteBuf> parts = frame instanceof CompositeByteBuf both
+                    ? both.decompose(frame.readerIndex(), frame.readableBytes())
+                    : List.of();
             take(segment, offset, parts.size() == 1 ? parts.get(0) : frame);
         }
 

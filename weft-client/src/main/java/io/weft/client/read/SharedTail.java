@@ -46,6 +46,7 @@ final class SharedTail implements ChunkSource.Listener {
     /** The sum of the members' {@link #size}s. */
     private volatile long wantedSize;
 
+    private volatile long pushedBytes;
     private long position;
     private long readBytes;
     private int ticks;
@@ -164,9 +165,9 @@ final class SharedTail implements ChunkSource.Listener {
     private void reopen() {
         if (!members.isEmpty() && source == null) {
             long readScope = scoped ? Principal.ALL_TOPICS : Principal.UNKNOWN_SCOPE;
-            // What is pushed while the order stalls must not have to be fetched again. A node has set no memory aside for that.
-            long pushedBytes = home.isInNode() ? largestBuffer() / 2 : Math.min(allBuffers() / 2, (long) MOST_BUFFERS * largestBuffer());
-            PlannedSource.Wish wish = new PlannedSource.Wish(filter, readScope, relays, largestBuffer(), pushedBytes);
+            sizePushes();
+            PlannedSource.Wish wish =
+                    new PlannedSource.Wish(filter, readScope, relays, largestBuffer(), () -> pushedBytes);
             source = new PlannedSource(home, wish, position, Long.MAX_VALUE, () -> true, this);
         }
     }
@@ -177,6 +178,7 @@ final class SharedTail implements ChunkSource.Listener {
             return;
         }
         moving = source != null && source.stalledTicks() <= PlannedSource.STALLED_TICKS;
+        sizePushes();
         long oldestKept = readBytes - Math.min(allBuffers(), (long) MOST_BUFFERS * largestBuffer());
         fanouts.keySet().forEach(fanout -> fanout.loop().execute(() -> fanout.tick(oldestKept)));
         if (++ticks % NARROWING_TICKS == 0 && shrunk) {
@@ -197,8 +199,17 @@ final class SharedTail implements ChunkSource.Listener {
                 * of.slots().size();
     }
 
+    /** What is pushed while the order stalls must not have to be fetched again. A node has set no memory aside for that. */
+    private void sizePushes() {
+        pushedBytes = home.isInNode()
+                ? largestBuffer() / 2
+                : Math.min(allBuffers() / 2, (long) MOST_BUFFERS * largestBuffer());
+    }
+
     private long allBuffers() {
-        return members.keySet().stream().mapToLong(member -> member.wish().bufferBytes()).sum();
+        return members.keySet().stream()
+                .mapToLong(member -> member.wish().bufferBytes())
+                .sum();
     }
 
     private int largestBuffer() {

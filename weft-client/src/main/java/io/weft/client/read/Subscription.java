@@ -71,7 +71,8 @@ public final class Subscription implements ChunkSource.Listener {
             ReadLoop home, ReadOptions options, Filter filter, long readScope, long from, long to, Inbox inbox) {
         this.home = home;
         this.options = options;
-        this.wish = new PlannedSource.Wish(filter, readScope, options.relays(), options.bufferBytes(), options.bufferBytes() / 2);
+        this.wish = new PlannedSource.Wish(
+                filter, readScope, options.relays(), options.bufferBytes(), () -> options.bufferBytes() / 2);
         this.nextPosition = from;
         this.to = to;
         this.inbox = inbox;

@@ -1,10 +1,10 @@
 package io.weft.core.replica;
 
-import io.weft.core.store.SegmentStore;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.core.host.BackgroundBudget;
+import io.weft.core.store.SegmentStore;
 import io.weft.protocol.net.Loop;
 import io.weft.testing.sim.SimWorld;
 import java.util.IntSummaryStatistics;

@@ -98,8 +98,9 @@ class OverloadedReadersTest {
         Endpoint server = new Endpoint(scene.cluster.machine(1).address(), Service.INDEX);
         Routes routes = new Routes().onFrame(FrameType.EPOCHS, (session, frame) -> {});
 
-        loop.execute(() -> IntStream.range(0, 10).forEach(i -> Session.connect(loop, server, routes)
-                .tell(new FollowSelected(100L * i, 1 << 20, new Filter(List.of("topic-" + i), Slots.ALL)))));
+        loop.execute(() -> IntStream.range(0, 10)
+                .forEach(i -> Session.connect(loop, server, routes)
+                        .tell(new FollowSelected(100L * i, 1 << 20, new Filter(List.of("topic-" + i), Slots.ALL)))));
         scene.run(5_000);
 
         assertThat(scene.cluster.metric("weft.index.scanned") - before).isBetween(6_000.0, 3 * 6_000.0);

@@ -137,8 +137,11 @@ class PushTest {
         scene.cluster.world().network().intercept(frame -> {
             boolean isOwn = frame.to() == apps.get(0).machine;
             long leftNs = endNs - scene.cluster.world().nowNs();
-            fetched[0] += isOwn && frame.type() == FrameType.BYTES ? frame.body().readableBytes() : 0;
-            return isOwn && frame.type() == FrameType.EPOCHS && leftNs > 0 ? Verdict.delay(Duration.ofNanos(leftNs)) : Verdict.DELIVER;
+            fetched[0] +=
+                    isOwn && frame.type() == FrameType.BYTES ? frame.body().readableBytes() : 0;
+            return isOwn && frame.type() == FrameType.EPOCHS && leftNs > 0
+                    ? Verdict.delay(Duration.ofNanos(leftNs))
+                    : Verdict.DELIVER;
         });
 
         scene.run(1_000);
