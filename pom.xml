@@ -24,6 +24,7 @@
     <module>weft-check</module>
     <module>weft-bench</module>
     <module>weft-cli</module>
+    <module>weft-junit</module>
     <module>weft-testing</module>
     <module>examples</module>
   </modules>

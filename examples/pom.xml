@@ -7,7 +7,7 @@
     <version>0.4.0</version>
   </parent>
   <artifactId>weft-examples</artifactId>
-  <description>A small service built on the client</description>
+  <description>A small service and recipes, built on the client</description>
 
   <dependencies>
     <dependency>
@@ -17,7 +17,7 @@
     </dependency>
     <dependency>
       <groupId>io.weft</groupId>
-      <artifactId>weft-cli</artifactId>
+      <artifactId>weft-junit</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

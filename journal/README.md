@@ -68,6 +68,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [How do publishers share brokers near and beyond capacity?](flow-control.md) | One signal, the time to store a batch, steers windows, the choice of broker and resends |
 | [Who decides that a publisher may send?](credit.md) | Its broker, by credit that is given ahead while ample and by call under pressure, so no upload is refused for lack of room |
 | [How is one user held to a rate in the whole cluster?](quotas.md) | The root's leader divides it among the nodes by demand, and keeps a balance. Lanes, feed servers and listeners hold the user to their shares |
+| [How does a program without a client publish and read?](http.md) | Over HTTP, through a client inside the node. An idempotency key is a temporary name |
 | [What happens to frames when a node is short of memory?](frames-take-turns.md) | They wait in order and run to their end. Only a peer that stands still or trickles is closed |
 | [What may a refusal or a restart cost a publisher?](refusals-and-resuming.md) | Only the refused message. A resumed load checks that its input is the same |
 | [How is a compare-and-set checked without the root?](conditions.md) | In the key's shard, from soft state. A failed condition fails for good, so no call is remembered |

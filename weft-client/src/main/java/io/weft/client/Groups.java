@@ -283,6 +283,13 @@ public final class Groups {
         return group;
     }
 
+    static WeftException unanswered(String group, long forNs) {
+        return new WeftException(
+                Failure.Code.UNREACHABLE,
+                "group " + group + " has not answered for " + forNs / 1_000_000_000
+                        + " s: check the cluster with `weft status`");
+    }
+
     /** The revision was learned before the fence is read, and is never renewed. */
     private CompletableFuture<Attempt> deleteAt(String group, long fence, Attempt asked) {
         return describeAsync(group)

@@ -13,7 +13,6 @@ import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages.Assignment;
 import io.weft.protocol.net.Principal;
-import io.weft.protocol.wire.Failure;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -175,6 +174,9 @@ public final class Reader implements AutoCloseable {
             weft.checkMayBlock();
         }
         long startNs = home.loop().nowNs();
+        if (subscription == null && isActive()) {
+            subscribe(cursor.position(), cursor.position() <= soughtPosition);
+        }
         polling = true;
         polled = true;
         long goal = watched && weft.lastEnd.get() > cursor.position() ? weft.lastEnd.get() : Long.MAX_VALUE;
@@ -329,6 +331,12 @@ public final class Reader implements AutoCloseable {
         return commits().upTo(Bounds.checkPosition(position), announcer.isCalling());
     }
 
+    /** Frees what it has fetched ahead, and fetches nothing until the next poll. That goes on from the same message. */
+    public void freeBuffers() {
+        checkIdle();
+        stop(cursor.position());
+    }
+
     /** Makes the poll that is waiting, or else the next one that would wait, return. Any thread may call it. */
     public void wakeup() {
         inbox.wakeup();
@@ -459,10 +467,7 @@ public final class Reader implements AutoCloseable {
         }
         long leftNs = options.stallTimeoutNs() - membership.unansweredNs();
         if (leftNs < 0 && (held || !isActive())) {
-            throw new WeftException(
-                    Failure.Code.UNREACHABLE,
-                    "group " + options.group() + " has not answered for " + membership.unansweredNs() / 1_000_000_000
-                            + " s: check the cluster with `weft status`");
+            throw Groups.unanswered(options.group(), membership.unansweredNs());
         }
         return leftNs < 0 ? options.stallTimeoutNs() : leftNs;
     }

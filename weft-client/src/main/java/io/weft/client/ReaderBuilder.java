@@ -192,7 +192,7 @@ public final class ReaderBuilder {
 
     /** If the future is cancelled or timed out, the reader is closed as soon as it has opened. */
     public CompletableFuture<Reader> openAsync() {
-        return openAsync(weft.nextReadLoop(), weft.isInNode());
+        return openAsync(weft.nextReadLoop(), weft.readsAsStored());
     }
 
     /** With {@code asStored} it reads the log itself, with what floors hide and compaction drops. */

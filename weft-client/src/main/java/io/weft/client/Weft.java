@@ -60,6 +60,7 @@ public final class Weft implements AutoCloseable {
     private final AtomicInteger nextReadLoop = new AtomicInteger();
     private final AtomicBoolean closing = new AtomicBoolean();
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
+    private boolean gateway;
 
     Weft(List<? extends Loop> loops, List<String> seeds, History expected, long bufferBytes, Runnable stopThreads) {
         this.binding = new Binding(expected);
@@ -109,6 +110,13 @@ public final class Weft implements AutoCloseable {
         Weft weft = inNode(loops, address);
         weft.readLoops.forEach(loop -> loop.drawOn(reads));
         weft.readLoops.forEach(loop -> loop.locate("", address));
+        return weft;
+    }
+
+    /** The same for a gateway that passes messages on as they come. Its readers see topics as users do, without what is hidden. */
+    public static Weft inGateway(List<? extends Loop> loops, String address, MemoryShare reads) {
+        Weft weft = inNode(loops, address, reads);
+        weft.gateway = true;
         return weft;
     }
 
@@ -321,8 +329,8 @@ public final class Weft implements AutoCloseable {
     }
 
     /** A node's own readers see the log as it is stored. */
-    boolean isInNode() {
-        return binding.history().equals(History.NONE);
+    boolean readsAsStored() {
+        return !gateway && binding.history().equals(History.NONE);
     }
 
     boolean isClosed() {

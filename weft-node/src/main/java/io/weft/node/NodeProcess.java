@@ -6,7 +6,8 @@ import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Settings;
 import io.weft.core.recovery.BackupFolder;
 import io.weft.core.recovery.Restore;
-import io.weft.node.watch.HttpHandler;
+import io.weft.node.http.HttpHandler;
+import io.weft.node.http.MessagesApi;
 import io.weft.node.watch.Site;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.netty.Gate;
@@ -73,7 +74,7 @@ public final class NodeProcess {
         host.listen(gate);
         KafkaRole.startIfSet(host, configuration, gate, node);
         Site site = new Site(host, host.metrics(), node);
-        host.serveHttp(new HttpHandler(site, gate, exposure(configuration)));
+        host.serveHttp(new HttpHandler(site, new MessagesApi(host), gate, host::admitHttp, exposure(configuration)));
         Loop chores = host.newLoop("chores");
         node.onNewestFormat(chores, () -> shutOutEarlierReleases(host));
         SeedCheck.start(host, chores, node);

@@ -25,6 +25,7 @@ import io.weft.protocol.net.netty.Listener;
 import io.weft.protocol.net.netty.NettyLoop;
 import io.weft.protocol.net.netty.Transport;
 import io.weft.protocol.quota.Accounts;
+import io.weft.protocol.wire.Failure;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -167,6 +168,11 @@ public final class ProcessHost implements Host, AutoCloseable {
     /** Has the port serve HTTP too. */
     public void serveHttp(Consumer<Channel> taker) {
         Objects.requireNonNull(listener, "not listening").serveHttp(taker);
+    }
+
+    @Nullable
+    Failure admitHttp(Channel channel) {
+        return Objects.requireNonNull(listener, "not listening").admitHttp(channel);
     }
 
     @Override

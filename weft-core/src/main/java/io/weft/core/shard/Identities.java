@@ -291,12 +291,13 @@ final class Identities {
         return stamp == Stamps.NONE || (roomWanted && isPast(stamp, graceMs + expiryNs / 1_000_000));
     }
 
-    /** Kafka's producers take names unasked and leave them behind, so they must leave an eighth of the room to others. */
+    /** Kafka's producers take names unasked and leave them behind, so they must leave an eighth of the room to others. HTTP's keys leave half. */
     private boolean hasRoomFor(Bucket bucket, String name) {
         boolean inShare = kafkaNames < memory.maxNames() * 7 / 8 && bucket.kafkaNames() < MAX_NAMES_IN_BUCKET / 8 * 7;
         return names < memory.maxNames()
                 && bucket.names() < MAX_NAMES_IN_BUCKET
-                && (inShare || !OpenPublisher.isKafkaProducers(name));
+                && (inShare || !OpenPublisher.isKafkaProducers(name))
+                && (taken(bucket) < 0.5 || !name.startsWith(OpenPublisher.HTTP_KEY));
     }
 
     private void expire(int row) {

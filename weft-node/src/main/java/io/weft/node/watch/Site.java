@@ -31,7 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** What a node serves over HTTP. All of it is read-only, and is made on a loop that no role uses. Any thread may ask. */
+/** The page, the metrics and the probes. All of it is read-only, and is made on a loop that no role uses. Any thread may ask. */
 public final class Site {
     /** In a larger cluster only the voters report groups and topics, since each scrape of those asks about all of them. */
     private static final int MOST_SURVEYING_NODES = 12;
@@ -96,7 +96,7 @@ public final class Site {
     }
 
     /** For answers that wait to be sent. */
-    MemoryShare answers() {
+    public MemoryShare answers() {
         return answers;
     }
 
@@ -106,7 +106,7 @@ public final class Site {
     }
 
     /** Answers the paths that need no credentials. Each says one word. */
-    Optional<CompletableFuture<Answer>> probe(String path) {
+    public Optional<CompletableFuture<Answer>> probe(String path) {
         return switch (path) {
             case "/health" -> Optional.of(completedFuture(Answer.line(OK, "ok")));
             case "/ready" -> Optional.of(node.health().thenApply(this::readiness));
@@ -115,13 +115,13 @@ public final class Site {
     }
 
     /** No token can be checked while a cold start waits, and yet an alert must tell of that wait. */
-    Optional<Answer> withoutUsers(String path) {
+    public Optional<Answer> withoutUsers(String path) {
         return path.equals("/metrics")
                 ? Metrics.scrapeColdStart(metrics).map(text -> Answer.ok(METRICS_TYPE, text))
                 : Optional.empty();
     }
 
-    CompletableFuture<Answer> get(String path, Principal watcher) {
+    public CompletableFuture<Answer> get(String path, Principal watcher) {
         return onLoop(() -> switch (path) {
             case "/" -> file("page.html", "text/html");
             case "/page.css" -> file("page.css", "text/css");

@@ -7,9 +7,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One header of a message. Names may repeat, and their order is kept. The value is not copied. */
 public record Header(String name, byte @Nullable [] value) {
-    public Header {
+    // A compact constructor would lose the annotation on JDK 17.
+    public Header(String name, byte @Nullable [] value) {
         Objects.requireNonNull(name, "a header needs a name");
         Names.requireWhole("a header's name", name);
+        this.name = name;
+        this.value = value;
     }
 
     @Override

@@ -31,6 +31,9 @@ public record OpenPublisher(String name, long nonce, long replaces, boolean stop
     /** Only nodes may open a name that starts with this. */
     public static final String RESERVED = "__weft_";
 
+    /** Begins the name under which an idempotency key of HTTP is kept. */
+    public static final String HTTP_KEY = RESERVED + "http/";
+
     /** Listeners of every release must agree on these names, so they stay outside {@link #RESERVED}. */
     private static final Pattern KAFKA_PRODUCER = Pattern.compile("kafka/[0-9a-f]+/\\d+/[^/]+/\\d+");
 

@@ -108,6 +108,7 @@ public final class Limits implements Callable<Integer> {
         LocalNode victim = nodes.get(NODES - 1);
         long startNs = System.nanoTime();
         try (Crowd crowd = new Crowd()) {
+            new HttpCrowd(drill.cluster(), crowd).start();
             new NativeCrowd(drill.cluster(), crowd).start();
             new KafkaCrowd(drill.cluster(), crowd).start();
             for (int sample = 1; sample <= SAMPLES; sample++) {

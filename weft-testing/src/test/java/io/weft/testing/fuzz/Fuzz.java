@@ -15,6 +15,7 @@ public enum Fuzz {
     RECORDS(RecordsTarget::new),
     BATCHES(BatchesTarget::new),
     SHARDS(ShardStateTarget::new),
+    HTTP(HttpBodyTarget::new),
     FILES(FilesTarget::new),
     REQUESTS(RequestsTarget::new),
     KAFKA(KafkaTarget::new);

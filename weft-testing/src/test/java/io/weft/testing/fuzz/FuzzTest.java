@@ -48,7 +48,7 @@ class FuzzTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"FRAMES", "RECORDS", "BATCHES", "SHARDS"})
+    @EnumSource(names = {"FRAMES", "RECORDS", "BATCHES", "SHARDS", "HTTP"})
     void mutatedInputTakesLittleMemory(Fuzz fuzz) {
         Target target = fuzz.target.get();
         List<byte[]> seeds = target.seeds();

@@ -32,6 +32,7 @@ import org.slf4j.LoggerFactory;
 public final class Listener {
     private static final Logger LOG = LoggerFactory.getLogger(Listener.class);
     private static final long ACCEPT_PAUSE_NS = 200_000_000;
+    private static final int HTTP_READ_BYTES = 16 << 10;
 
     private final NettyLoop loop;
     private final Options options;
@@ -89,6 +90,17 @@ public final class Listener {
     /** Gives away each socket that starts with an HTTP request, after any TLS. The taker adds handlers, and closes it. */
     public void serveHttp(Consumer<Channel> taker) {
         http = taker;
+    }
+
+    /** Gives a socket of HTTP a client's place, or returns why there is none. Call it on {@link #loop}. */
+    public @Nullable Failure admitHttp(Channel channel) {
+        Failure refusal = options.clients().admit(channel);
+        if (refusal == null) {
+            lobby.leave(channel);
+            ReadPlan reads = channel.config().getRecvByteBufAllocator();
+            reads.readInto(() -> Transport.ALLOCATOR.directBuffer(HTTP_READ_BYTES));
+        }
+        return refusal;
     }
 
     /** The loop that accepts and greets. */

@@ -1,0 +1,2 @@
+/** Metrics, probes and the web page. */
+package io.weft.examples.recipes;

@@ -1,0 +1,127 @@
+package io.weft.examples.recipes;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.weft.client.Message;
+import io.weft.client.PublishException;
+import io.weft.client.Publisher;
+import io.weft.client.Reader;
+import io.weft.client.Weft;
+import io.weft.junit.WeftCluster;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+@Timeout(180)
+class RecipesTest {
+    @RegisterExtension
+    static final WeftCluster CLUSTER = new WeftCluster(3);
+
+    private final Weft weft = CLUSTER.client();
+
+    @Test
+    void replicasOfTheStoreSeeEachOthersWritesWhileANodeIsKilled() throws IOException {
+        weft.admin()
+                .topics()
+                .create("map", Map.of("retention.time", "unlimited"))
+                .join();
+        try (KeyValueStore one = new KeyValueStore(weft, "map");
+                KeyValueStore other = new KeyValueStore(weft, "map")) {
+            for (int i = 0; i < 20; i++) {
+                one.put("count", "" + i);
+                if (i == 10) {
+                    CLUSTER.local().node(2).kill();
+                }
+                assertThat(other.get("count")).contains("" + i);
+            }
+            other.put("colour", "red");
+            other.put("count", null);
+        } finally {
+            CLUSTER.local().up();
+        }
+        try (KeyValueStore late = new KeyValueStore(weft, "map")) {
+            assertThat(late.get("colour")).contains("red");
+            assertThat(late.get("count")).isEmpty();
+        }
+    }
+
+    @Test
+    void rivalsCannotOverdrawAnAccount() {
+        createConditional("accounts");
+        Account account = new Account(weft, "accounts", "ada");
+        account.add(100);
+        List<CompletableFuture<Boolean>> withdrawals = IntStream.range(0, 8)
+                .mapToObj(i -> CompletableFuture.supplyAsync(() -> account.add(-30), task -> new Thread(task).start()))
+                .toList();
+        assertThat(withdrawals.stream().filter(CompletableFuture::join)).hasSize(3);
+        assertThat(account.balance()).isEqualTo(10);
+    }
+
+    @Test
+    void aWorkerThatIsReplacedWhileItRunsRepeatsNothing() {
+        List<String> jobs = IntStream.range(0, 50).mapToObj(i -> "job-" + i).toList();
+        try (Publisher publisher = weft.publisher().open()) {
+            jobs.forEach(job -> publisher.publish("jobs", job.getBytes(UTF_8)));
+        }
+        try (ExactlyOnceWorker old = new ExactlyOnceWorker(weft, "worker", "jobs", "results")) {
+            int done = 0;
+            while (done == 0) {
+                done = old.step(Message::value);
+            }
+            try (ExactlyOnceWorker next = new ExactlyOnceWorker(weft, "worker", "jobs", "results")) {
+                assertThatThrownBy(() -> {
+                            while (true) {
+                                assertThat(old.step(Message::value)).isZero();
+                            }
+                        })
+                        .hasCauseInstanceOf(PublishException.class);
+                while (done < jobs.size()) {
+                    done += next.step(Message::value);
+                }
+            }
+        }
+        List<String> results = new ArrayList<>();
+        try (Reader reader = weft.reader().topics("results").untilEnd().open()) {
+            while (!reader.isFinished()) {
+                reader.poll(ofSeconds(1)).forEach(result -> results.add(new String(result.value(), UTF_8)));
+            }
+        }
+        assertThat(results).isEqualTo(jobs);
+    }
+
+    @Test
+    void curlPublishesRetriesDecidesAndReads() throws IOException, InterruptedException {
+        Assumptions.assumeTrue(
+                new ProcessBuilder("sh", "-c", "command -v curl").start().waitFor() == 0, "no curl");
+        createConditional("loads");
+        Process script = new ProcessBuilder(
+                        "sh", "curl.sh", CLUSTER.local().node(1).address())
+                .redirectErrorStream(true)
+                .start();
+        List<String> lines = script.inputReader(UTF_8).lines().toList();
+        assertThat(script.waitFor()).as(lines::toString).isZero();
+        assertThat(lines).hasSize(9);
+        assertThat(lines.get(0)).contains("\"count\":2");
+        assertThat(lines.get(2)).contains("\"count\":1").isEqualTo(lines.get(1));
+        assertThat(lines.get(4)).contains("\"error\":\"conflict\"");
+        assertThat(lines.get(6)).contains("\"value_base64\":\"AP8=\"");
+        assertThat(lines.get(8)).contains("truck-1");
+    }
+
+    private void createConditional(String topic) {
+        weft.admin()
+                .topics()
+                .create(topic, Map.of("conditional", "true", "retention.time", "unlimited"))
+                .join();
+    }
+}

@@ -1,0 +1,32 @@
+# How does a program without a client publish and read?
+
+Only Java had atomic batches across topics, and conditions. Each node now serves [both over HTTP](../docs/http.md), as a thin layer over a Java client inside it.
+
+## Safe retries
+
+A retry may come through another node, after the first has crashed, or while the first attempt is still on its way. Only the last of these options was built.
+
+| Option | Why not, or its cost |
+| --- | --- |
+| A table of keys in the node | It fails in just the cases that retries are for |
+| A mark in the message, and a search of the log | An earlier attempt can be ordered after the search |
+| A new table of keys in the shards | One commit for a request, but a second copy of what names do: fencing, expiry, checkpoints and recovery |
+| A temporary name for each key | Opening it fences the earlier attempt and gives its outcome, and its note holds the request's digest. Four commits, and a name for a day |
+
+A name for each request would fill `shard.names` and shut out named publishers, so keys stop at half of it. A sender's sequence is the name's term, which
+already restarts the count and fences lower ones. So a busy sender needs one name in all.
+
+Conditions have no publisher. But there the search is safe: once a condition has failed, no attempt with it can be ordered, and a stored one is the key's first message from that position on.
+
+## Slow readers
+
+The first design closed a reader that stood still for 2 s while others waited for memory. On a node of 1 GiB, with batches of 4 MB, one batch fills the share for reads.
+So stalled readers were found one after another: behind twelve of them, a healthy reader got nothing in 12 s. A reader that a quota held back was never closed at all.
+Now a reader that has not polled for 50 ms gives up what it has read ahead, if anyone waits, and fetches it again later. Only unread lines still cost a connection.
+
+## The rest
+
+- **Browsers.** Requiring a JSON content type would stop forms, but also `curl -d`, and not a page that points its own name at the node. Browsers put `Origin` on every POST, so that is refused instead.
+- **Bodies** take memory as they arrive. Taking their declared size would let a few idle sockets fill the share. The price is a 503 where a queue could have waited.
+- **Quotas** are charged before the body is read, or a user that is held back would hold everyone's memory.
+- **One thread.** An admitted connection leaves the loop that greets other nodes, where parsing 8 MiB would delay them.

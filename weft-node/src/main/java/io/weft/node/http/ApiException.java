@@ -1,0 +1,73 @@
+package io.weft.node.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.weft.client.TrimmedException;
+import io.weft.client.WeftException;
+import io.weft.protocol.memory.MemoryShare;
+import io.weft.protocol.wire.Failure;
+import java.util.Locale;
+import java.util.concurrent.CompletionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** An error as the API's callers are told it. */
+final class ApiException extends RuntimeException {
+    static final long NOWHERE = -1;
+
+    private static final long serialVersionUID = 1;
+    private static final Logger LOG = LoggerFactory.getLogger(ApiException.class);
+
+    /** A message may quote the request. */
+    private static final int MAX_MESSAGE_CHARS = 600;
+
+    private final Problem problem;
+    private final long position;
+
+    ApiException(Problem problem, String message, long position) {
+        super(message.substring(0, Math.min(message.length(), MAX_MESSAGE_CHARS)), null, false, false);
+        this.problem = problem;
+        this.position = position;
+    }
+
+    static ApiException of(Throwable thrown) {
+        Throwable cause = unwrap(thrown);
+        String message = String.valueOf(cause.getMessage());
+        if (cause instanceof ApiException known) {
+            return known;
+        } else if (cause instanceof TrimmedException trimmed) {
+            return Problem.TRIMMED.at(trimmed.start(), message);
+        } else if (cause instanceof WeftException failure) {
+            return Problem.of(failure).because(message);
+        } else if (cause instanceof IllegalArgumentException) {
+            return Problem.INVALID.because(message);
+        }
+        LOG.warn("Cannot answer an HTTP request", cause);
+        return Problem.INTERNAL.because("this failed. The node's log says why");
+    }
+
+    static ApiException noRoom(MemoryShare memory) {
+        return Problem.UNAVAILABLE.because(memory.refusal(Failure.Code.UNAVAILABLE, "try again, or use another")
+                .message());
+    }
+
+    static Throwable unwrap(Throwable thrown) {
+        return thrown instanceof CompletionException && thrown.getCause() != null ? thrown.getCause() : thrown;
+    }
+
+    HttpResponseStatus status() {
+        return problem.status();
+    }
+
+    /** One line of JSON. */
+    byte[] toJson() {
+        ObjectNode json = JsonNodeFactory.instance
+                .objectNode()
+                .put("error", problem.name().toLowerCase(Locale.ROOT))
+                .put("message", getMessage());
+        return ((position == NOWHERE ? json : json.put("position", position)) + "\n").getBytes(UTF_8);
+    }
+}

@@ -1,0 +1,232 @@
+package io.weft.node.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslHandler;
+import io.weft.node.watch.Answer;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLSession;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request and its answer, on the connection's loop. It ends once the request has been read and the answer sent, or with the
+ * connection. The rest of a refused body is read and dropped, since closing on unread bytes could destroy the answer.
+ */
+final class Exchange {
+    private static final Duration IDLE = Deadline.PATIENCE.multipliedBy(12);
+    private static final String JSON = "application/json";
+    private static final String CONTENT_POLICY =
+            "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:;"
+                    + " frame-ancestors 'none'";
+
+    private final Channel channel;
+    private final HttpRequest request;
+    private final Deadline deadline;
+    private final HttpHeaders answerHeaders = new DefaultHttpHeaders();
+    private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
+    private Consumer<HttpContent> bodyReader = content -> {};
+    private boolean keepAlive;
+    private boolean received;
+    private State state = State.UNANSWERED;
+
+    private enum State {
+        UNANSWERED,
+        STREAMING,
+        ANSWERED,
+        SENT
+    }
+
+    Exchange(Channel channel, HttpRequest request, Deadline deadline) {
+        this.channel = channel;
+        this.request = request;
+        this.deadline = deadline;
+    }
+
+    Channel channel() {
+        return channel;
+    }
+
+    HttpRequest request() {
+        return request;
+    }
+
+    Deadline deadline() {
+        return deadline;
+    }
+
+    HttpHeaders answerHeaders() {
+        return answerHeaders;
+    }
+
+    @Nullable
+    SSLSession tls() {
+        SslHandler tls = channel.pipeline().get(SslHandler.class);
+        return tls == null ? null : tls.engine().getSession();
+    }
+
+    /** Lets the connection take another request, if the client wants that. */
+    void keepAlive() {
+        keepAlive = HttpUtil.isKeepAlive(request);
+    }
+
+    void closeAfterwards() {
+        HttpUtil.setKeepAlive(request, false);
+        keepAlive = false;
+    }
+
+    void setReading(boolean reading) {
+        channel.config().setAutoRead(reading);
+    }
+
+    void onBody(Consumer<HttpContent> reader) {
+        bodyReader = reader;
+    }
+
+    void receive(HttpObject part) {
+        boolean malformed = part.decoderResult().isFailure();
+        if (malformed) {
+            closeAfterwards();
+            fail(Problem.INVALID.because("the body is cut short, or its chunks are malformed"));
+        }
+        if (malformed || part instanceof LastHttpContent) {
+            received = true;
+            endIfDone();
+        }
+        if (part instanceof HttpContent content) {
+            attempt(() -> bodyReader.accept(content));
+        }
+    }
+
+    /** Runs a step unless the answer is settled, and answers with whatever it throws. */
+    void attempt(Runnable step) {
+        try {
+            if (isOpen()) {
+                step.run();
+            }
+        } catch (RuntimeException e) {
+            fail(e);
+        }
+    }
+
+    /** A stream gets the error as its last line, and then no last chunk, so that no client takes it for complete. */
+    void fail(Throwable thrown) {
+        if (!isOpen()) {
+            return;
+        }
+        ApiException error = ApiException.of(thrown);
+        if (state == State.STREAMING) {
+            closeAfterwards();
+            finish(new DefaultHttpContent(Unpooled.wrappedBuffer(error.toJson())));
+        } else {
+            answer(new Answer(error.status(), JSON, error.toJson()));
+        }
+    }
+
+    void answerJson(String json) {
+        answer(new Answer(HttpResponseStatus.OK, JSON, (json + "\n").getBytes(UTF_8)));
+    }
+
+    void answer(Answer answer) {
+        if (isOpen()) {
+            keepAlive &= received;
+            answerHeaders.setInt(HttpHeaderNames.CONTENT_LENGTH, answer.body().length);
+            channel.write(head(answer.status(), answer.type()));
+            finish(new DefaultLastHttpContent(Unpooled.wrappedBuffer(answer.body())));
+        }
+    }
+
+    void beginStream(String type) {
+        state = State.STREAMING;
+        if (request.protocolVersion().equals(HttpVersion.HTTP_1_0)) {
+            closeAfterwards();
+        } else {
+            answerHeaders.set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
+        }
+        channel.writeAndFlush(head(HttpResponseStatus.OK, type));
+    }
+
+    ChannelFuture stream(ByteBuf bytes) {
+        return channel.writeAndFlush(new DefaultHttpContent(bytes));
+    }
+
+    void endStream() {
+        attempt(() -> finish(LastHttpContent.EMPTY_LAST_CONTENT));
+    }
+
+    /** Any thread may call it. */
+    void whenEnded(Runnable task) {
+        ended.thenRun(task);
+    }
+
+    boolean hasEnded() {
+        return ended.isDone();
+    }
+
+    void end() {
+        bodyReader = content -> {};
+        ended.complete(true);
+    }
+
+    private boolean isOpen() {
+        return !hasEnded() && (state == State.UNANSWERED || state == State.STREAMING);
+    }
+
+    private HttpResponse head(HttpResponseStatus status, String type) {
+        answerHeaders
+                .set(HttpHeaderNames.CONTENT_TYPE, type)
+                .set(HttpHeaderNames.CONNECTION, keepAlive ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE)
+                .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
+                .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, CONTENT_POLICY)
+                .set("x-content-type-options", "nosniff");
+        if (status.equals(HttpResponseStatus.UNAUTHORIZED)) {
+            answerHeaders.set(HttpHeaderNames.WWW_AUTHENTICATE, "Basic realm=\"Weft\"");
+        } else if (status.equals(HttpResponseStatus.SERVICE_UNAVAILABLE)
+                || status.equals(HttpResponseStatus.TOO_MANY_REQUESTS)) {
+            answerHeaders.setInt(HttpHeaderNames.RETRY_AFTER, 1);
+        }
+        return new DefaultHttpResponse(HttpVersion.HTTP_1_1, status, answerHeaders);
+    }
+
+    private void finish(HttpContent last) {
+        state = State.ANSWERED;
+        deadline.closeAfter(Deadline.PATIENCE);
+        setReading(true);
+        channel.writeAndFlush(last).addListener(written -> {
+            state = State.SENT;
+            keepAlive &= written.isSuccess();
+            endIfDone();
+        });
+    }
+
+    private void endIfDone() {
+        if (received && state == State.SENT) {
+            if (keepAlive) {
+                deadline.closeAfter(IDLE);
+                end();
+            } else {
+                channel.close();
+            }
+        }
+    }
+}

@@ -1,0 +1,99 @@
+package io.weft.node.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.io.SerializedString;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.weft.client.MessageView;
+import io.weft.protocol.batch.Header;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Prints messages as JSON, one a line. Bytes that are not UTF-8 are given exactly in a second field, whose name ends in {@code _base64}. */
+public final class MessagePrinter implements AutoCloseable {
+    private static final JsonFactory JSON = new JsonFactory().setRootValueSeparator(null);
+    private static final SerializedString POSITION = new SerializedString("position");
+    private static final SerializedString TOPIC = new SerializedString("topic");
+    private static final SerializedString KEY = new SerializedString("key");
+    private static final SerializedString VALUE = new SerializedString("value");
+    private static final SerializedString HEADERS = new SerializedString("headers");
+    private static final SerializedString TIMESTAMP = new SerializedString("timestamp");
+    private static final SerializedString PUBLISHER = new SerializedString("publisher");
+
+    private final JsonGenerator json;
+    private byte[] copy = new byte[0];
+
+    public MessagePrinter(OutputStream out) throws IOException {
+        json = JSON.createGenerator(out);
+    }
+
+    public void print(MessageView message) throws IOException {
+        // A damaged message throws here, before its line has begun.
+        long timestamp = message.timestamp();
+        json.writeStartObject();
+        json.writeFieldName(POSITION);
+        json.writeNumber(message.position());
+        json.writeFieldName(TOPIC);
+        json.writeString(message.topic());
+        field(KEY, message.key());
+        field(VALUE, message.value());
+        json.writeFieldName(HEADERS);
+        json.writeStartArray();
+        for (Header header : message.headers()) {
+            json.writeStartObject();
+            json.writeStringField("key", header.name());
+            byte[] value = header.value();
+            field(VALUE, value == null ? null : ByteBuffer.wrap(value));
+            json.writeEndObject();
+        }
+        json.writeEndArray();
+        json.writeFieldName(TIMESTAMP);
+        json.writeNumber(timestamp);
+        json.writeFieldName(PUBLISHER);
+        json.writeNumber(message.publisher());
+        json.writeEndObject();
+        json.writeRaw('\n');
+    }
+
+    public void flush() throws IOException {
+        json.flush();
+    }
+
+    @Override
+    public void close() throws IOException {
+        json.close();
+    }
+
+    private void field(SerializedString name, @Nullable ByteBuffer bytes) throws IOException {
+        json.writeFieldName(name);
+        if (bytes == null) {
+            json.writeNull();
+            return;
+        }
+        int length = bytes.remaining();
+        if (length > copy.length) {
+            copy = new byte[Math.max(length, 2 * copy.length)];
+        }
+        bytes.get(copy, 0, length);
+        if (isUtf8(copy, length)) {
+            json.writeUTF8String(copy, 0, length);
+        } else {
+            json.writeString(new String(copy, 0, length, UTF_8));
+            json.writeFieldName(name.getValue() + "_base64");
+            json.writeBinary(copy, 0, length);
+        }
+    }
+
+    static boolean isUtf8(byte[] bytes, int length) {
+        int all = 0;
+        for (int i = 0; i < length; i++) {
+            all |= bytes[i];
+        }
+        return all >= 0 || ByteBufUtil.isText(Unpooled.wrappedBuffer(bytes, 0, length), UTF_8);
+    }
+}

@@ -1,0 +1,208 @@
+package io.weft.node.http;
+
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.weft.node.http.MessageParser.Line;
+import io.weft.protocol.batch.Topics;
+import io.weft.protocol.memory.MemoryShare;
+import io.weft.protocol.memory.MemoryUse;
+import io.weft.protocol.net.Principal;
+import io.weft.protocol.quota.Throttle;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One POST. It waits for its user's quota with the body unread, takes memory as the body arrives, and keeps that until the batch has
+ * its outcome, also if the client has left by then.
+ */
+final class PublishRequest implements Throttle.Waiter {
+    /** Enough for the line of any message of 1 MiB. */
+    private static final int MAX_BODY_BYTES = 8 * MessageParser.MAX_MESSAGE_BYTES;
+
+    /** So much more of a body must arrive within each {@link Deadline#PATIENCE}. */
+    private static final int PROGRESS_BYTES = 128 << 10;
+
+    private static final String CONDITION = "if_unchanged_since";
+    private static final byte[] EMPTY = {};
+
+    private final MessagesApi api;
+    private final Exchange exchange;
+    private final MemoryShare memory;
+    private final @Nullable String defaultTopic;
+    private final Optional<Long> unchangedSince;
+    private final Optional<IdempotencyKey> key;
+
+    /** 0 for a body in chunks. */
+    private final long declaredBytes;
+
+    private @Nullable Principal caller;
+    private byte[] body = EMPTY;
+    private int length;
+    private long heldBytes;
+    private boolean hasTurn;
+    private boolean complete;
+    private boolean publishing;
+
+    PublishRequest(MessagesApi api, Exchange exchange) {
+        this.api = api;
+        this.exchange = exchange;
+        memory = api.memory(MemoryUse.HTTP_REQUESTS);
+        HttpRequest request = exchange.request();
+        Query query = new Query(request.uri(), "topic", CONDITION);
+        defaultTopic = query.text("topic").map(Topics::check).orElse(null);
+        unchangedSince = query.number(CONDITION);
+        key = IdempotencyKey.of(request.headers());
+        declaredBytes = HttpUtil.getContentLength(request, 0L);
+        checkSize(declaredBytes);
+        if (!request.headers().get(HttpHeaderNames.CONTENT_ENCODING, "identity").equalsIgnoreCase("identity")) {
+            throw Problem.WRONG_ENCODING.because("send the body without compression");
+        }
+        exchange.onBody(this::append);
+        exchange.whenEnded(this::releaseIfIdle);
+    }
+
+    void start(Principal principal) {
+        caller = principal;
+        exchange.whenEnded(() -> api.publishQuota().leave(principal.name(), this));
+        failAfter(Deadline.PATIENCE.multipliedBy(3), Problem.THROTTLED, "this user's publish.rate is spent: send less");
+        api.publishQuota().inTurn(principal.name(), this);
+    }
+
+    @Override
+    public void onTurn() {
+        exchange.attempt(() -> {
+            hasTurn = true;
+            spend(Math.max(declaredBytes, length));
+            exchange.setReading(true);
+            if (complete) {
+                publish();
+                return;
+            }
+            awaitProgress();
+            if (HttpUtil.is100ContinueExpected(exchange.request())) {
+                exchange.channel()
+                        .writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+            }
+        });
+    }
+
+    private void append(HttpContent content) {
+        int bytes = content.content().readableBytes();
+        try {
+            makeRoom(length + bytes);
+        } catch (ApiException e) {
+            releaseIfIdle();
+            throw e;
+        }
+        content.content().readBytes(body, length, bytes);
+        length += bytes;
+        complete = content instanceof LastHttpContent;
+        if (hasTurn) {
+            spend(declaredBytes == 0 ? bytes : 0);
+            if (complete) {
+                publish();
+            } else if (length % PROGRESS_BYTES < bytes) {
+                awaitProgress();
+            }
+        }
+    }
+
+    private void makeRoom(int bytes) {
+        checkSize(bytes);
+        if (bytes > body.length) {
+            int capacity = (int) Math.min(2L * bytes, declaredBytes >= bytes ? declaredBytes : MAX_BODY_BYTES);
+            hold(capacity);
+            body = Arrays.copyOf(body, capacity);
+        }
+    }
+
+    private void publish() {
+        Principal principal = Objects.requireNonNull(caller);
+        exchange.deadline().clear();
+        List<Line> lines =
+                MessageParser.parse(body, length, defaultTopic, api.loop().wallMs());
+        List<String> topics = lines.stream().map(Line::topic).distinct().toList();
+        for (String topic : topics) {
+            MessagesApi.require(principal, Principal.Right.PUBLISH, topic);
+            if (unchangedSince.isPresent()) {
+                MessagesApi.require(principal, Principal.Right.READ, topic);
+            }
+        }
+        IdempotencyKey.Use once = key.map(given -> given.use(
+                        principal.name(),
+                        Objects.toString(defaultTopic, "") + " " + unchangedSince.orElse(-1L),
+                        ByteBuffer.wrap(body, 0, length)))
+                .orElse(null);
+        body = EMPTY;
+        hold(lines.stream().mapToLong(Line::heapBytes).sum());
+        int count = lines.size();
+        CompletableFuture<Long> stored = unchangedSince.isPresent()
+                ? new ConditionalPublish(api.weft(), api.loop(), lines, unchangedSince.get(), once).start()
+                : api.publishing().publish(principal.name(), topics, lines, once);
+        publishing = true;
+        stored.whenCompleteAsync(
+                (position, thrown) -> {
+                    publishing = false;
+                    releaseIfIdle();
+                    if (thrown == null) {
+                        exchange.answerJson("{\"position\":" + position + ",\"count\":" + count + "}");
+                    } else {
+                        exchange.fail(thrown);
+                    }
+                },
+                api.loop());
+    }
+
+    private static void checkSize(long bytes) {
+        if (bytes > MAX_BODY_BYTES) {
+            throw Problem.TOO_LARGE.because("a body holds up to 8 MiB: send less at once");
+        }
+    }
+
+    private void spend(long bytes) {
+        if (bytes > 0) {
+            api.publishQuota().spend(Objects.requireNonNull(caller).name(), bytes);
+        }
+    }
+
+    private void awaitProgress() {
+        failAfter(Deadline.PATIENCE, Problem.TIMEOUT, "the body comes too slowly: send less at once");
+    }
+
+    private void failAfter(Duration delay, Problem problem, String message) {
+        exchange.deadline().set(delay, () -> {
+            exchange.fail(problem.because(message));
+            releaseIfIdle();
+        });
+    }
+
+    /** A request that has the share to itself may be of any size. */
+    private void hold(long bytes) {
+        long more = bytes - heldBytes;
+        heldBytes = bytes;
+        if (more <= 0) {
+            memory.giveBack(-more);
+        } else if (!memory.take(more) && memory.usedBytes() > bytes) {
+            throw ApiException.noRoom(memory);
+        }
+    }
+
+    private void releaseIfIdle() {
+        if (!publishing) {
+            body = EMPTY;
+            hold(0);
+        }
+    }
+}

@@ -1,0 +1,238 @@
+package io.weft.node.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufOutputStream;
+import io.netty.channel.ChannelFuture;
+import io.weft.client.MessageView;
+import io.weft.client.Reader;
+import io.weft.client.ReaderBuilder;
+import io.weft.protocol.memory.MemoryShare;
+import io.weft.protocol.memory.MemoryUse;
+import io.weft.protocol.net.Principal;
+import io.weft.protocol.quota.Throttle;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One GET. It prints the next piece of its answer only when the last has left, its user's quota allows it and there is memory. So a
+ * slow client only falls behind, unless others wait for the memory that it holds.
+ */
+final class ReadRequest implements Throttle.Waiter {
+    static final int BUFFER_BYTES = 1 << 20;
+
+    private static final int PIECE_BYTES = 48 << 10;
+
+    /** Bounds a turn in which the caller may see none of the messages. */
+    private static final int PIECE_MESSAGES = 1024;
+
+    private static final int READER_BYTES = 16 << 10;
+    private static final Duration TICK = Deadline.PATIENCE.dividedBy(200);
+    private static final int STANDSTILL_TICKS = 40;
+
+    private final MessagesApi api;
+    private final Exchange exchange;
+    private final Principal caller;
+    private final MemoryShare unsent;
+    private @Nullable Reader reader;
+    private long wanted;
+    private long end = Long.MAX_VALUE;
+
+    /** Whether a next step is due already: after a write, after a wait for memory, or in the loop's queue. */
+    private boolean due;
+
+    /** Whether another poll may be worth while. */
+    private boolean more;
+
+    ReadRequest(MessagesApi api, Exchange exchange, Principal caller) {
+        this.api = api;
+        this.exchange = exchange;
+        this.caller = caller;
+        unsent = api.memory(MemoryUse.HTTP_LINES);
+    }
+
+    void start() {
+        Query query = new Query(exchange.request().uri(), "from", "topic", "key", "count", "follow");
+        ReaderBuilder builder = builder(query);
+        wanted = query.number("count").orElse(Long.MAX_VALUE);
+        boolean follow = query.flag("follow");
+        MemoryShare requests = api.memory(MemoryUse.HTTP_REQUESTS);
+        if (!requests.tryTakeSpare(READER_BYTES)) {
+            throw ApiException.noRoom(requests);
+        }
+        CompletableFuture<Reader> opening = follow
+                ? builder.openAsync()
+                : api.weft().log().boundsAsync().thenCompose(bounds -> {
+                    end = bounds.end();
+                    return builder.until(end)
+                            .stallTimeout(Deadline.PATIENCE.multipliedBy(3))
+                            .openAsync();
+                });
+        exchange.deadline().clear();
+        exchange.setReading(true);
+        opening.whenCompleteAsync(
+                (opened, thrown) -> {
+                    if (thrown == null) {
+                        exchange.attempt(() -> begin(opened));
+                    } else {
+                        exchange.fail(thrown);
+                    }
+                    exchange.whenEnded(() -> {
+                        requests.giveBack(READER_BYTES);
+                        api.readQuota().leave(caller.name(), this);
+                        opening.thenAcceptAsync(Reader::closeAsync, api.loop());
+                    });
+                },
+                api.loop());
+    }
+
+    private ReaderBuilder builder(Query query) {
+        ReaderBuilder builder = api.weft().reader().topics(query.all("topic")).bufferBytes(BUFFER_BYTES);
+        query.all("topic").forEach(topic -> MessagesApi.require(caller, Principal.Right.READ, topic));
+        if (!caller.mayAny(Principal.Right.READ)) {
+            throw Problem.DENIED.because("these credentials may read no topic: ask an admin for the right");
+        }
+        query.bytes("key").ifPresent(builder::key);
+        return switch (query.text("from").orElse("start")) {
+            case "start" -> builder.fromStart();
+            case "end" -> builder.fromEnd();
+            default -> builder.from(query.number("from").orElseThrow());
+        };
+    }
+
+    private void begin(Reader opened) {
+        reader = opened;
+        exchange.answerHeaders().set("weft-from", opened.position());
+        if (end != Long.MAX_VALUE && wanted == Long.MAX_VALUE) {
+            exchange.answerHeaders().set("weft-end", end);
+        }
+        exchange.beginStream("application/x-ndjson");
+        opened.onNews(this::wake);
+        wake();
+    }
+
+    private void wake() {
+        more = true;
+        if (!due) {
+            due = true;
+            api.loop().execute(this::resume);
+        }
+    }
+
+    private void resume() {
+        due = false;
+        exchange.attempt(() -> {
+            if (wanted == 0
+                    || (end != Long.MAX_VALUE && Objects.requireNonNull(reader).position() >= end)) {
+                exchange.endStream();
+            } else {
+                api.readQuota().inTurn(caller.name(), this);
+            }
+        });
+    }
+
+    /** A piece's size is known only once it is printed. So one may pass the share's limit, and the next waits until there is room. */
+    @Override
+    public void onTurn() {
+        if (due) {
+            return;
+        }
+        if (unsent.usedBytes() < unsent.limitBytes()) {
+            exchange.attempt(this::sendPiece);
+            return;
+        }
+        due = true;
+        Runnable onRoom = () -> {
+            unsent.giveBack(1);
+            resume();
+        };
+        if (unsent.takeOrWait(1, api.loop(), onRoom)) {
+            api.loop().execute(onRoom);
+        }
+    }
+
+    private void sendPiece() {
+        ByteBuf piece = api.loop().allocator().compositeDirectBuffer(Integer.MAX_VALUE);
+        try (MessagePrinter printer = new MessagePrinter(new ByteBufOutputStream(piece))) {
+            fill(piece, printer);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } finally {
+            // The lines before an error count.
+            send(piece);
+        }
+    }
+
+    private void fill(ByteBuf piece, MessagePrinter printer) {
+        Reader source = Objects.requireNonNull(reader);
+        long mostBytes = Math.min(PIECE_BYTES, api.readQuota().turnBytes(caller.name()));
+        Consumer<MessageView> print = message -> print(message, printer);
+        // News that a poll itself brings must not start a second step beside this one.
+        due = true;
+        more = false;
+        exchange.deadline().clear();
+        long from = source.position();
+        for (int seen = 0; seen < PIECE_MESSAGES && wanted > 0 && piece.readableBytes() < mostBytes; seen++) {
+            if (source.poll(Duration.ZERO, 1, print) == 0) {
+                // A poll also returns nothing after a long stretch without a wanted message.
+                more |= source.position() > from;
+                return;
+            }
+        }
+        more = true;
+    }
+
+    private void print(MessageView message, MessagePrinter printer) {
+        try {
+            if (caller.may(Principal.Right.READ, message.topic())) {
+                printer.print(message);
+                wanted--;
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void send(ByteBuf piece) {
+        if (!piece.isReadable()) {
+            piece.release();
+            due = false;
+            if (more) {
+                wake();
+            }
+            return;
+        }
+        int bytes = piece.capacity();
+        unsent.take(bytes);
+        api.readQuota().spend(caller.name(), piece.readableBytes());
+        ChannelFuture write = exchange.stream(piece);
+        makeWay(write, 0);
+        write.addListener(written -> {
+            unsent.giveBack(bytes);
+            if (written.isSuccess()) {
+                api.loop().execute(this::resume);
+            } else {
+                exchange.channel().close();
+            }
+        });
+    }
+
+    /** Until its next poll, it gives what it has read ahead to any who wait for memory. Unread lines can only go with the connection. */
+    private void makeWay(ChannelFuture write, long ticks) {
+        exchange.deadline().set(TICK, () -> {
+            if (api.memory(MemoryUse.HTTP_READS).isAwaited()) {
+                Objects.requireNonNull(reader).freeBuffers();
+            }
+            if (ticks >= STANDSTILL_TICKS && !write.isDone() && unsent.isAwaited()) {
+                // TLS would wait to say goodbye.
+                exchange.channel().pipeline().firstContext().close();
+            } else {
+                makeWay(write, ticks + 1);
+            }
+        });
+    }
+}
