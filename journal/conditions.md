@@ -67,6 +67,18 @@ The runs used 1.1 million of the ten million keys, for which the tables took 82 
 
 Each call woke the client's loop, and left in a frame of its own. Collecting calls as publishers do took that loop from 0.72 to 0.50 cores at 70,000 calls a second, in one run each on a busy machine.
 
+Then, on a quiet host, e61f0f6c took turns with the same commit plus only the changes for conditions. Both ran `bench/point --rates 300000,0 --prime-rate 300000 --prime 8 --seconds 4 --warmup 1`,
+and the second also `weft bench conditions --rate 140000 --warmup 16 --seconds 8 --since version`.
+
+| Three runs each | Without conditions | With them |
+| --- | --- | --- |
+| The main job's p99 at 300,000 a second, ms | 15.0, 10.5, 11.0 | 9.8, 11.1, 11.6 |
+| Its peak, in thousands a second | 639, 909, 928 | 918, 849, 921 |
+| Conditional appends a second, beside 35,000 conflicts | | 104,486, 104,044, 105,488 |
+| Their p50 / p99, ms | | 5.3 / 17.0, 5.7 / 17.6, 4.8 / 16.6 |
+
+These short runs used 780,000 keys, and never filled the tables. Full tables are checked only in the simulator, and have not been timed.
+
 ## Checks
 
 | Check | Result |
