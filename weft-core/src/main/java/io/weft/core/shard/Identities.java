@@ -247,7 +247,8 @@ final class Identities {
                 Bucket.Name name = bucket.name(row);
                 if (name != null && name.term() > 0) {
                     boolean guarded = name.stamp() != Stamps.NONE && OpenPublisher.isKafkaProducers(name.text());
-                    long expiryNs = guarded ? kafkaExpiryNs : settings().nameExpiryNs();
+                    // Each deletion makes room, and so lengthens the expiry of the next.
+                    long expiryNs = guarded ? kafkaExpiryNs(bucket) : settings().nameExpiryNs();
                     if (idleNs > expiryNs && mayForget(bucket, name.stamp(), expiryNs)) {
                         change(new Change.NameDeleted(name.text()));
                     }
