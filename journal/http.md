@@ -30,3 +30,11 @@ Now a reader that has not polled for 50 ms gives up what it has read ahead, if a
 - **Bodies** take memory as they arrive. Taking their declared size would let a few idle sockets fill the share. The price is a 503 where a queue could have waited.
 - **Quotas** are charged before the body is read, or a user that is held back would hold everyone's memory.
 - **One thread.** An admitted connection leaves the loop that greets other nodes, where parsing 8 MiB would delay them.
+
+## Runs
+
+`bench/http` posts batches of 64 through one of three nodes, with f = 1, and reads every message back. On a busy shared machine, with `--rate 100000`, it kept that rate with values of
+100 bytes (p50 6.8 ms, p99 25 ms) and of 1 KiB (8.1 and 25 ms), in one run each.
+
+`weft-testing/limits --minutes 3` passed with 877 MiB resident at most. Beside the stalled and the largest bodies, 22% of its small posts failed, some of them at the killed node.
+So one user can use up the share for requests. Jazzer found nothing in 2.3 million bodies.

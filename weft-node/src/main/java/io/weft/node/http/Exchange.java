@@ -156,21 +156,27 @@ final class Exchange {
         }
     }
 
-    void beginStream(String type) {
+    /** Until then, an error gets a status of its own. */
+    void beginStream() {
+        if (state != State.UNANSWERED) {
+            return;
+        }
         state = State.STREAMING;
         if (request.protocolVersion().equals(HttpVersion.HTTP_1_0)) {
             closeAfterwards();
         } else {
             answerHeaders.set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
         }
-        channel.writeAndFlush(head(HttpResponseStatus.OK, type));
+        channel.writeAndFlush(head(HttpResponseStatus.OK, "application/x-ndjson"));
     }
 
     ChannelFuture stream(ByteBuf bytes) {
+        beginStream();
         return channel.writeAndFlush(new DefaultHttpContent(bytes));
     }
 
     void endStream() {
+        beginStream();
         attempt(() -> finish(LastHttpContent.EMPTY_LAST_CONTENT));
     }
 

@@ -110,7 +110,9 @@ final class ReadRequest implements Throttle.Waiter {
         if (end != Long.MAX_VALUE && wanted == Long.MAX_VALUE) {
             exchange.answerHeaders().set("weft-end", end);
         }
-        exchange.beginStream("application/x-ndjson");
+        if (end == Long.MAX_VALUE) {
+            exchange.beginStream();
+        }
         opened.onNews(this::wake);
         wake();
     }

@@ -179,11 +179,17 @@ class HttpApiTest {
 
     @Test
     void aDeletedTopicsMessagesAreHidden() throws IOException {
-        expect(200, user.post("topic=deleted", line("old")));
+        long old = position(200, user.post("topic=deleted", line("old")));
         Cli.at(cluster.servers()).run("topics delete deleted --with-messages").expect(0);
         HttpResponse<String> answer = user.get("topic=deleted");
         assertThat(answer.statusCode()).isEqualTo(200);
         assertThat(answer.body()).isEmpty();
+        assertThat(position(410, user.get("topic=deleted&from=" + old))).isGreaterThan(old);
+        try (Socket follower = user.begin("GET", "follow&topic=deleted&from=" + old, "Accept: */*")) {
+            assertThat(new String(follower.getInputStream().readAllBytes(), UTF_8))
+                    .contains("\"error\":\"trimmed\"")
+                    .doesNotEndWith("0\r\n\r\n");
+        }
     }
 
     @Test
