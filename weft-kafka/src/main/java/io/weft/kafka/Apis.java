@@ -124,15 +124,11 @@ final class Apis {
         ResponseHeader header = request.toResponseHeader();
         ObjectSerializationCache cache = new ObjectSerializationCache();
         int bytes = header.data().size(cache, header.headerVersion()) + body.size(cache, version);
-        ByteBuf out = Transport.ALLOCATOR.directBuffer(Integer.BYTES + bytes).writeInt(bytes);
-        try {
-            ByteBufferAccessor writer = new ByteBufferAccessor(out.nioBuffer(Integer.BYTES, bytes));
+        try (ResponseWriter writer = new ResponseWriter(body, Integer.BYTES + bytes)) {
+            writer.writeInt(bytes);
             header.data().write(writer, cache, header.headerVersion());
             body.write(writer, cache, version);
-            return out.writerIndex(Integer.BYTES + bytes);
-        } catch (RuntimeException e) {
-            out.release();
-            throw e;
+            return writer.finish();
         }
     }
 }

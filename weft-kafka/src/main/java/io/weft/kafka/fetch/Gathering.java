@@ -1,5 +1,9 @@
 package io.weft.kafka.fetch;
 
+import java.util.List;
+import java.util.ArrayList;
+import io.weft.kafka.common.ChunkedRecords;
+import org.apache.kafka.common.record.internal.BaseRecords;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
@@ -36,6 +40,9 @@ final class Gathering extends Partition {
     private static final int HEADER_BYTES = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
     private static final int OWN_HEADERS_BYTES = 64;
     private static final int FIRST_BUFFER_BYTES = 16 << 10;
+    /** A buffer grows no further. Growing copies it, and beyond the pool's sizes each of its pages would be new. */
+    private static final int CHUNK_BYTES = 256 << 10;
+
     private static final int FIRST_VERSION_WITH_ZSTD = 10;
     private static final SettingText UNCOMPRESSED =
             new SettingText(TopicSettings.KAFKA_PREFIX + "compression.type", "uncompressed");
@@ -45,6 +52,8 @@ final class Gathering extends Partition {
 
     final int maxBytes;
     private final Room room;
+    private final List<ByteBuf> full = new ArrayList<>(0);
+    private int fullBytes;
     private ByteBuf out = Unpooled.EMPTY_BUFFER;
     /** The open batch, if it has been written whole and its rows are being counted. */
     private @Nullable CompressedRecords compressed;
@@ -102,7 +111,11 @@ final class Gathering extends Partition {
     }
 
     boolean isEmpty() {
-        return !out.isReadable();
+        return bytes() == 0;
+    }
+
+    private int bytes() {
+        return fullBytes + out.writerIndex();
     }
 
     /** A fetch's first record is taken whatever its size, and so is a partition's while the fetch has room. Both need memory. */
@@ -130,14 +143,17 @@ final class Gathering extends Partition {
         CompressedRecords whole = wholeBatchAt(block, row, offset);
         int start = block.start(row);
         int length = whole != null ? whole.bytes().length : block.end(row) - start;
-        if (room.takenBytes > 0 && (room.isFull(length) || (!isEmpty() && out.writerIndex() + length > maxBytes))) {
+        if (room.takenBytes > 0 && (room.isFull(length) || (!isEmpty() && bytes() + length > maxBytes))) {
             return false;
         }
         if (room.budget.freeBytes() <= 0 && (length > SMALL_RECORD_BYTES || !room.budget.hasRoomForSmall())) {
             room.starved = true;
             return false;
         }
-        int before = out.writerIndex();
+        int before = bytes();
+        if (out.writerIndex() > CHUNK_BYTES / 4 * 3 && length + 2 * HEADER_BYTES > out.maxFastWritableBytes()) {
+            beginChunk(length);
+        }
         if (whole != null || batchRecords == 0 || offset - baseOffset > Integer.MAX_VALUE) {
             beginBatch(offset, whole != null ? whole.baseTimestamp() : Math.max(0, block.timestamp(row)));
         }
@@ -150,8 +166,8 @@ final class Gathering extends Partition {
         } else {
             writeRecord(offset, block.timestamp(row), block.bytes, start, length);
         }
-        room.takenBytes += out.writerIndex() - before;
-        room.budget.take(out.writerIndex() - before);
+        room.takenBytes += bytes() - before;
+        room.budget.take(bytes() - before);
         return true;
     }
 
@@ -175,12 +191,12 @@ final class Gathering extends Partition {
 
     /** Compaction has dropped the last records. As in Kafka, a batch with none takes the consumer past their offsets. */
     void passGap(long endOffset) {
-        int before = out.writerIndex();
+        int before = bytes();
         beginBatch(endOffset - 1, RecordBatch.NO_TIMESTAMP);
         nextOffset = endOffset;
         writeBatchHeader();
-        room.takenBytes += out.writerIndex() - before;
-        room.budget.take(out.writerIndex() - before);
+        room.takenBytes += bytes() - before;
+        room.budget.take(bytes() - before);
     }
 
     /** One past the last record taken, or the offset that was asked for. */
@@ -194,15 +210,25 @@ final class Gathering extends Partition {
     }
 
     /** Valid until {@link #release}. */
-    MemoryRecords records() {
+    BaseRecords records() {
         endBatch();
         return isEmpty()
                 ? MemoryRecords.EMPTY
-                : MemoryRecords.readableRecords(out.nioBuffer().slice());
+                : new ChunkedRecords(full, out);
     }
 
     void release() {
+        full.forEach(ByteBuf::release);
         out.release();
+    }
+
+    /** A batch lies in one buffer, so the open one ends. */
+    private void beginChunk(int nextBytes) {
+        endBatch();
+        ByteBuf next = room.allocator.directBuffer(Math.max(CHUNK_BYTES, nextBytes + 2 * HEADER_BYTES));
+        full.add(out);
+        fullBytes += out.writerIndex();
+        out = next;
     }
 
     private void writeRecord(long offset, long timestamp, ByteBuf body, int index, int length) {
@@ -213,7 +239,7 @@ final class Gathering extends Partition {
     private ByteBuf makeRoom(int length) {
         return length <= out.maxFastWritableBytes()
                 ? out
-                : out.ensureWritable(Math.max(length, Math.min(out.capacity() * 3, maxBytes - out.writerIndex())));
+                : out.ensureWritable(Math.max(length, Math.min(out.capacity() * 3, Math.min(maxBytes, CHUNK_BYTES) - out.writerIndex())));
     }
 
     private ByteBuf withOwnHeaders(Block block, int row) {

@@ -40,6 +40,7 @@ public final class Unpacker {
     private byte[] plain = new byte[0];
     private Pins pins = new Pins(1);
     private int keylessHash;
+    private boolean pinsAll;
 
     /** Of the batch that was last expanded. See {@link Framing}. */
     private boolean wasOneFrame;
@@ -80,6 +81,7 @@ public final class Unpacker {
         int plainBytes = records.remaining();
         MessageBatch batch = publisher.newBatch(plainBytes + 28 * append.count() + 2 * append.topic.length());
         pins = pins.partitions == append.partitions ? pins : new Pins(append.partitions);
+        pinsAll = format.getAsInt() >= 4;
         keylessHash += 0x9E3779B9;
         try {
             append.isRegular = wasOneFrame;
@@ -134,11 +136,11 @@ public final class Unpacker {
         try {
             if (key != null && key.length > Batches.MAX_PINNED_KEY_BYTES) {
                 batch.add(append.topic, append.partition, timestampMs, key, record.headers(), array, offset, length);
-            } else if (format.getAsInt() < 4 && (key == null || routing == hash)) {
+            } else if (!pinsAll && (key == null || routing == hash)) {
                 batch.add(append.topic, routing, timestampMs, key, record.headers(), array, offset, length);
             } else {
                 int slotHash = key == null ? routing : hash;
-                int pin = format.getAsInt() < 4 || (key != null && key.length > Batches.MAX_WIDE_PIN_KEY_BYTES)
+                int pin = !pinsAll || (key != null && key.length > Batches.MAX_WIDE_PIN_KEY_BYTES)
                         ? Batches.pin(slotHash, append.partition)
                         : pins.of(slotHash, append.partition);
                 KafkaPartitions.addPinned(
