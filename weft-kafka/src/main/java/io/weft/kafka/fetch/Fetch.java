@@ -52,6 +52,11 @@ final class Fetch implements ArchiveWalk.Owner<Gathering> {
     /** After so many positions without a record, asking the index for the next one is quicker than reading on. */
     private static final int LONG_GAP = 1 << 14;
 
+    /** A partition with one in so many of the messages is busy. Its records come in large batches, so longer gaps are usual. */
+    private static final int BUSY_SHARE = 1 << 9;
+
+    private static final int LONG_BUSY_GAP = 1 << 19;
+
     private final Fetcher.Context context;
     private final Principal principal;
     private final FetchRequestData request;
@@ -207,7 +212,9 @@ final class Fetch implements ArchiveWalk.Owner<Gathering> {
         if (offset < extent.earliest() || offset > extent.highest()) {
             refuse(wanted.response(), Errors.OFFSET_OUT_OF_RANGE);
         } else if (mark != null && mark.position() >= extent.start().position()) {
-            partitions.add(new Gathering(principal, wanted, extent, mark.position(), mark.counted(), room));
+            Gathering resumed = new Gathering(principal, wanted, extent, mark.position(), mark.counted(), room);
+            resumed.gapFrom = mark.gapFrom();
+            partitions.add(resumed);
         } else {
             // Where offsets are positions, an offset is its own place. Elsewhere it is never beyond that.
             Place from = extent.from(offset);
@@ -330,7 +337,7 @@ final class Fetch implements ArchiveWalk.Owner<Gathering> {
                                 partition.counted(),
                                 room.leaderEpoch,
                                 extent.scheme(),
-                                inFiles.contains(partition)));
+                                inFiles.contains(partition), partition.gapFrom));
             }
         }
         bookmarks.replace(isCutShort ? Map.of() : marks);
@@ -348,12 +355,15 @@ final class Fetch implements ArchiveWalk.Owner<Gathering> {
                 && partition.cursor >= partition.extent.end().lastEnd();
     }
 
-    private static boolean isAdrift(Gathering partition) {
-        return partition.extent.latest() != Extent.UNKNOWN
-                && !partition.isWholeLog()
-                && !partition.isStopped()
-                && !isCaughtUp(partition)
-                && (partition.isEmpty() || partition.cursor - partition.takenEnd() >= LONG_GAP);
+    /** Whether the index should find its next record. That replays a part of the log, and the next fetch waits for it. */
+    private boolean isAdrift(Gathering partition) {
+        Extent extent = partition.extent;
+        if (extent.latest() == Extent.UNKNOWN || partition.isWholeLog() || partition.isStopped() || isCaughtUp(partition)) {
+            return false;
+        }
+        long gap = partition.cursor - partition.gapFrom;
+        boolean isBusy = (extent.latest() - partition.nextOffset()) * BUSY_SHARE > extent.end().lastEnd() - partition.cursor;
+        return isBusy && hasSome() ? gap >= LONG_BUSY_GAP : partition.isEmpty() || gap >= LONG_GAP;
     }
 
     private long leftMs() {

@@ -51,6 +51,9 @@ final class Gathering extends Partition {
     final PartitionData response;
 
     final int maxBytes;
+    /** From this position up to its cursor it has no record, counting earlier fetches. */
+    long gapFrom;
+
     private final Room room;
     private final List<ByteBuf> full = new ArrayList<>(0);
     private int fullBytes;
@@ -108,6 +111,7 @@ final class Gathering extends Partition {
         this.maxBytes = wanted.request.partitionMaxBytes();
         this.response = wanted.response;
         this.room = room;
+        this.gapFrom = position;
     }
 
     boolean isEmpty() {
@@ -132,6 +136,7 @@ final class Gathering extends Partition {
         maxTimestamp = Math.max(maxTimestamp, block.timestamp(row));
         nextOffset = offset + 1;
         takenEnd = block.position(row) + 1;
+        gapFrom = takenEnd;
         if (compressed != null && batchRecords == compressed.count()) {
             endBatch();
         }
