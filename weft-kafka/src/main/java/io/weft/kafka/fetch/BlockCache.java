@@ -85,7 +85,7 @@ public final class BlockCache {
 
     /** For each scan. */
     int readAheadBytes() {
-        return (int) Math.max(1 << 20, Math.min(8 << 20, reads.limitBytes() / maxScans));
+        return (int) Math.max(1 << 20, Math.min(32 << 20, reads.limitBytes() / maxScans));
     }
 
     /** The block that has a position, with a selection of at least that version, which the caller must release. */
@@ -106,10 +106,20 @@ public final class BlockCache {
         }
     }
 
-    /** Has a position read for a fetch that is likely to come, if a scan is there already. */
-    synchronized void readAhead(long position) {
-        if (find(position, 0) == null && scans.stream().anyMatch(scan -> scan.position == position)) {
-            read(position);
+    /** Has a block, or up to so many bytes, read from a position on for fetches that are likely to come, if a scan is there already. */
+    synchronized void readAhead(long position, long wantedBytes) {
+        long leftBytes = Math.min(wantedBytes, maxBytes / 4 / Math.max(1, scans.size()));
+        long next = position;
+        for (Block block = find(next, 0); block != null && leftBytes >= 0; block = find(next, 0)) {
+            leftBytes -= block.memoryBytes();
+            next = block.to();
+        }
+        for (Scan scan : scans) {
+            if (scan.position == next && leftBytes >= 0) {
+                scan.aheadBytes = Math.max(scan.aheadBytes, leftBytes);
+                read(next);
+                return;
+            }
         }
     }
 
@@ -159,7 +169,11 @@ public final class BlockCache {
             }
         }
         scan.busy = false;
+        scan.aheadBytes = block == null ? 0 : scan.aheadBytes - block.memoryBytes();
         wants.forEach(want -> read(want.position));
+        if (!scan.busy && scan.aheadBytes > 0 && find(scan.position, 0) == null) {
+            read(scan.position);
+        }
     }
 
     synchronized void onFailed(Scan scan) {

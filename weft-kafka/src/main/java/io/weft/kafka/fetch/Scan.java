@@ -21,11 +21,13 @@ final class Scan {
     private static final long TURN_NS = 100_000_000;
     private static final BlockIsFull FULL = new BlockIsFull();
 
-    // The cache's lock guards these four.
+    // The cache's lock guards these five.
     long position = -1;
     boolean busy;
     long usedNs;
     long movedNs;
+    /** How much more it reads though no fetch waits. */
+    long aheadBytes;
 
     private final Loop loop;
     private final Weft weft;

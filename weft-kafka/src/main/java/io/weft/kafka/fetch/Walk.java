@@ -30,6 +30,7 @@ final class Walk {
     private final List<Want> wants = new ArrayList<>(2);
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
     private final long since;
+    private long passedBytes;
     private boolean failed;
 
     /** The owner is asked whether it has enough after each block that has one of the topics. */
@@ -79,7 +80,7 @@ final class Walk {
             }
         }
         if (last || failed || highest < 0 || hasEnough.getAsBoolean()) {
-            cache.readAhead(lowest);
+            cache.readAhead(lowest, 2 * passedBytes);
             ended.complete(null);
             return;
         }
@@ -97,6 +98,7 @@ final class Walk {
             }
             try {
                 partition.pass(block);
+                passedBytes += block.bytes.writerIndex();
             } finally {
                 block.bytes.release();
             }
