@@ -1,5 +1,9 @@
 package io.weft.testing.kafka;
 
+import org.apache.kafka.common.record.internal.Records;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import java.nio.ByteBuffer;
+import io.weft.kafka.common.ChunkedRecords;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -235,7 +239,7 @@ final class SimFetching {
     private Fetched decode(TopicPartition partition, long from, PartitionData answer) {
         List<Seen> records = new ArrayList<>();
         long next = from;
-        for (RecordBatch batch : FetchResponse.recordsOrFail(answer).batches()) {
+        for (RecordBatch batch : recordsOf(answer).batches()) {
             assertThat(batch.countOrNull() > 0
                             || context.topics()
                                     .topic(partition.topic())
@@ -245,7 +249,7 @@ final class SimFetching {
                     .isTrue();
             next = batch.nextOffset();
         }
-        FetchResponse.recordsOrFail(answer).records().forEach(record -> {
+        recordsOf(answer).records().forEach(record -> {
             long position = Stream.of(record.headers())
                     .filter(header -> header.key().equals("weft.position"))
                     .mapToLong(header -> Long.parseLong(new String(header.value(), UTF_8)))
@@ -261,5 +265,14 @@ final class SimFetching {
                 answer.highWatermark(),
                 records,
                 next);
+    }
+
+    private static Records recordsOf(FetchResponseData.PartitionData answer) {
+        if (answer.records() instanceof ChunkedRecords chunks) {
+            ByteBuffer all = ByteBuffer.allocate(chunks.sizeInBytes());
+            chunks.full().forEach(chunk -> all.put(chunk.nioBuffer()));
+            return MemoryRecords.readableRecords(all.put(chunks.rest().nioBuffer()).flip());
+        }
+        return FetchResponse.recordsOrFail(answer);
     }
 }
