@@ -81,6 +81,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [How long should a broker keep the files that a trim frees?](freed-files.md) | For a second, until the log made it needless. Extents are kept while any is reused |
 | [What does one acknowledgement cost, in time and in cores?](commit-latency.md) | Mostly wake-ups and rounds. So shards run on the leader's thread, rounds are paced, and a light load uses few writers |
 | [What does a batch cost the client and the broker?](small-batches.md) | Mostly cache misses, with no single hot spot |
+| [How many packets and wake-ups may a batch cost its publisher?](publishers-packets.md) | Small batches of a turn share a frame, and a steady crowd neither asks for credit nor pings |
 | [How much can one shard order?](shard-speed.md) | Between two and three million batches a second, limited by cache misses. The aim of five million is missed |
 | [What do single messages cost the root, the links and the collector?](single-messages.md) | Half as much once slices are packed. Beyond a rate they bypass the leader, and a small heap keeps pauses short |
 | [How does ordering stay cheap with 48 brokers and single messages?](ordering-rounds.md) | Its rounds slow down as the cluster grows, and index servers fetch slices further ahead |
@@ -107,6 +108,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [How are Kafka's compressed batches kept?](compressed-batches.md) | With zstd, behind a preamble that old readers pass over. Consumers get the producer's codec |
 | [How are Kafka's producers held back under overload?](kafka-overload.md) | By not being read, in a fair queue that stays two seconds ahead of the cluster, and by throttling |
 | [How is a partition served from one log?](kafka-partitions.md) | As a view over shared scans |
+| [What limits Kafka's clients at the peak?](kafka-peak.md) | Fetches that waited for the index, while their scans stood still |
 | [How do Kafka's offsets become dense and exact?](dense-offsets.md) | The listener looks up one place in the topic index, and counts what it reads from there |
 | [How do Kafka's groups work without a lasting coordinator?](kafka-groups.md) | On named offsets, under a fence that only rises |
 | [What should Kafka's clients be told?](kafka-settings-and-errors.md) | Only settings that hold, and errors on which they really act |

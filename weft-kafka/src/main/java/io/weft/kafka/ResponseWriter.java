@@ -57,7 +57,8 @@ final class ResponseWriter extends ByteBufferAccessor implements AutoCloseable {
         return body instanceof FetchResponseData fetch
                 ? fetch.responses().stream()
                         .flatMap(topic -> topic.partitions().stream())
-                        .mapToInt(partition -> partition.records() instanceof ChunkedRecords chunks ? chunks.fullBytes() : 0)
+                        .mapToInt(partition ->
+                                partition.records() instanceof ChunkedRecords chunks ? chunks.fullBytes() : 0)
                         .sum()
                 : 0;
     }

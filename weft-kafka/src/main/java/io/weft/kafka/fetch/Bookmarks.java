@@ -21,7 +21,13 @@ final class Bookmarks {
 
     /** The first record at or above {@code offset} lies at or after {@code position}, where {@code counted} is the count. */
     record Bookmark(
-            long offset, long position, long counted, int leaderEpoch, Extent.Scheme scheme, boolean isInFiles, long gapFrom) {}
+            long offset,
+            long position,
+            long counted,
+            int leaderEpoch,
+            Extent.Scheme scheme,
+            boolean isInFiles,
+            long gapFrom) {}
 
     Bookmarks(Budget memory) {
         this.memory = memory;

@@ -337,7 +337,8 @@ final class Fetch implements ArchiveWalk.Owner<Gathering> {
                                 partition.counted(),
                                 room.leaderEpoch,
                                 extent.scheme(),
-                                inFiles.contains(partition), partition.gapFrom));
+                                inFiles.contains(partition),
+                                partition.gapFrom));
             }
         }
         bookmarks.replace(isCutShort ? Map.of() : marks);
@@ -358,11 +359,15 @@ final class Fetch implements ArchiveWalk.Owner<Gathering> {
     /** Whether the index should find its next record. That replays a part of the log, and the next fetch waits for it. */
     private boolean isAdrift(Gathering partition) {
         Extent extent = partition.extent;
-        if (extent.latest() == Extent.UNKNOWN || partition.isWholeLog() || partition.isStopped() || isCaughtUp(partition)) {
+        if (extent.latest() == Extent.UNKNOWN
+                || partition.isWholeLog()
+                || partition.isStopped()
+                || isCaughtUp(partition)) {
             return false;
         }
         long gap = partition.cursor - partition.gapFrom;
-        boolean isBusy = (extent.latest() - partition.nextOffset()) * BUSY_SHARE > extent.end().lastEnd() - partition.cursor;
+        boolean isBusy = (extent.latest() - partition.nextOffset()) * BUSY_SHARE
+                > extent.end().lastEnd() - partition.cursor;
         return isBusy && hasSome() ? gap >= LONG_BUSY_GAP : partition.isEmpty() || gap >= LONG_GAP;
     }
 

@@ -1,9 +1,5 @@
 package io.weft.kafka.fetch;
 
-import java.util.List;
-import java.util.ArrayList;
-import io.weft.kafka.common.ChunkedRecords;
-import org.apache.kafka.common.record.internal.BaseRecords;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
@@ -11,6 +7,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.weft.kafka.common.Budget;
 import io.weft.kafka.common.Caller;
+import io.weft.kafka.common.ChunkedRecords;
 import io.weft.kafka.common.CompressedRecords;
 import io.weft.kafka.offset.Extent;
 import io.weft.protocol.admin.SettingsMessages.SettingText;
@@ -18,11 +15,14 @@ import io.weft.protocol.net.Principal;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topic.TopicSettings;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.BaseRecords;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -217,9 +217,7 @@ final class Gathering extends Partition {
     /** Valid until {@link #release}. */
     BaseRecords records() {
         endBatch();
-        return isEmpty()
-                ? MemoryRecords.EMPTY
-                : new ChunkedRecords(full, out);
+        return isEmpty() ? MemoryRecords.EMPTY : new ChunkedRecords(full, out);
     }
 
     void release() {
@@ -244,7 +242,8 @@ final class Gathering extends Partition {
     private ByteBuf makeRoom(int length) {
         return length <= out.maxFastWritableBytes()
                 ? out
-                : out.ensureWritable(Math.max(length, Math.min(out.capacity() * 3, Math.min(maxBytes, CHUNK_BYTES) - out.writerIndex())));
+                : out.ensureWritable(Math.max(
+                        length, Math.min(out.capacity() * 3, Math.min(maxBytes, CHUNK_BYTES) - out.writerIndex())));
     }
 
     private ByteBuf withOwnHeaders(Block block, int row) {

@@ -1,9 +1,5 @@
 package io.weft.testing.kafka;
 
-import org.apache.kafka.common.record.internal.Records;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import java.nio.ByteBuffer;
-import io.weft.kafka.common.ChunkedRecords;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +9,7 @@ import io.weft.core.timeline.Lineage;
 import io.weft.core.timeline.Lineage.Ancestor;
 import io.weft.kafka.common.Budget;
 import io.weft.kafka.common.Caller;
+import io.weft.kafka.common.ChunkedRecords;
 import io.weft.kafka.common.Futures;
 import io.weft.kafka.common.LeaderEpochs;
 import io.weft.kafka.common.Listeners;
@@ -33,6 +30,7 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimHost;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,7 +57,9 @@ import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.common.requests.FetchResponse;
 
 /** A listener's side for consumers, without sockets, on a node of the simulator. It ends with that node's process. */
@@ -271,7 +271,8 @@ final class SimFetching {
         if (answer.records() instanceof ChunkedRecords chunks) {
             ByteBuffer all = ByteBuffer.allocate(chunks.sizeInBytes());
             chunks.full().forEach(chunk -> all.put(chunk.nioBuffer()));
-            return MemoryRecords.readableRecords(all.put(chunks.rest().nioBuffer()).flip());
+            return MemoryRecords.readableRecords(
+                    all.put(chunks.rest().nioBuffer()).flip());
         }
         return FetchResponse.recordsOrFail(answer);
     }
