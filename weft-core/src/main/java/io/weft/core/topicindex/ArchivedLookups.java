@@ -109,7 +109,10 @@ final class ArchivedLookups {
     }
 
     private static long lowest(Lookup lookup, Topic topic) {
-        if (lookup.kind() == Lookup.Kind.POSITION) {
+        if (lookup.kind() == Lookup.Kind.BATCH) {
+            // It is never sought in files, which know no offset of a record that compaction has removed.
+            return Long.MAX_VALUE;
+        } else if (lookup.kind() == Lookup.Kind.POSITION) {
             return isBetween(lookup) ? lookup.from() : lookup.value();
         }
         return Math.max(lookup.from(), lookup.partition() < 0 ? topic.floor() : topic.floor(lookup.partition()));

@@ -135,14 +135,12 @@ final class Indexer {
 
     CompletableFuture<Answer> answer(Question question) {
         List<Delta> deltas = ended == null ? List.of(tail.delta()) : List.of(ended, tail.delta());
-        return BatchLookups.answer(
-                cluster,
+        return archived.answer(
                 question,
-                counted -> archived.answer(
-                        counted,
-                        state.topicOf(Topics.id(question.topic())),
-                        state.start(),
-                        asked -> lookups.answer(asked, deltas, feed.position())));
+                state.topicOf(Topics.id(question.topic())),
+                state.start(),
+                asked -> BatchLookups.answer(
+                        cluster, asked, counted -> lookups.answer(counted, deltas, feed.position())));
     }
 
     /** Takes a later answer of the root. */

@@ -134,13 +134,30 @@ class KafkaTrimsTest {
         }
     }
 
+    @Test
+    void soDoesOneThatCompactionHasRemoved() {
+        connect(new SimCluster(1, 1).start());
+        cluster.await(admin.topics().create("state", 1, Map.of("compact", "true")));
+        SimListener.Connection producer = new SimListener(cluster, 1).connect(Software.JAVA);
+        for (int sequence = 0; sequence < 5; sequence++) {
+            assertThat(producer.append("state", 0, batch(7, sequence))).isEqualTo((long) sequence);
+        }
+
+        cluster.await(admin.trim(publishAmongOthers(1).get(0)));
+        cluster.world().run(ofSeconds(30));
+
+        for (int sequence = 0; sequence <= 5; sequence++) {
+            assertThat(producer.append("state", 0, batch(7, sequence))).isEqualTo((long) sequence);
+        }
+    }
+
     private MemoryRecords batch(long producer, int sequence) {
         return MemoryRecords.withIdempotentRecords(
                 Compression.NONE,
                 producer,
                 (short) 0,
                 sequence,
-                new SimpleRecord(SimMachine.FIRST_WALL_MS, new byte[1]));
+                new SimpleRecord(SimMachine.FIRST_WALL_MS, new byte[1], new byte[1]));
     }
 
     private void assertNoneSkips(List<Long> positions, long start) {
