@@ -144,11 +144,11 @@ final class KnownTopics {
                     backoff.reset();
                     boolean isCurrent = changes == changesBefore;
                     Map<String, Boolean> listed = new HashMap<>();
-                    (all.topics().isEmpty() ? asked : all.topics()).forEach(topic -> listed.put(topic, false));
+                    (all.hasRoom() ? asked : all.topics()).forEach(topic -> listed.put(topic, false));
                     all.conditional().forEach(topic -> listed.put(topic, true));
                     if (isCurrent) {
                         fullAtNs.values().removeIf(askedNs -> nowNs - askedNs >= FULL_FOR_NS);
-                        fullAtNs.compute(user, (same, before) -> all.topics().isEmpty() ? null : nowNs);
+                        fullAtNs.compute(user, (same, before) -> all.hasRoom() ? null : nowNs);
                         registered.putAll(listed);
                     }
                     release(user, covered, listed, isCurrent);

@@ -17,8 +17,16 @@ public final class TopicRegistration {
     /**
      * @param topics empty if all fit and room is left, and otherwise every topic
      * @param conditional the conditional ones among those, or else among those of the request
+     * @param full whether they did not all fit or no room is left, which the list cannot say in a cluster without topics
      */
-    public record Registered(List<String> topics, @Added List<String> conditional) {}
+    public record Registered(
+            List<String> topics,
+            @Added List<String> conditional,
+            @Added boolean full) {
+        boolean hasRoom() {
+            return !full && topics.isEmpty();
+        }
+    }
 
     /** A fact of the view, by which lanes notice that what they know of the topics is out of date. */
     @Tag(0xAF734E35)

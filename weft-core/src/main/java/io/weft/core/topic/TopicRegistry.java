@@ -187,7 +187,8 @@ public final class TopicRegistry implements RootPart {
                 hasRoom ? List.of() : listed,
                 listed.stream()
                         .filter(name -> isAdopted() && ConditionalNames.isConditional(find(name)))
-                        .toList());
+                        .toList(),
+                !hasRoom);
     }
 
     private Done adopt(AdoptTopics command) {

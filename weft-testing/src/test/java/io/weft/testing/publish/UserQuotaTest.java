@@ -186,6 +186,21 @@ class UserQuotaTest {
     }
 
     @Test
+    void aUserWhoMayHaveNoTopicsCannotCreateTheFirst() {
+        SimCluster cluster = new SimCluster(1, 1).start();
+        cluster.clientMachine("app").actAs(new NamedUser("logs").addTo(cluster, Map.of("topics", "0")));
+        Sender sender = Sender.open(cluster, cluster.client("app").publisher());
+
+        sendTo(sender, "first");
+        cluster.await(sender.publisher.flushAsync());
+
+        assertThat(sender.positions).isEmpty();
+        assertThat(sender.failures)
+                .singleElement()
+                .matches(failure -> failure.getMessage().contains("quota"));
+    }
+
+    @Test
     void snapshotsKeepQuotasAndWhoCreatedEachTopic() {
         SimCluster cluster =
                 new SimCluster(1, 1).set("root.snapshot.entries", "8").start();
