@@ -34,7 +34,8 @@ Now a reader that has not polled for 50 ms gives up what it has read ahead, if a
 ## Runs
 
 `bench/http` posts batches of 64 through one of three nodes, with f = 1, and reads every message back. On a busy shared machine, with `--rate 100000`, it kept that rate with values of
-100 bytes (p50 6.8 ms, p99 25 ms) and of 1 KiB (8.1 and 25 ms), in one run each.
+100 bytes (p50 6.8 ms, p99 25 ms) and of 1 KiB (8.1 and 25 ms). In three more runs with 1 KiB it fell behind during the 8 s of warm-up and was still catching up, at 107,000 to 139,000 a second,
+with p99s of 0.3, 1.0 and 1.7 s. Without a rate it took 265,000 a second of 100 bytes.
 
 `weft-testing/limits --minutes 3` passed with 877 MiB resident at most. Beside the stalled and the largest bodies, 22% of its small posts failed, some of them at the killed node.
 So one user can use up the share for requests. Jazzer found nothing in 2.3 million bodies.
