@@ -17,6 +17,8 @@ Cells are what the log held, every 4 s once it had had time to grow. The simulat
 | They leave out those that are ahead of their share, and moves pick at random | 277 to 318 | 503 to 606 | 85% |
 | **And a small excess of one broker waits, while the log is trimmed by the total** | 292 to 307 | 575 to 611 | 94% |
 
+With the later changes below, the last row gave 289 to 311 and 580 to 607. Five brokers with f = 2 held 295 to 336, and ten 631 to 658.
+
 We wanted moves alone, as one mechanism. They cannot chase a load that goes to one copy set: two thirds of all bytes would be written twice,
 and on a noisy machine the background budget does not allow that. On the small disks they left the third at 165 MiB. With steering the three held 315, 334 and 325.
 Steering alone would not do either. It cannot use one new broker beside three full ones, and must stay out of the peak.

@@ -115,6 +115,12 @@ Nine permutations of so few brokers repeat sets. Writers now look through up to 
 | A cut from half of the others | 416, 146 | **589**, 124 |
 | A fifth of a processor | 894, 990 | 309, **648** |
 
+## A broker that returns
+
+On 48 real brokers at 4 M messages a second, the slowest ack of a broker's pause was 416 ms, and that of its return 803. Everybody gave it its full share at once, and it avoided five sound replicas for its own pause.
+It now starts from the least weight, and pardons its replicas. A simulated broker that returns with an eighth of its link for a second cost 159 and 177 ms before the first change, and 101 and 129 after.
+The simulator does not show the real stall, so **that this cures it is a guess**. Each change of the brokers also shifts publishers' neighbourhoods, which may add to it.
+
 ## When processors are short
 
 One real run of `bench/uneven --scale 16` collapsed at 30% of the links, with 159,404 unknown outcomes, at a load average of 273. We suspected spreading. **The ring collapses too.**

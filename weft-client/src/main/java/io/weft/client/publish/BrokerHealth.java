@@ -128,6 +128,10 @@ final class BrokerHealth {
         missedBatch = true;
     }
 
+    void onReturned(long nowNs) {
+        health.onReturned(nowNs);
+    }
+
     void onDown() {
         health.setDown(true);
         pingedNs = NEVER;

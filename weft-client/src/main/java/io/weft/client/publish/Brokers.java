@@ -136,6 +136,7 @@ final class Brokers {
     void onTopology() {
         List<Server> servers =
                 context.topology().servers().stream().filter(Server::broker).toList();
+        Set<String> before = Set.copyOf(addresses);
         addresses = servers.stream().map(Server::address).toList();
         local = addresses.indexOf(context.ownNode());
         boolean isFirst = met.isEmpty();
@@ -143,6 +144,8 @@ final class Brokers {
         for (Server server : servers) {
             if (met.add(server.id()) && !isFirst) {
                 added.add(server.address());
+            } else if (!isFirst && !before.contains(server.address())) {
+                at(server.address()).health.onReturned(loop.nowNs());
             }
         }
         if (!added.isEmpty()) {

@@ -120,6 +120,12 @@ final class Peers {
                     .count();
             peers.values().stream().filter(peer -> !isUp(peer.replica)).forEach(Peer::disconnect);
             peers.keySet().removeIf(replica -> !isUp(replica));
+            for (Member was : before.values()) {
+                Member now = members.get(was.id());
+                if (now != null && now.takes(Role.BROKER) && now.incarnation() != was.incarnation()) {
+                    onReturned(now);
+                }
+            }
             changed = true;
         }
         if (facts != cluster.view().facts() && lane != StoreMessages.SYSTEM_LANE) {
@@ -140,6 +146,15 @@ final class Peers {
         racks = best == null ? 0 : racks(best);
         changed = false;
         return true;
+    }
+
+    /** If this node itself has been away, it has blamed its replicas for that. */
+    private void onReturned(Member broker) {
+        if (broker.id() == cluster.self().id()) {
+            pardonAll();
+        } else if (pressed) {
+            peer(replica(broker)).health.onReturned(cluster.loop().nowNs());
+        }
     }
 
     /** Each choice of replicas goes through all members and may register spares, so a large cluster's joins are taken in lots. */

@@ -101,6 +101,13 @@ public final class PeerHealth {
         }
     }
 
+    /** A peer that has been away has work of its own and many callers, so it gets its load back by degrees. */
+    public void onReturned(long nowNs) {
+        answeredNs = nowNs;
+        logWeight = LEAST_LOG_WEIGHT;
+        weight = StrictMath.exp(logWeight);
+    }
+
     /** Compares an answer with a rival's. Returns whether it should be avoided, which takes more than one slow answer. */
     public boolean addDebt(long tookNs, long rivalNs, long toleranceNs) {
         long owedNs = debtNs + Math.min(excessNs(tookNs, rivalNs), toleranceNs / 2);

@@ -86,6 +86,16 @@ class PeerHealthTest {
     }
 
     @Test
+    void aPeerThatReturnsGetsItsWeightBackWithinSeconds() {
+        health.onReturned(0);
+        for (nowNs = 0; nowNs < 5_000 * MS; nowNs += 20 * MS) {
+            health.onAnswer(3 * MS, nowNs);
+            assertThat(health.weight()).isLessThan(nowNs < 300 * MS ? 0.2 : 3);
+        }
+        assertThat(health.weight()).isGreaterThan(0.7);
+    }
+
+    @Test
     void onTrialItIsOutrunAtOnce() {
         assertThat(health.isOutrun(5 * MS, MS, PeerHealth.TOLERANCE_NS)).isFalse();
         assertThat(health.isOutrun(105 * MS, MS, PeerHealth.TOLERANCE_NS)).isTrue();

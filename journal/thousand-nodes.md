@@ -1,0 +1,40 @@
+# What grows with a cluster of 1,000 nodes?
+
+## The problem
+
+The last try on 1,000 machines [did not form](many-machines.md#340-why-725-nodes-did-not-form). On such machines packets cost processor time, and the first one on a path that has been idle for 30 s can take seconds.
+So we counted each node's frames by kind in the simulator: five voters, a sequencer for 40 nodes, 20 racks, a client with a reader for 16 nodes, and 8 small batches a second for each node.
+Simulated work takes no time, so this shows counts and waits, and not whether a core suffices. Each figure is from one run.
+
+| Before the changes, under that load | 250 nodes | 1,000 |
+| --- | --- | --- |
+| The leader's frames a second | 11,600 | 30,000 |
+| Of those, proposals, each with a reply | 1,900 | 8,200 |
+| Its connections | 231 | 825 |
+| The view's news for a usual broker, kB/s | 10 | 38 |
+| For a voter, which passes it on | 157 | 688 |
+| A usual broker's frames a second, of which 240 are pings and their answers | 307 | 337 |
+| A client's connections | 415 | 1,293 |
+| Slowest ack after a lost rack, and a lost leader, ms | 136, 163 | 298, 179 |
+
+## What changed
+
+*Cold* runs delay a path's first frames by 300 ms on average, exponentially distributed. In the one with 1,000 nodes, paths to voters and sequencers were exempt, as `bench/machines` keeps them awake.
+
+| Found | Change | Result |
+| --- | --- | --- |
+| Each join made every writer choose its replicas again, and a follower 2,048 changes behind got the whole view again | Joins are taken in lots of 2 s. As many changes are kept as the view has segments | Until 1,000 had formed, a usual broker got 0.5 MB of news in place of 2.3. But the later run was cold, and so slower |
+| Each join gives some nodes new watchers, whose first pings are late | Beyond 64 nodes, a first answer may take 32 timeouts | 250 cold nodes formed with no false verdict, where there were 30 |
+| In repair, brokers asked the leader 3,300 times a second what had become of segments | Each waits for 1.6 ms a member between such questions | Not measured by itself |
+| Connections that are kept for a failover lie idle | TCP's keepalive begins after 20 s | Not measured. The simulator has none |
+
+The cost: a node that dies before any watcher has heard it is declared dead after 4 s.
+
+**Not built: a view without other nodes' open segments.** We had expected it to be the main cost. At 38 kB/s it is not, at this load, and shards and index servers need all of it.
+
+## What is left
+
+With the changes, 1,000 cold nodes formed in 1.7 s. **They miss the aim of no stall over 1 s.** A lost leader cost 165 ms for an ack, but a lost rack 1,245, and 1,979 for a delivery.
+With no fault, deliveries took up to 2,786 ms. Nearly all new paths then lay between a client and a broker, so a real run should keep those awake too.
+
+Most of the leader's frames are for proposals, about 350 a second from each shard however little it orders. So use few shards.
