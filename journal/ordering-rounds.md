@@ -27,10 +27,13 @@ The changes were not measured apart. With `--rate 60000 --size 10000 --voters-se
 | Packets between brokers and shards | 8,145 | 9,692 | 8,498 | 5,578 |
 | Ack p50 / p99 ms | 14.3 / 26.5 | 21.2 / 33.3 | 21.5 / 36.1 | 25.6 / 39.9 |
 
-**So it costs 4 to 7 ms where packets are free,** as they are in the simulator. Only separate machines can show what it gives back.
+**So it costs 4 to 7 ms where packets are free,** as they are in the simulator. Those runs had 100 µs for each member.
+
+**On 48 separate brokers that was too much.** The sequencers were 30% busy under the main job, but its mean wait for the order rose from 13 to 16 ms. The two runs had different machines.
+It is now 40 µs, which is 2.3 ms there and less than a commit takes. So the leader saves the brokers' packets, and none of the epochs'.
 
 **A mistake.** At first a link to a shard had the epochs' least period of 2 ms. On five nodes at 500,000/s, the mean wait for the order rose from 2.7 to 3.5 ms over the commits that included it.
-Two seeded tests of readers' costs failed too. The period is now 0.5 ms there.
+Two seeded tests of readers' costs failed too. A link now has no least period.
 
 ## Readers fell behind at 2.5 M messages a second
 
@@ -40,8 +43,10 @@ Two seeded tests of readers' costs failed too. The period is now 0.5 ms there.
 
 It now fetches ahead by up to half of its cache, divided among the places at which its followers stand. In `StoredSlicesTest`, a pass over 300,000 batches fell from 1,194 to 691 ms, connecting included.
 
-A busy shard also sealed a slice only once the last was stored, which took 10 ms there, so a descriptor waited for two. Slices now go at the pace of the epochs.
-The simulator shows no gain from that, since it stores a slice in 3 ms.
+A busy shard also sealed a slice only once the last was stored, which took 10 ms there, so a descriptor waited for two. Sealing one every 5.7 ms made that worse on those
+machines, 36 ms against 29 at 1.8 M/s, because the segment's writer still held each until the last was synced. The simulator stores a slice in 3 ms, and had shown nothing. The writer now sends slices at once.
+
+With the longer reach, and other changes to readers, that run delivered 2.27 M of 2.5 M a second. At 1.8 M the delivery p99 fell from 1,107 to 200 ms.
 
 **Left.** Each broker that serves a reader's entries fetches all slices: 33 MB/s at that rate, on 28 brokers or more. Fewer index servers would save up to a tenth of the brokers' links.
 

@@ -6,7 +6,6 @@ import io.weft.core.view.SlowNodes;
 import io.weft.protocol.memory.MemoryBudget;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
-import io.weft.protocol.net.Pacer;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +24,7 @@ final class GatherPolicy {
     private static final int MOST_SHARDS = 4;
 
     /** Beyond this the leader would spend its time on the brokers' sockets. */
-    private static final int MOST_MEMBERS = Pacer.USUAL_PEERS;
+    private static final int MOST_MEMBERS = 20;
 
     private static final int PERIODS_AFTER_LOAD = 30;
 

@@ -40,6 +40,7 @@ final class Slices {
 
     private static final int MAX_RECORD_BYTES = 1 << 20;
     private static final int MAX_MESSAGES = 1 << 30;
+    private static final int PACKETS_OF_A_FETCH = 3;
     private static final int MAX_SEALED = 2 * Propose.MAX_IN_FLIGHT;
 
     private final Loop loop;
@@ -236,7 +237,7 @@ final class Slices {
     /** The leader hears from every shard, and paces those on its own loop itself. A slice that is stored may be fetched by every node. */
     private boolean isDue() {
         ClusterView view = cluster.view();
-        int peers = proposer.isHeavy() ? view.members().size() : view.shards().size();
+        int peers = proposer.isHeavy() ? PACKETS_OF_A_FETCH * view.members().size() : view.shards().size();
         pacer.setPeers(Math.max(Pacer.USUAL_PEERS, peers));
         pacer.onWork(proposer.waiting() > 0);
         return gathered || pacer.tryStart();

@@ -74,6 +74,10 @@ public final class SegmentWriter {
     private final Pacer pacer;
     private final Loop.Timer reviews;
     private final boolean batches;
+
+    /** A shard paces its slices itself, so they wait for no sync here. */
+    private final boolean slices;
+
     private final Counter moves;
     private final Counter hedgedBytes;
     private final Counter wonBytes;
@@ -116,6 +120,7 @@ public final class SegmentWriter {
     public SegmentWriter(Host host, Cluster cluster, Kind kind, int lane, Listener listener) {
         Settings settings = host.settings();
         this.batches = kind == Kind.BATCHES;
+        this.slices = kind == Kind.SLICES;
         int segmentLane = Records.lane(lane);
         this.cluster = cluster;
         this.loop = cluster.loop();
@@ -271,7 +276,7 @@ public final class SegmentWriter {
         }
         // Smaller chunks keep a thin link busy, and divide more evenly among copy sets.
         boolean many = gatheredBytes >= (lateness.isCongested(nowNs) ? MAX_CHUNK_BYTES / 4 : MAX_CHUNK_BYTES);
-        if (!unsent.isEmpty() && (late || many || ((awaited == null || spreading) && pacer.tryStart()))) {
+        if (!unsent.isEmpty() && (late || many || slices || ((awaited == null || spreading) && pacer.tryStart()))) {
             send(nowNs);
         }
         retireFinished();
