@@ -26,6 +26,7 @@ elections and handing over. The back-off began at the fourth leader, and was for
 
 **Fix.** One count of changes that did not help, which is forgotten only when a leader has been *punctual*. It lengthens the voters' patience, and stops every move that rests on suspicion.
 A leader whose process ended does not count, nor one that is elected again: counting those slowed ordinary failovers soon after a start.
+Nor does one that was never late before it fell silent. At first it did, and from the third clean pause in a row the lead stayed with the paused node, which `RollbackWithClocksTest` found. The runs below are from before that correction.
 
 | One run each, on a busy machine | Leaders | Takeovers of shards | Acknowledged a second, of 15,405 and 32,865 offered | Longest stall of a reader | Acknowledged, and not read by the end |
 | --- | --- | --- | --- | --- | --- |

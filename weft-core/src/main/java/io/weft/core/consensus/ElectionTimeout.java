@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * <p>When leaders follow each other and none has been punctual for long, replacing them is not helping: it is the work of leading that makes a voter
  * late, and each change adds to that work. So from the third on, each doubles that time. This ends when a leader has been punctual for long.
  * While the leader stays but is late, one doubling is taken back now and then, since another voter may do better by now.
+ * A leader that was never late until it fell silent has failed, and replacing it has helped.
  */
 final class ElectionTimeout {
     private static final int LEAST_TICKS = TIMEOUT_TICKS / 2;
@@ -29,6 +30,7 @@ final class ElectionTimeout {
     private int allowedTicks = LEAST_TICKS;
     private long forgetAtTick;
     private @Nullable Identity elected;
+    private boolean wasLate;
     private int quickLeaders;
     private long punctualSinceTick;
     private long retryAtTick;
@@ -66,14 +68,22 @@ final class ElectionTimeout {
         if (++ticks == forgetAtTick) {
             allowedTicks = LEAST_TICKS;
         }
-        if (stalls.tick() >= LEAST_TICKS && leads) {
-            punctualSinceTick = ticks;
+        long ownGap = stalls.tick();
+        if (leads) {
+            onLeadersGap(ownGap);
         }
         if (hasLasted()) {
             quickLeaders = 0;
         } else if (ticks == retryAtTick && quickLeaders > 0) {
             quickLeaders--;
             retryAtTick += RETRY_TICKS;
+        }
+    }
+
+    private void onLeadersGap(long gapTicks) {
+        wasLate |= 2 * gapTicks > LEAST_TICKS;
+        if (gapTicks >= LEAST_TICKS) {
+            punctualSinceTick = ticks;
         }
     }
 
@@ -84,9 +94,10 @@ final class ElectionTimeout {
     /** A leader that is elected again was not late while it did not lead. */
     void onElected(Identity leader) {
         if (!hasLasted() && elected != null && !elected.equals(leader)) {
-            quickLeaders = Math.min(quickLeaders, MOST_DOUBLINGS) + 1;
+            quickLeaders = wasLate ? Math.min(quickLeaders, MOST_DOUBLINGS) + 1 : Math.max(0, quickLeaders - 1);
         }
         elected = leader;
+        wasLate = false;
         punctualSinceTick = ticks;
         retryAtTick = ticks + RETRY_TICKS;
         if (leader.equals(present.leader)) {
@@ -111,8 +122,8 @@ final class ElectionTimeout {
         if (from.equals(source.leader)) {
             long gap = ticks - source.heardAtTick;
             source.heardAtTick = ticks;
-            if (gap >= LEAST_TICKS && source == present) {
-                punctualSinceTick = ticks;
+            if (source == present && leads) {
+                onLeadersGap(gap);
             }
             // A much longer gap is an outage, which no patience would have covered.
             if (2 * gap > LEAST_TICKS && gap <= 4 * TIMEOUT_TICKS) {

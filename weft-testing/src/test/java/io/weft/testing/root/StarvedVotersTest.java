@@ -1,4 +1,5 @@
 package io.weft.testing.root;
+import io.weft.testing.sim.SimMachine;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -47,6 +48,7 @@ class StarvedVotersTest {
         cluster.ids().forEach(voter -> cluster.set(voter, "roles", "root,sequencer"));
         IntStream.range(0, 3).forEach(i -> cluster.addNode("broker"));
         SimLoad load = new SimLoad(cluster.start(), 12, 20, ofSeconds(30));
+        keepStarvingTheLeader(cluster);
         keepStallingTheLeader(cluster, longestStallMs);
         cluster.world().run(ofSeconds(30));
         double takeovers = cluster.metric("weft.shard.takeover");
@@ -54,6 +56,25 @@ class StarvedVotersTest {
         assertThat(newLeadersInAMinute(cluster)).isLessThanOrEqualTo(1);
         assertThat(cluster.metric("weft.shard.takeover") - takeovers).isLessThanOrEqualTo(8);
         assertThat(load.takeLongestWait()).isLessThan(ofSeconds(10));
+    }
+
+    @Test
+    void leadersThatWerePunctualUntilTheyFrozeAreEachReplacedAtOnce() {
+        SimCluster cluster = new SimCluster(1, 2).start();
+        for (int freeze = 0; freeze < 8; freeze++) {
+            cluster.world().run(ofSeconds(2));
+            SimMachine leader = cluster.machine(cluster.status().rootLeader());
+            leader.pause();
+            cluster.world().after(ofSeconds(1), leader::resume);
+            cluster.world().run(ofMillis(400));
+            assertThat(cluster.metric("weft.root.leader")).isEqualTo(2);
+            cluster.world().run(ofMillis(600));
+        }
+    }
+
+    private static void keepStarvingTheLeader(SimCluster cluster) {
+        voters(cluster).forEach(id -> cluster.machine(id).starve(ofMillis(leads(cluster, id) ? 320 : 400), ofMillis(400)));
+        cluster.world().after(ofMillis(50), () -> keepStarvingTheLeader(cluster));
     }
 
     private static void keepStallingTheLeader(SimCluster cluster, int longestMs) {
