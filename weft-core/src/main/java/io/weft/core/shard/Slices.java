@@ -237,7 +237,9 @@ final class Slices {
     /** The leader hears from every shard, and paces those on its own loop itself. A slice that is stored may be fetched by every node. */
     private boolean isDue() {
         ClusterView view = cluster.view();
-        int peers = proposer.isHeavy() ? PACKETS_OF_A_FETCH * view.members().size() : view.shards().size();
+        int peers = proposer.isHeavy()
+                ? PACKETS_OF_A_FETCH * view.members().size()
+                : view.shards().size();
         pacer.setPeers(Math.max(Pacer.USUAL_PEERS, peers));
         pacer.onWork(proposer.waiting() > 0);
         return gathered || pacer.tryStart();

@@ -151,10 +151,8 @@ class GatheredShardsTest {
         start(new SimCluster(8, faults), 400);
         Status.Report before = cluster.status();
 
-        cluster.machines().forEach(machine -> machine.disk().setSyncTime(ofSeconds(2)));
-        world.run(ofSeconds(1));
-        cluster.machines().forEach(machine -> machine.disk().setSyncTime(Duration.ofNanos(300_000)));
-        world.run(ofSeconds(5));
+        cluster.ids().forEach(id -> cluster.machine(id).disk().stall(ofMillis(1_000 + 600 * id)));
+        world.run(ofSeconds(8));
 
         Status.Report after = cluster.status();
         assertThat(after.nodes()).isEqualTo(before.nodes());

@@ -1,5 +1,4 @@
 package io.weft.testing.root;
-import io.weft.testing.sim.SimMachine;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -7,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.cluster.SimLoad;
+import io.weft.testing.sim.SimMachine;
 import io.weft.testing.sim.SimWorld;
 import java.time.Duration;
 import java.util.HashSet;
@@ -73,7 +73,8 @@ class StarvedVotersTest {
     }
 
     private static void keepStarvingTheLeader(SimCluster cluster) {
-        voters(cluster).forEach(id -> cluster.machine(id).starve(ofMillis(leads(cluster, id) ? 320 : 400), ofMillis(400)));
+        voters(cluster)
+                .forEach(id -> cluster.machine(id).starve(ofMillis(leads(cluster, id) ? 320 : 400), ofMillis(400)));
         cluster.world().after(ofMillis(50), () -> keepStarvingTheLeader(cluster));
     }
 
