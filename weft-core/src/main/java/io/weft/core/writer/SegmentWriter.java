@@ -47,7 +47,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>While the replicas sync, new records gather here, and go out together when that is done or when they are many. They
  * would have waited for the next sync anyway, and this way the replicas stay in step and their disks see fewer, larger
- * writes. A writer whose appends queue on the links does not wait, and divides its chunks among copy sets: see {@link SegmentBalancer}.
+ * writes. Slices go at once, since their shard paces them. A writer whose appends queue on the links does not wait, and divides its chunks among copy sets: see {@link SegmentBalancer}.
  * Only a writer of batches does that. It then reports out of order, or one slow broker would hold up all of its many writers. Shards restore the order.
  */
 public final class SegmentWriter {
@@ -74,10 +74,7 @@ public final class SegmentWriter {
     private final Pacer pacer;
     private final Loop.Timer reviews;
     private final boolean batches;
-
-    /** A shard paces its slices itself, so they wait for no sync here. */
     private final boolean slices;
-
     private final Counter moves;
     private final Counter hedgedBytes;
     private final Counter wonBytes;
