@@ -185,6 +185,10 @@ The pause of 4 s that never ended now drains at 43,000 to 48,000 messages a seco
 
 The first host was short of processors in its third pair, and the first run of the last row passed its limit of 45 s. So the median is higher than in 0.3, and these few runs show no part of that to be credit's.
 
+`bench/overload --scenarios uneven` was run many times around 7276d3c4, on a machine with a load of 60 to 140 on 32 cores. The peak of a calm run is 42 MB/s.
+With priority for the processors, two runs carried 38 and 40 MB/s, with full shares and nothing lost or unknown. Without it, runs of 20 s carried 24, 40, 2.7, 13 and 41, and in the three poor ones messages timed out as lost.
+Runs of 8 to 10 s carried 22 to 42, and their first seconds were the slow ones. 3eaf2a6d fell to 18 beside the 22. A starved client is the likely cause, but the run of 2.7 was not traced.
+
 ## What it costs
 
 - A crowd with large batches pays a round trip at any load: with a pool of 2 MB, more than 128 connections that send 64 KiB.
