@@ -37,6 +37,7 @@ Both runs offered several times what those cores can carry, so both ended with a
 At a load that fits (`--shares 0.04:20,0.1:10`), the run before had 19 leaders, a stall of 30 s and 10,572 unknown outcomes. The run after had 7 leaders, 5 s and none.
 One run with the correction had 14 leaders, seven of them at the start, a stall of 23 s and 10,708 unknown outcomes. Other work kept that machine's load at 140, against about 40 before, so it does not compare.
 The lead settled after five changes in 8 s. One shard then took 18 s more to load, and got two new generations meanwhile.
+Side by side at a load of about 100, the builds without and with the correction had 9 and 13 leaders, stalls of 18 and 21 s, and no unknown outcome.
 In `StarvedVotersTest`, whoever leads stalls for up to 0.4, 0.9 or 2.5 s. The lead changed 13 to 15 times a minute, and now once at most.
 
 **Cost.** While the lead churns, and for 15 s after, a frozen leader is replaced after 0.5 to 4 s.
