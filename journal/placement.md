@@ -99,6 +99,7 @@ The slowest ack in ms, for each seed. The zone is now always the same one, so th
 | **And for hedges** | 290, 486, 477, 333 | 1,027, 625, 756, 803 |
 
 Without a leader no segment can be registered, so each lane fills its ring. The slowest broker then put all of that into its link at once, took its own queue for silent replicas, hedged it all, and was declared dead.
+At 2b6a4ffd, nine seeds gave 315 to 440 ms without the leader, and 561, 772 and 890 with it. The slowest deliveries took 426 to 687, and 856 to 926. The former had been 358 to 515, which was not traced.
 **With the leader in the zone, 600 ms is still missed.** Nothing is stored for 200 ms, and the slowest acks come while the backlog drains. Serving the oldest first is the thing to try.
 
 ## Few brokers had few copy sets

@@ -36,5 +36,7 @@ The cost: a node that dies before any watcher has heard it is declared dead afte
 
 With the changes, 1,000 cold nodes formed in 1.7 s. **They miss the aim of no stall over 1 s.** A lost leader cost 165 ms for an ack, but a lost rack 1,245, and 1,979 for a delivery.
 With no fault, deliveries took up to 2,786 ms. Nearly all new paths then lay between a client and a broker, so a real run should keep those awake too.
+With those exempt, the slowest ack took 1,017 ms with no fault, 1,499 after the rack and 184 after the leader, and deliveries no more than 1,508.
+The model is too harsh there: only frames wake a path, though a writer connects to its spares' replicas ahead of need.
 
 Most of the leader's frames are for proposals, about 350 a second from each shard however little it orders. So use few shards.
