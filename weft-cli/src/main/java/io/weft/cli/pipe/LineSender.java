@@ -63,7 +63,7 @@ final class LineSender implements LineTaker {
             if (progress != null) {
                 progress.onLine(line);
             }
-            if (batch.isFull()) {
+            if (batch.isFull() || batch.bytes() >= window.batchBytes()) {
                 finishBatch();
                 if (progress == null || finished.size() == Progress.BATCHES_IN_GROUP) {
                     send();
