@@ -39,15 +39,17 @@ class UserQuotaTest {
     @MethodSource
     void aFloodGetsItsQuotaAndLeavesTheOthersAsQuick(
             int publishers, int bytes, int moreBrokers, int release, long seed) {
-        assertKeptApart(new Flood(QUOTA, 0, publishers, bytes, release), moreBrokers, seed);
+        assertKeptApart(new Flood(QUOTA, 0, publishers, bytes, release), moreBrokers, ofSeconds(10), seed);
     }
 
     /** The larger quota takes so much of three brokers that a user who only keeps to it slows the others. So that is what its flood is compared with. */
     @ParameterizedTest
     @CsvSource({"1000000, 0, 1", "1000000, 0, 100", "2000000, 1, 1", "2000000, 1, 100"})
     void soDoesOneThatWouldOverloadThreeBrokers(int quota, int quotasBefore, int publishers) {
+        // With no other load at all, the p99 of ten seconds varies by half here.
+        Duration time = ofSeconds(quotasBefore == 0 ? 30 : 10);
         LoadedCluster.seeds()
-                .forEach(seed -> assertKeptApart(new Flood(quota, quotasBefore, publishers, BATCH_BYTES, 4), 0, seed));
+                .forEach(seed -> assertKeptApart(new Flood(quota, quotasBefore, publishers, BATCH_BYTES, 4), 0, time, seed));
     }
 
     private record Flood(int quota, int quotasBefore, int publishers, int bytes, int release) {
@@ -58,7 +60,7 @@ class UserQuotaTest {
         }
     }
 
-    private static void assertKeptApart(Flood load, int moreBrokers, long seed) {
+    private static void assertKeptApart(Flood load, int moreBrokers, Duration time, long seed) {
         ThinCluster thin = new ThinCluster(seed, 1, moreBrokers);
         List<Sender> quiet = open(thin, new NamedUser("shop"), 10, 4);
         List<Sender> flood = open(
@@ -66,16 +68,16 @@ class UserQuotaTest {
                 new NamedUser("logs").addTo(thin.cluster, Map.of("publish.rate", String.valueOf(load.quota))),
                 load.publishers,
                 load.release);
-        load.offer(flood, load.quotasBefore, ofSeconds(13));
-        thin.offer(quiet, QUOTA, ofSeconds(24));
+        load.offer(flood, load.quotasBefore, time.plusSeconds(3));
+        thin.offer(quiet, QUOTA, time.multipliedBy(2).plusSeconds(4));
         thin.world.run(ofSeconds(3));
         Sender.takeP99Ns(quiet);
-        thin.world.run(ofSeconds(10));
+        thin.world.run(time);
         long usualNs = Sender.takeP99Ns(quiet);
 
-        load.offer(flood, 10, ofSeconds(11));
+        load.offer(flood, 10, time.plusSeconds(1));
         thin.world.run(ofSeconds(1));
-        double share = thin.carried(flood, ofSeconds(10)) / BATCH_BYTES * load.bytes / load.quota;
+        double share = thin.carried(flood, time) / BATCH_BYTES * load.bytes / load.quota;
 
         double slowdown = (double) Sender.takeP99Ns(quiet) / usualNs;
         System.out.printf(
