@@ -177,7 +177,7 @@ final class Client extends ChannelInboundHandlerAdapter {
         }
     }
 
-    private void retire() {
+    void retire() {
         retiring = true;
         waitsForNothing = false;
         send();
@@ -221,6 +221,10 @@ final class Client extends ChannelInboundHandlerAdapter {
 
     String user() {
         return login.user();
+    }
+
+    Software software() {
+        return software;
     }
 
     boolean isIdle() {

@@ -56,6 +56,7 @@ final class Framer {
     private final ArrayDeque<ByteBuf> unread = new ArrayDeque<>();
     private final RequestQueue.Place place;
     private final Pace pace = new Pace();
+    private final SendDeadline deadline = new SendDeadline();
     private long head;
     private int headBytes;
     private int size;
@@ -218,8 +219,21 @@ final class Framer {
                 resume();
             });
             waiting = !pass.isAdmitted();
+            deadline.onArrival(!client.isIdle(), queuedNs);
+            pass.givesUpIf(this::retireIfLate);
         }
         return !waiting;
+    }
+
+    /** The request is then never read, and a client that still runs sends it again. */
+    private boolean retireIfLate() {
+        boolean late = !unread.isEmpty()
+                && deadline.hasPassed(
+                        unread.element(), client.software(), lane.loop().nowNs());
+        if (late) {
+            lane.loop().execute(client::retire);
+        }
+        return late;
     }
 
     private void endWait() {

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
 
 /**
@@ -37,6 +38,7 @@ final class UserGate {
         private final User user;
         private final int bytes;
         private final Runnable onAdmitted;
+        private BooleanSupplier givesUp = () -> false;
         private long admittedNs;
         private boolean admitted;
 
@@ -48,6 +50,11 @@ final class UserGate {
 
         boolean isAdmitted() {
             return admitted;
+        }
+
+        /** It is asked when the turn comes. Requests that their clients have given up would otherwise take a long queue's whole quota. */
+        void givesUpIf(BooleanSupplier check) {
+            givesUp = check;
         }
     }
 
@@ -119,8 +126,10 @@ final class UserGate {
             while (!waiting.isEmpty() && hasRoom()) {
                 Pass first = waiting.iterator().next();
                 waiting.remove(first);
-                admit(first);
-                first.onAdmitted.run();
+                if (!first.givesUp.getAsBoolean()) {
+                    admit(first);
+                    first.onAdmitted.run();
+                }
             }
         }
 

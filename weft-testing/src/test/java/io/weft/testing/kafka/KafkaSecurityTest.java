@@ -17,6 +17,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
@@ -182,6 +184,41 @@ class KafkaSecurityTest {
         admin.with("WEFT_TOKEN_FILE", token)
                 .feed(("x".repeat(999) + "\n").repeat(18_000), "publish --topic loads --timeout 6")
                 .expect(0);
+    }
+
+    @Test
+    void soIsOneUnderAQuotaThatCarriesNoFullBatchInThatTime() throws Exception {
+        Path token = Files.writeString(file("drip.token"), token("drip --publish drips"));
+        admin.run("admin quota drip publish.rate=50kB").expect(0);
+
+        admin.with("WEFT_TOKEN_FILE", token)
+                .feed(("x".repeat(99) + "\n").repeat(10_000), "publish --topic drips --timeout 6")
+                .expect(0);
+    }
+
+    /** The first record takes ten seconds of the quota. The second would take minutes, and hides the close behind it. */
+    @Test
+    void aRequestThatHasTimedOutInItsWaitTakesNoneOfTheQuota() throws Exception {
+        String token = token("rushed --publish hurry --read hurry");
+        String[] patient = login(token);
+        String[] hasty = login(token, "request.timeout.ms=2000", "retries=0", "max.request.size=8000000");
+        admin.run("admin quota rushed publish.rate=50kB").expect(0);
+        try (KafkaProducer<String, String> first = cluster.producer(patient);
+                KafkaProducer<String, String> second = cluster.producer(hasty)) {
+            second.partitionsFor("hurry");
+            first.send(new ProducerRecord<>("hurry", 0, null, "x".repeat(500_000)))
+                    .get();
+            assertThatThrownBy(second.send(new ProducerRecord<>("hurry", 0, null, "y".repeat(7_000_000)))::get)
+                    .isInstanceOf(ExecutionException.class);
+            for (int i = 0; i < 2; i++) {
+                first.send(new ProducerRecord<>("hurry", 0, null, "z".repeat(100_000)))
+                        .get(60, TimeUnit.SECONDS);
+            }
+        }
+
+        assertThat(cluster.fetchAll(List.of(new TopicPartition("hurry", 0)), patient)
+                        .size())
+                .isEqualTo(3);
     }
 
     @Test

@@ -49,7 +49,8 @@ class UserQuotaTest {
         // With no other load at all, the p99 of ten seconds varies by half here.
         Duration time = ofSeconds(quotasBefore == 0 ? 30 : 10);
         LoadedCluster.seeds()
-                .forEach(seed -> assertKeptApart(new Flood(quota, quotasBefore, publishers, BATCH_BYTES, 4), 0, time, seed));
+                .forEach(seed ->
+                        assertKeptApart(new Flood(quota, quotasBefore, publishers, BATCH_BYTES, 4), 0, time, seed));
     }
 
     private record Flood(int quota, int quotasBefore, int publishers, int bytes, int release) {

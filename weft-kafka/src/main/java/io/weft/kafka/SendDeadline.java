@@ -1,0 +1,58 @@
+package io.weft.kafka;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.weft.kafka.common.Software;
+import java.util.ArrayDeque;
+
+/** Estimates when a connection's client gives up on a produce request that waits unread. Its close cannot be seen, since it lies behind the request. */
+final class SendDeadline {
+    /** A client that pipelines sends a request when the one so many before it is answered. */
+    private static final int IN_FLIGHT = 5;
+
+    /** Only Java's client states its own timeout. The others usually wait this long, even if they ask for less. */
+    private static final int USUAL_TIMEOUT_MS = 30_000;
+
+    /** The rest of the timeout is for reading and storing it. */
+    private static final double WAITING_PART = 0.9;
+
+    private static final short FIRST_TRANSACTIONAL_VERSION = 3;
+    private static final short FIRST_FLEXIBLE_VERSION = 9;
+
+    private final ArrayDeque<Long> arrivalsNs = new ArrayDeque<>();
+
+    /** A request's first bytes have been reached. It is {@code pipelined} if an earlier one has no answer yet. */
+    void onArrival(boolean pipelined, long nowNs) {
+        while (arrivalsNs.size() >= (pipelined ? IN_FLIGHT : 1)) {
+            arrivalsNs.remove();
+        }
+        arrivalsNs.add(nowNs);
+    }
+
+    /** {@code start} is what has come of the last request, after its API's key. */
+    boolean hasPassed(ByteBuf start, Software software, long nowNs) {
+        int askedMs = timeoutMs(start.slice());
+        int patienceMs = software == Software.JAVA ? askedMs : Math.max(askedMs, USUAL_TIMEOUT_MS);
+        return askedMs > 0 && nowNs - arrivalsNs.element() > WAITING_PART * MILLISECONDS.toNanos(patienceMs);
+    }
+
+    /** It is 0 if the client waits for no answer, or if these bytes do not tell. Kafka's parser needs a whole request. */
+    private static int timeoutMs(ByteBuf in) {
+        try {
+            short version = in.readShort();
+            in.skipBytes(Integer.BYTES);
+            int clientIdBytes = Math.max(0, in.readShort());
+            in.skipBytes(clientIdBytes);
+            // A flexible version has no tagged fields and then a null, in a byte each.
+            int noTransaction = version >= FIRST_FLEXIBLE_VERSION ? 0 : -1;
+            if (version >= FIRST_TRANSACTIONAL_VERSION && in.readShort() != noTransaction) {
+                return 0;
+            }
+            short acks = in.readShort();
+            return acks == 0 ? 0 : in.readInt();
+        } catch (IndexOutOfBoundsException e) {
+            return 0;
+        }
+    }
+}
