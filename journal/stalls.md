@@ -24,6 +24,12 @@ One feedback is left. Under overload trims lag, so the log takes new extents, an
 The bare probe took 4.6 GB/s, and the log 3.4 at its peak. **Wrong guesses:** that the tail cache's cold memory, or its dirty cache lines, slow the device. A probe wrote from 4 MiB to 1 GiB for each writer, untouched, just copied, or copied with
 non-temporal stores. All twelve kinds were alike, and on a busy machine they moved together between 3.3 and 4.4 GB/s. So 850,000/s is about four fifths of what this disk gives beside busy processors.
 
+The root's writes wait behind the batches' in the disk's queue. So [commits of 512 KiB](alternatives/short-commits.patch) were tried, on a host that was short of processors. They were left out, since no gain showed.
+Taking turns each second with commits of 2 MiB, they had a mean wait of 10.3 against 9.1 ms at 500,000/s, 86 against 133 at 700,000, and a peak of 2.31 against 2.46 GB/s.
+
+That build and host carried only 830,000 of 850,000/s for 60 s. In steps of 5 s they had a p50 / p99 of 6.0 / 23 ms at 500,000/s, 50 / 192 at 700,000, and 3.0 / 11 at 6,400, with a peak of 909,000.
+The step to 700,000 took 183 MB/s of new extents and 215 of new memory. **So a rise of the load still costs some seconds of long waits there.** The bare disk was not measured on that host.
+
 ## The cores
 
 Over half of the brokers' and stores' samples are the kernel's, and most of those are sleeping, waking and small sends. Checksums and copies in Java are a twelfth. So only fewer hand-offs would save much.
@@ -49,4 +55,4 @@ The simulator charges nothing for a packet, and real machines were not tried.
 In 15 s of a light load, five nodes' segments took at most 187 MB at 3,000 single messages a second, and 319 MB at 6,400 in batches. Release 0.3 took 185 and 322.
 
 A cold replay of 2 GB ran at 1.75 and 1.78 GB/s, reading 1.46 times its bytes. Past the page cache it read 1.16 times, at 1.76 and 1.77, or 1.83 with sixteen disk loops in place of four.
-From the page cache it ran at only 2.26. So read-ahead is not what limits it, and reads stay cached.
+From the page cache it ran at 2.26, so reads stay cached. On another host it had 1.52 and 1.60, against 1.78 and 1.69 for release 0.3, so it is still a tenth slower.
