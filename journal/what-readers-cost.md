@@ -12,7 +12,7 @@ The rate of epochs was changed at the same time, which explains the first step o
 | --- | --- | --- | --- |
 | The leader's Raft packets, 977 with no groups | 2,841 | Each heartbeat had led to a read barrier. A shard now asks at most every 50 ms | 1,150 |
 | Epochs to brokers | 15,800, then 10,200 | Filtered readers keep to a quarter of the index servers | 2,500 |
-| Entries to readers | 60,700, then 53,900 | Beyond 16 nodes an index server rests for each reader that it woke | Not counted again at this size |
+| Entries to readers | 60,700, then 53,900 | Beyond 16 nodes an index server rests for each reader that it woke | 48,900 |
 | Probes, in the half second after the leader is paused | 65,900, on 14,400 new connections | Only up to 8 brokers are probed | 24 |
 | The longest delivery then, where an acknowledgement took 136 to 153 ms | 279 ms | An election renumbered the voters, and a fifth of the index servers turned to the old leader. They now keep their voter | 135 ms |
 
@@ -33,6 +33,20 @@ Delivering took 0.3. Only longer turns would cut that, and the bound leaves no r
 | A broker sends on four loops, which share one tail | One loop was 62% busy at 200,000 a second. And at 256 MiB/s a server was full, so at 400,000 a third of the groups would have been refused a subscription |
 | A rest sets no timer unless somebody asks during it | Each frame had woken a client's loop twice |
 | A commit joins its slots by words | It made two fifths of the bytes that the benchmark's threads allocated |
+
+**Neither aim is shown, and nor is any gain in latency.** In both trials on 32 cores the host took up to a third of the processor time. Each cell is one window of 4 s, with the delivery p99 in ms and all cores used.
+Publishing changed between the two builds as well.
+
+| Load | c1c88299 | caef2c3e |
+| --- | --- | --- |
+| By topic, 200,000 a second | 1,488; 18.5 | 944; 16.5 |
+| By topic, 300,000 and 400,000 | Fell behind | Fell behind |
+| By key, 100,000 | 421; 18.5 | 289; 20.2 |
+| By key, 200,000 | Fell behind | Fell behind |
+| One reader, 400,000 | 296; 15.5 | 220; 11.8, on a calm host |
+| 30 groups 60 s late, at 150,000 | The cluster was 7 s behind before they began | Did not end within 160 s |
+
+Four loops had a quarter of the subscribers each, so turns came round sooner, and by key the feed's cores rose from 2.0 to 2.7. They now rest for each other's frames. That was not timed.
 
 ## Catching up
 

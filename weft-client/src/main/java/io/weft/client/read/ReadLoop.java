@@ -128,6 +128,11 @@ public final class ReadLoop {
         tails = other.tails;
     }
 
+    /** How many readers, on all the loops that share its tail, could join that. */
+    public int readersWithoutEnd(RelayUse relays) {
+        return tails.get(relays.ordinal()).candidates();
+    }
+
     public Loop loop() {
         return client.loop();
     }

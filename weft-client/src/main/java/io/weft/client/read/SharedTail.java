@@ -64,9 +64,13 @@ final class SharedTail implements ChunkSource.Listener {
         this.reopening = new OncePerTurn(loop, this::reopen);
     }
 
-    /** Counts the readers that could join. Any thread may call it, and the next three. */
+    /** Counts the readers that could join. Any thread may call it, and the next four. */
     void count(int change) {
         candidates.addAndGet(change);
+    }
+
+    int candidates() {
+        return candidates.get();
     }
 
     boolean hasCompany() {

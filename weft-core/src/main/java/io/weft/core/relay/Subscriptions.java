@@ -73,7 +73,8 @@ final class Subscriptions {
         this.memory = memory;
         this.home = home;
         this.answering = new OncePerTurn(loop::execute, this::answerAll);
-        this.takingTurns = new ThrottledTask(loop, () -> LONGEST_WAIT_NS / ROUNDS, this::answerNext);
+        this.takingTurns = new ThrottledTask(
+                loop, () -> LONGEST_WAIT_NS * inARound() / Math.max(inARound(), reading.size()), this::answerNext);
     }
 
     PieceSource open(Filter filter) {
@@ -86,15 +87,21 @@ final class Subscriptions {
         all.forEach(Source::answer);
     }
 
+    private int inARound() {
+        return Math.max(ThrottledTask.FEW + 1, (reading.size() + ROUNDS - 1) / ROUNDS);
+    }
+
     private int answerNext() {
-        int count = Math.max(ThrottledTask.FEW + 1, (reading.size() + ROUNDS - 1) / ROUNDS);
-        List<Source> next = inLine.stream().limit(count).toList();
+        List<Source> next = inLine.stream().limit(inARound()).toList();
         next.forEach(inLine::remove);
         next.forEach(Source::answer);
         if (!inLine.isEmpty()) {
             takingTurns.request();
         }
-        return next.size();
+        // Loops that share a tail rest for each other's frames too, or more loops would send more frames.
+        return next.size()
+                * Math.max(reading.size(), home.readersWithoutEnd(RelayUse.NEVER))
+                / Math.max(1, reading.size());
     }
 
     private void keepBeating() {
