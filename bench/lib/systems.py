@@ -92,9 +92,10 @@ def generator(weft, folder):
         return [cluster.WEFT]
     for file in ours.glob("weft-*.jar"):
         with zipfile.ZipFile(file) as jar:
-            names = [name for name in jar.namelist() if re.match("io/weft/cli/(bench|check|common)/", name)]
+            names = [name for name in jar.namelist() if re.match("io/weft/cli/(bench|check)/", name)]
             jar.extractall(folder / "generator", names)
-    return cluster.bench_launcher(folder / "generator", theirs / "*")
+    # Our jars come last, for the types that the generator names and an older client lacks.
+    return cluster.bench_launcher(folder / "generator", theirs / "*", ours / "*")
 
 
 class KafkaClients(System):
