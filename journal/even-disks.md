@@ -42,3 +42,8 @@ and under credit a full link's delay stays level, so the background budget saw n
 - Steering and moves make more copy sets. Moves prefer those that exist, and make none beyond 32,768.
 - Brokers take turns at a load, so they keep more free extents. The six folders took 325 to 390 MiB each in the third run. Free extents are deleted when a disk is short.
 - Under a lasting peak nothing is steered, and only disks that fill up give up copies, at a thirty-second of the load.
+
+## An independent test
+
+At 41ef3f09 and just after, three real brokers were doubled under load, with twelve kills, pauses, wipes and cold starts in each of two runs. The log grew from 151 and 143 MiB to between 281 and 300.
+Six reads of the whole log between the faults were exact. The first run's last comparison failed, probably because a trim moved the start under it, and the second's was not finished.

@@ -79,3 +79,19 @@ The other's p99 beside a flood was once 14 times its usual there, at a load aver
 - A Kafka user beside one of Weft's, both flat out, got 0.41 and 0.48 of the other's rate. Whether the listener's threads or its credit was the limit is not known.
 - A `read.rate` costs its user's bytes a second link, and the tail that readers of one client share.
 - Without a `read.rate`, reads are not shared by user.
+
+## An independent test
+
+Three real nodes with TLS, at 41ef3f09. Both kinds of client shared one quota through a killed leader, a paused one and a cold start. They got 1.12 to 1.20 of it in windows of 15 s, where
+one Kafka batch is up to 0.2, and every message was read once and in order. It found three faults.
+
+**A lasting flood by Kafka's clients collapsed.** With default buffers, 20 Java producers under 500 kB/s got 0.95, then 0.47 after 40 s, and 0.05 after 100 s. Ten of librdkafka fell to 0.2.
+Each request timed out before its turn, and was still charged. A close cannot be seen behind unread bytes. Serving the newest first would starve some producers, and a refusal needs the whole request.
+So a request that is about to time out at its turn is dropped with its connection, unless it has `acks=0`. That gives 0.94 to 1.05 for two minutes, and librdkafka 0.89 to 1.13 for three.
+After two minutes Java's own `delivery.timeout.ms` expires records under way, and it counts only 0.26 as acknowledged. That remains.
+
+**`weft publish` reported lines lost at 10 and 30 kB/s.** Its window began at 512 KiB, in full batches. Both now start small. Lines of 900 kB at 50 kB/s timed out too, which that does not cure.
+
+**With `topics=0`, a user's message was acknowledged if the cluster had no topic yet.** The root refuses by listing every topic, and an empty list meant that all fit. It now says so in a field.
+
+A Kafka producer that is out of topics only times out, since its topic is unknown.

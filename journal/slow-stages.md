@@ -38,3 +38,6 @@ The stage `disk` is the mean over a node's disks, so it names no folder, and one
 
 Reports first went through the caller that nodes share, which retries and doubts the leader after a failure. Two cases of `SlowNodeTest.soItIsIfTheLeaderIsABrokerToo` then failed, so reports got a
 connection of their own, with no retry, and the agent's tick in place of a timer. That was probably chance: on 200 other seeds those cases fail 9 times with such reports, and 10 times with none.
+
+An independent test delayed the synced writes of five real nodes by 130 ms to 12 s, and starved one. The right nodes and stages were named each time, and nobody for a single pause.
+A first run delayed only `fsync` and `fdatasync`, which appends do not use. It named nobody at 150 ms, and the right disk at 4 s.

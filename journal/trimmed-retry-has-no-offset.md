@@ -18,3 +18,7 @@ The options were judged on paper. With the default retention, names expire befor
 A note can be missing: the root keeps 65,536, and a trim waits for a shard or an indexer for only 4 s. The batch then times out. So no path is left that acknowledges with -1.
 
 **Tests.** `KafkaTrimsTest.aRetryOfATrimmedBatchGetsItsFirstOffset`. The model in `KafkaOffsetsTest` had excused -1 for trimmed batches, and no longer does.
+
+**An independent test**, at 41ef3f09, sent 450 raw batches again after trims, kills, resharding and a cold start. On a compacted topic the retries were acknowledged with 0, since they were counted
+in the archive, which no longer had them. Batches are now never sought there (`KafkaTrimsTest.soDoesOneThatCompactionHasRemoved`), and all 450 are right.
+After a forced trim a retry gets its offset in the new numbering. That stays, since the other choice is a timeout for a stored batch.
