@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>No condition is sent that lies past the log's end. So one that has failed fails for good, and at most one copy is ordered.
  *   <li>A condition is raised only over positions that hold no message of its key.
  *   <li>A conflict is reported only if every copy has been turned away, or the log shows that none was ordered.
+ *   <li>A conflict is never with a message of a topic that was deleted before the call began.
  * </ul>
  */
 final class ConditionalCalls {
@@ -218,8 +219,12 @@ final class ConditionalCalls {
             }
         }
 
+        private RecentPosition origin() {
+            return origins.computeIfAbsent(topic, name -> new RecentPosition(loop, originOf(name)));
+        }
+
         private void prepare() {
-            RecentPosition origin = origins.computeIfAbsent(topic, name -> new RecentPosition(loop, originOf(name)));
+            RecentPosition origin = origin();
             origin.await(
                     0, () -> end.await(unchangedSince, () -> sendFirst(origin.get()), this::onUnprepared), failure -> {
                         origins.remove(topic, origin);
@@ -267,12 +272,25 @@ final class ConditionalCalls {
                 belowFloor = true;
                 // The further it looks, the longer the floor takes to pass it again.
                 long to = Math.max(floor, end.get());
-                search(KeyQuery.ANY_SEQUENCE, unchangedSince, to, last -> {
-                    belowFloor = false;
-                    askAgainNs = Long.MAX_VALUE;
-                    last.ifPresentOrElse(this::onConflict, () -> send(to));
-                });
+                long from = unchangedSince;
+                search(
+                        KeyQuery.ANY_SEQUENCE,
+                        from,
+                        to,
+                        last -> {
+                            endSearchBelowFloor();
+                            last.ifPresentOrElse(this::onConflict, () -> send(to));
+                        },
+                        () -> {
+                            endSearchBelowFloor();
+                            unlessCreatedAfter(from, () -> fail(tooOld(from)));
+                        });
             }
+        }
+
+        private void endSearchBelowFloor() {
+            belowFloor = false;
+            askAgainNs = Long.MAX_VALUE;
         }
 
         /** A new owner loads its keys, and may be done before a long search is. */
@@ -284,15 +302,32 @@ final class ConditionalCalls {
 
         @Override
         public void onConflict(long last) {
+            Runnable report = () -> unlessCreatedAfter(last, () -> decide(new Decision(true, last)));
             if (batch.mayBeOrdered()) {
                 search(
                         batch.sequence(),
                         sentAfter,
                         last + 1,
-                        own -> decide(new Decision(own.isEmpty(), own.orElse(last))));
+                        own -> own.ifPresentOrElse(position -> decide(new Decision(false, position)), report),
+                        () -> fail(tooOld(sentAfter)));
             } else {
-                decide(new Decision(true, last));
+                report.run();
             }
+        }
+
+        /** Shards know nothing of deletions. If what stands in the way is an earlier topic's, the batch is sent again, from past that. */
+        private void unlessCreatedAfter(long position, Runnable refuse) {
+            RecentPosition origin = origin();
+            origin.awaitNewerThan(
+                    startNs,
+                    () -> {
+                        if (origin.get() > position) {
+                            send(origin.get());
+                        } else {
+                            refuse.run();
+                        }
+                    },
+                    cause -> retryOrFail(cause, () -> unlessCreatedAfter(position, refuse)));
         }
 
         @Override
@@ -313,7 +348,7 @@ final class ConditionalCalls {
             onFailed(cause, !batch.mayBeOrdered(), 0);
         }
 
-        private void search(long sequence, long from, long to, Consumer<OptionalLong> onFound) {
+        private void search(long sequence, long from, long to, Consumer<OptionalLong> onFound, Runnable onGone) {
             if (from >= to) {
                 onFound.accept(OptionalLong.empty());
                 return;
@@ -326,9 +361,13 @@ final class ConditionalCalls {
                     to,
                     () -> !ended,
                     onFound,
-                    cause -> retryOrFail(
-                            cause.code() == Failure.Code.TRIMMED ? tooOld(from) : cause,
-                            () -> search(sequence, from, to, onFound)),
+                    cause -> {
+                        if (cause.code() == Failure.Code.TRIMMED) {
+                            onGone.run();
+                        } else {
+                            retryOrFail(cause, () -> search(sequence, from, to, onFound, onGone));
+                        }
+                    },
                     from >= recentFrom));
         }
 

@@ -16,6 +16,9 @@ final class RecentPosition {
     private final SharedQuestion<Optional<Failure>> question;
     private long position;
     private long learntNs;
+    /** When the question was asked that was answered last. */
+    private long soughtNs;
+
     private boolean asking;
 
     // The position at the last two of some moments that lie at least half of GOOD_FOR_NS apart.
@@ -27,11 +30,14 @@ final class RecentPosition {
         this.loop = loop;
         this.learntNs = loop.nowNs() - GOOD_FOR_NS;
         this.markedNs = learntNs;
+        this.soughtNs = Long.MIN_VALUE;
         this.question = new SharedQuestion<>(onAnswer -> {
+            long askedNs = loop.nowNs();
             asking = true;
             ask.start(
                     answer -> {
                         asking = false;
+                        soughtNs = askedNs;
                         learn(answer);
                         onAnswer.accept(Optional.empty());
                     },
@@ -59,6 +65,15 @@ final class RecentPosition {
     /** What it was up to a few seconds before it was last learnt. */
     long lately() {
         return earlierMark;
+    }
+
+    /** Goes on once it has an answer that was sought after a moment. */
+    void awaitNewerThan(long momentNs, Runnable then, Consumer<Failure> onFailure) {
+        if (soughtNs > momentNs) {
+            then.run();
+        } else {
+            question.ask(failure -> failure.ifPresentOrElse(onFailure, then));
+        }
     }
 
     /** Goes on at once if the position is recent and at least the expected one, and otherwise after asking. */

@@ -178,6 +178,34 @@ class ConditionsTest {
         assertThat(publishIf("a", 0)).isEqualTo(ordered(1));
     }
 
+    /** The shard either remembers the earlier topic's key, or has the client look for it. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 49})
+    void aRunningClientFindsTheKeysOfATopicThatIsCreatedAgainFreeAtOnce(int which) {
+        cluster.machines().forEach(machine -> machine.limitMemory(MemoryUse.CONDITION_KEYS, 1));
+        start(CONDITIONAL);
+        List<String> keys = Contender.keys(50, 1);
+        keys.forEach(key -> publishIf(key, 0));
+        cluster.await(weft.admin().topics().delete("loads"));
+        cluster.await(weft.admin().topics().create("loads", CONDITIONAL));
+
+        assertThat(publishIf(keys.get(which), 0)).isEqualTo(ordered(50));
+        assertThat(publishIf(keys.get(which), 0)).isEqualTo(conflict(50));
+    }
+
+    @Test
+    void theKeysAreAlsoFreeIfTheTopicWasDeletedOnceItsMessagesWereTrimmed() {
+        start(CONDITIONAL);
+        publishIf("a", 0);
+        trim(1);
+        cluster.world().run(Duration.ofSeconds(5));
+        cluster.await(weft.admin().deleteEmptyTopics(List.of("loads")));
+        cluster.await(weft.admin().topics().create("loads", CONDITIONAL));
+        weft = cluster.client("later");
+
+        assertThat(publishIf("a", 0)).isEqualTo(ordered(1));
+    }
+
     @Test
     void aNewOwnerKnowsNoKeyAndYetDecidesRightlyAlsoBelowTheLogsStart() {
         start(Map.of("conditional", "true", "retention.time", "unlimited"));
