@@ -18,8 +18,6 @@ import org.jspecify.annotations.Nullable;
  * time. Its arrays are copied only when it is published.
  */
 public final class ConditionalBatch {
-    private static final long NOW = Long.MIN_VALUE;
-
     final String topic;
     final byte[] key;
     final long unchangedSince;
@@ -27,7 +25,7 @@ public final class ConditionalBatch {
     private final List<Entry> entries = new ArrayList<>(1);
     private int bytes = Batches.HEADER_BYTES;
 
-    private record Entry(long timestampMs, List<Header> headers, byte @Nullable [] value) {}
+    private record Entry(@Nullable Long timestampMs, List<Header> headers, byte @Nullable [] value) {}
 
     /** @param unchangedSince the batch is ordered only if the key has no message at or after this position */
     public ConditionalBatch(String topic, byte[] key, long unchangedSince) {
@@ -41,11 +39,15 @@ public final class ConditionalBatch {
 
     /** Adds a message, with the time at which the batch is published. */
     public ConditionalBatch add(byte @Nullable [] value) {
-        return add(NOW, List.of(), value);
+        return append(null, List.of(), value);
     }
 
     /** @throws IllegalArgumentException if the batch would pass 16 MiB or 65,536 messages. The brokers' limit may be lower */
     public ConditionalBatch add(long timestampMs, List<Header> headers, byte @Nullable [] value) {
+        return append(timestampMs, headers, value);
+    }
+
+    private ConditionalBatch append(@Nullable Long timestampMs, List<Header> headers, byte @Nullable [] value) {
         long total = bytes
                 + BatchBuilder.headerBytes(headers)
                 + BatchBuilder.overheadBytes(topic)
@@ -79,7 +81,7 @@ public final class ConditionalBatch {
         }
         BatchBuilder builder = new BatchBuilder(loop.allocator(), bytes);
         for (Entry entry : entries) {
-            long timestampMs = entry.timestampMs == NOW ? loop.wallMs() : entry.timestampMs;
+            long timestampMs = entry.timestampMs == null ? loop.wallMs() : entry.timestampMs;
             builder.add(
                     topic,
                     routing,

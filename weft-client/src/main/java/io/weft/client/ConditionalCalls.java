@@ -169,8 +169,7 @@ final class ConditionalCalls {
                     } else if (!topic.settings().conditional()) {
                         onFailure.accept(KeyedBatches.notConditional(name));
                     } else {
-                        // What a deleted topic of its name has hidden does not count.
-                        onOrigin.accept(Math.max(topic.firstCreated(), Math.min(topic.created(), topic.floor())));
+                        onOrigin.accept(topic.origin());
                     }
                 },
                 onFailure);

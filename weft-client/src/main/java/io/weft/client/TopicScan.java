@@ -34,11 +34,11 @@ public final class TopicScan {
     }
 
     /** Reads the log itself, with what floors hide and compaction drops. */
-    void readAsStored() {
+    public void readAsStored() {
         asStored = true;
     }
 
-    void readOnly(byte[] key) {
+    public void readOnly(byte[] key) {
         builder.key(key);
     }
 
@@ -86,7 +86,9 @@ public final class TopicScan {
             return;
         }
         try {
-            if (reader.poll(Duration.ZERO, MESSAGES_IN_A_TURN, onMessage) > 0) {
+            // A poll also returns nothing after a long stretch without a wanted message, and no news need follow that.
+            long before = reader.position();
+            if (reader.poll(Duration.ZERO, MESSAGES_IN_A_TURN, onMessage) > 0 || reader.position() > before) {
                 pausing = true;
                 pace.execute(() -> home.loop().execute(() -> {
                     pausing = false;

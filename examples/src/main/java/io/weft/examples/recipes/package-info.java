@@ -1,2 +1,2 @@
-/** Metrics, probes and the web page. */
+/** Short programs to copy from. */
 package io.weft.examples.recipes;

@@ -4,12 +4,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.weft.client.ConditionalBatch;
 import io.weft.client.Message;
-import io.weft.client.Reader;
+import io.weft.client.TopicScan;
 import io.weft.client.Weft;
 import io.weft.node.http.MessageParser.Line;
 import io.weft.protocol.batch.Header;
+import io.weft.protocol.feed.Slots;
 import io.weft.protocol.net.Loop;
-import java.time.Duration;
+import io.weft.protocol.topic.Topic;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -79,7 +80,7 @@ final class ConditionalPublish {
             if (thrown != null) {
                 throw Problem.UNKNOWN_OUTCOME.at(
                         last, "the key has changed, and it is not known by which request: read the key");
-            } else if (!winner.headers().contains(mark)) {
+            } else if (!isOwn(winner)) {
                 throw conflict;
             }
             return winner.position();
@@ -88,41 +89,36 @@ final class ConditionalPublish {
 
     /** The key's first message from the condition's position on. An earlier attempt can be nowhere else. */
     private CompletableFuture<Message> winner(long last) {
-        return weft.reader()
-                .topics(topic)
-                .key(key)
-                .from(unchangedSince)
-                .until(last + 1)
-                .bufferBytes(ReadRequest.BUFFER_BYTES)
-                .openAsync()
-                .thenComposeAsync(this::firstOf, loop);
+        return weft.admin().topics().records(List.of(topic)).thenComposeAsync(found -> winner(found.get(0), last), loop);
     }
 
-    private CompletableFuture<Message> firstOf(Reader reader) {
+    /** Only the log itself shows that compaction has not dropped an earlier one. */
+    private CompletableFuture<Message> winner(Topic record, long last) {
+        long from = Math.max(unchangedSince, record.origin());
+        return firstIn(from, last, false)
+                .thenCompose(kept -> record.settings().compact() && !isOwn(kept)
+                        ? firstIn(from, kept.position(), true)
+                        : completedFuture(kept));
+    }
+
+    private boolean isOwn(Message message) {
+        return message.headers().contains(mark);
+    }
+
+    private CompletableFuture<Message> firstIn(long from, long last, boolean asStored) {
+        int ownSlot = Message.slotOf(key);
+        TopicScan scan = new TopicScan(weft, topic, Slots.where(slot -> slot == ownSlot), from, last + 1);
+        scan.readOnly(key);
+        if (asStored) {
+            scan.readAsStored();
+        }
         CompletableFuture<Message> first = new CompletableFuture<>();
         Runnable giveUp = () -> first.cancel(false);
         Loop.Timer timer = loop.schedule(Deadline.PATIENCE.multipliedBy(3).toNanos(), giveUp);
-        first.whenComplete((message, thrown) -> {
+        Runnable cancel = scan.start(message -> first.complete(message.toMessage()), loop, giveUp, cause -> giveUp.run());
+        return first.whenComplete((message, thrown) -> {
             timer.cancel();
-            reader.closeAsync();
+            cancel.run();
         });
-        Runnable poll = () -> {
-            try {
-                for (long before = -1; !first.isDone() && reader.position() > before; ) {
-                    before = reader.position();
-                    List<Message> found = reader.poll(Duration.ZERO, 1);
-                    if (!found.isEmpty()) {
-                        first.complete(found.get(0));
-                    } else if (reader.isFinished()) {
-                        giveUp.run();
-                    }
-                }
-            } catch (RuntimeException e) {
-                first.completeExceptionally(e);
-            }
-        };
-        reader.onNews(() -> loop.execute(poll));
-        loop.execute(poll);
-        return first;
     }
 }

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * slow client only falls behind, unless others wait for the memory that it holds.
  */
 final class ReadRequest implements Throttle.Waiter {
-    static final int BUFFER_BYTES = 1 << 20;
+    private static final int BUFFER_BYTES = 1 << 20;
 
     private static final int PIECE_BYTES = 48 << 10;
 

@@ -61,6 +61,11 @@ public record Topic(
         return earlierSpans.isEmpty() ? created : earlierSpans.get(0).from;
     }
 
+    /** It has no message below this position. What a deleted topic of its name has hidden does not count. */
+    public long origin() {
+        return Math.max(firstCreated(), Math.min(created, floor));
+    }
+
     /** A deleted topic of its name, whose counts are gone, may have had messages and offsets below this. Otherwise it is 0. */
     public long forgottenEnd() {
         return Math.min(base, firstCreated());

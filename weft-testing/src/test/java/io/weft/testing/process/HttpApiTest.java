@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -213,6 +214,48 @@ class HttpApiTest {
     }
 
     @Test
+    void aKeyTellsTheWinnerAlsoInATopicThatWasCreatedAgain() {
+        String ifNew = "topic=again&if_unchanged_since=0";
+        for (int round = 0; round < 2; round++) {
+            weft.admin().topics().create("again", Map.of("conditional", "true")).join();
+            long won = position(200, user.post(ifNew, line("v" + round), KEY, "mine"));
+
+            assertThat(position(200, user.post(ifNew, line("v" + round), KEY, "mine"))).isEqualTo(won);
+            assertThat(position(409, user.post(ifNew, line("v" + round), KEY, "rival"))).isEqualTo(won);
+            weft.admin().topics().delete("again").join();
+        }
+    }
+
+    @Test
+    void aWinnerWhoseMessageIsCompactedAwayIsNeverToldThatItLost() throws IOException, InterruptedException {
+        try (LocalCluster own = LocalCluster.temporary(folder, small());
+                Weft client = own.connect()) {
+            HttpUser caller = new HttpUser(own.node(1), "");
+            client.admin().topics().create("state", Map.of("conditional", "true", "compact", "true")).join();
+            String ifNew = "topic=state&if_unchanged_since=0";
+            expect(200, caller.post(ifNew, line("first"), KEY, "mine"));
+            expect(200, caller.post("topic=state&if_unchanged_since=1", line("second")));
+            await(() -> caller.get("topic=state").body().lines().count() == 1);
+
+            assertThat(position(200, caller.post(ifNew, line("first"), KEY, "mine"))).isZero();
+            assertThat(position(409, caller.post(ifNew, line("first"), KEY, "rival"))).isOne();
+
+            client.admin().trim(2).join();
+            await(() -> caller.get("from=0").statusCode() == 410);
+            assertThat(position(504, caller.post(ifNew, line("first"), KEY, "mine"))).isOne();
+        }
+    }
+
+    @Test
+    void aConditionalMessageKeepsAnyTimestamp() {
+        weft.admin().topics().create("timed", Map.of("conditional", "true")).join();
+        String field = "\"timestamp\":" + Long.MIN_VALUE;
+        expect(200, user.post("topic=timed&if_unchanged_since=0", "{\"key\":\"k\"," + field + "}"));
+
+        assertThat(user.get("topic=timed").body()).contains(field);
+    }
+
+    @Test
     void aKeyIsForOneBatchUntilItsSequenceRises() {
         long first = position(200, user.post("topic=keyed", line("a"), KEY, "sender"));
         for (int repeat = 0; repeat < 20; repeat++) {
@@ -369,6 +412,12 @@ class HttpApiTest {
                 assertThat(e).hasCauseInstanceOf(IOException.class);
             }
             Drill.sleep(Duration.ofMillis(10L * attempt * (first % 3 + 1)));
+        }
+    }
+
+    private static void await(BooleanSupplier condition) throws InterruptedException {
+        while (!condition.getAsBoolean()) {
+            Thread.sleep(100);
         }
     }
 
