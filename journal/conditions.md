@@ -89,3 +89,9 @@ These short runs used 780,000 keys, and never filled the tables. Full tables are
 | Four mutations of the code | Each fails `ConditionsTest`. Without the broker's report of a repeat, only one of its eight seeds does, so a named test covers that too |
 
 The simulator found no fault in the first version.
+
+## A topic that is created again
+
+Shards know nothing of deletions, so the client raises a condition to the topic's origin, which it remembers for 2 s. In that time it reported conflicts with the
+earlier topic's keys, or lost calls as too old. Telling the shards through the view would only shorten that time. So a conflict now waits for a record of the topic
+that was asked for after its call began. All calls of a client share one such question, and ordered calls wait for none. The speeds above are from before this.

@@ -39,3 +39,18 @@ with p99s of 0.3, 1.0 and 1.7 s. Without a rate it took 265,000 a second of 100 
 
 `weft-testing/limits --minutes 3` passed with 877 MiB resident at most. Beside the stalled and the largest bodies, 22% of its small posts failed, some of them at the killed node.
 So one user can use up the share for requests. Jazzer found nothing in 2.3 million bodies.
+
+## An independent test
+
+On real nodes, shortly after bef157af.
+
+| Run | Result |
+| --- | --- |
+| Three nodes, twice 200 s of kills, pauses, reshards and restarts of all, once with trims. Retries raced through all nodes, with timeouts from 4 ms | No violation in 7,741 batches with keys, 5,711 met conditions, 6,036 conflicts, 4,513 reads by key, or a follower |
+| The three recipes through the same faults, with two workers that fenced each other | No wrong answer. On that overloaded machine some calls timed out, which ends a publisher |
+| Awkward input, rights, quotas, a revoked token | The faults below |
+
+- A repeated condition got 409 once compaction had dropped its first attempt, so its sender would have applied it twice. A rival's win is now confirmed in the log itself, which is a scan. If that is trimmed, the answer is 504.
+- In a topic that was created again, each conflict at position 0 with a key got 504, since the search began among hidden messages. It now begins at the topic's origin.
+- A conditional message with the lowest timestamp got the node's time. Fixed.
+- Not fixed: for 10 s after a node has seen a topic, a request can create it again outside its user's quota of topics.

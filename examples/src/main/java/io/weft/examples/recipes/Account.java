@@ -27,7 +27,7 @@ public final class Account {
         return load().balance();
     }
 
-    /** Adds an amount, or returns false if the balance would fall below zero. After a conflict it decides again. */
+    /** Adds an amount, or returns false if the balance would fall below zero. After a conflict it decides again. If it throws with an unknown outcome, the amount may have been added. */
     public boolean add(long amount) {
         byte[] event = Long.toString(amount).getBytes(UTF_8);
         while (true) {

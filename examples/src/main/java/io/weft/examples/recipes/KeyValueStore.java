@@ -29,7 +29,7 @@ public final class KeyValueStore implements AutoCloseable {
         reader = weft.reader().topics(topic).open();
     }
 
-    /** A null value removes the key. */
+    /** A null value removes the key. If it throws, the write may still count: close this replica and make another. */
     public void put(String key, @Nullable String value) {
         publisher
                 .publish(topic, key.getBytes(UTF_8), value == null ? null : value.getBytes(UTF_8))

@@ -89,7 +89,10 @@ final class ConditionalPublish {
 
     /** The key's first message from the condition's position on. An earlier attempt can be nowhere else. */
     private CompletableFuture<Message> winner(long last) {
-        return weft.admin().topics().records(List.of(topic)).thenComposeAsync(found -> winner(found.get(0), last), loop);
+        return weft.admin()
+                .topics()
+                .records(List.of(topic))
+                .thenComposeAsync(found -> winner(found.get(0), last), loop);
     }
 
     /** Only the log itself shows that compaction has not dropped an earlier one. */
@@ -115,7 +118,8 @@ final class ConditionalPublish {
         CompletableFuture<Message> first = new CompletableFuture<>();
         Runnable giveUp = () -> first.cancel(false);
         Loop.Timer timer = loop.schedule(Deadline.PATIENCE.multipliedBy(3).toNanos(), giveUp);
-        Runnable cancel = scan.start(message -> first.complete(message.toMessage()), loop, giveUp, cause -> giveUp.run());
+        Runnable cancel =
+                scan.start(message -> first.complete(message.toMessage()), loop, giveUp, cause -> giveUp.run());
         return first.whenComplete((message, thrown) -> {
             timer.cancel();
             cancel.run();

@@ -220,8 +220,10 @@ class HttpApiTest {
             weft.admin().topics().create("again", Map.of("conditional", "true")).join();
             long won = position(200, user.post(ifNew, line("v" + round), KEY, "mine"));
 
-            assertThat(position(200, user.post(ifNew, line("v" + round), KEY, "mine"))).isEqualTo(won);
-            assertThat(position(409, user.post(ifNew, line("v" + round), KEY, "rival"))).isEqualTo(won);
+            assertThat(position(200, user.post(ifNew, line("v" + round), KEY, "mine")))
+                    .isEqualTo(won);
+            assertThat(position(409, user.post(ifNew, line("v" + round), KEY, "rival")))
+                    .isEqualTo(won);
             weft.admin().topics().delete("again").join();
         }
     }
@@ -231,18 +233,24 @@ class HttpApiTest {
         try (LocalCluster own = LocalCluster.temporary(folder, small());
                 Weft client = own.connect()) {
             HttpUser caller = new HttpUser(own.node(1), "");
-            client.admin().topics().create("state", Map.of("conditional", "true", "compact", "true")).join();
+            client.admin()
+                    .topics()
+                    .create("state", Map.of("conditional", "true", "compact", "true"))
+                    .join();
             String ifNew = "topic=state&if_unchanged_since=0";
             expect(200, caller.post(ifNew, line("first"), KEY, "mine"));
             expect(200, caller.post("topic=state&if_unchanged_since=1", line("second")));
             await(() -> caller.get("topic=state").body().lines().count() == 1);
 
-            assertThat(position(200, caller.post(ifNew, line("first"), KEY, "mine"))).isZero();
-            assertThat(position(409, caller.post(ifNew, line("first"), KEY, "rival"))).isOne();
+            assertThat(position(200, caller.post(ifNew, line("first"), KEY, "mine")))
+                    .isZero();
+            assertThat(position(409, caller.post(ifNew, line("first"), KEY, "rival")))
+                    .isOne();
 
             client.admin().trim(2).join();
             await(() -> caller.get("from=0").statusCode() == 410);
-            assertThat(position(504, caller.post(ifNew, line("first"), KEY, "mine"))).isOne();
+            assertThat(position(504, caller.post(ifNew, line("first"), KEY, "mine")))
+                    .isOne();
         }
     }
 
