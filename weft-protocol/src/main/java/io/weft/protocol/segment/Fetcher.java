@@ -2,6 +2,7 @@ package io.weft.protocol.segment;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.feed.Filter;
+import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.DelayEstimator;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.FrameType;
@@ -439,7 +440,9 @@ public final class Fetcher {
             long overdueNs = silent ? 0 : 4 * patienceNs;
             boolean late =
                     !attempts.isEmpty() && nowNs - attempts.values().iterator().next().sentNs > overdueNs;
-            if (late && session != null && (isWasted() || health.quietNs(nowNs) > LAST_PATIENCE_NS)) {
+            if (session != null
+                    && (isHeldInVain(session, nowNs)
+                            || (late && (isWasted() || health.quietNs(nowNs) > LAST_PATIENCE_NS)))) {
                 session.close();
             }
             if (late && wasLate) {
@@ -458,8 +461,19 @@ public final class Fetcher {
 
         /** Whether much is on its way, and all of it has come from elsewhere. Closing is the only way to cancel it. */
         private boolean isWasted() {
-            return outstandingBytes >= WASTED_BYTES
-                    && attempts.values().stream().allMatch(attempt -> attempt.fetch.isOver());
+            return outstandingBytes >= WASTED_BYTES && wantsNothing();
+        }
+
+        /** Answers that a replica has long held back would spend a quota that is short, however small they are. */
+        private boolean isHeldInVain(Session open, long nowNs) {
+            return !attempts.isEmpty()
+                    && open.connection().isKeptWaiting()
+                    && nowNs - attempts.values().iterator().next().sentNs > Connection.WAITING_NS
+                    && wantsNothing();
+        }
+
+        private boolean wantsNothing() {
+            return attempts.values().stream().allMatch(attempt -> attempt.fetch.isOver());
         }
 
         private void drop(Session from, Failure cause) {
