@@ -2,7 +2,6 @@ package io.weft.protocol.segment;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.feed.Filter;
-import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.DelayEstimator;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.FrameType;
@@ -43,9 +42,6 @@ public final class Fetcher {
 
     /** A source that has sent nothing for this long is disconnected, and one that is alive is overtaken at any cost. */
     private static final long LAST_PATIENCE_NS = 4 * MOST_PATIENCE_NS;
-
-    /** Answers that nobody wants any more are worth a new connection from this size on. */
-    private static final int WASTED_BYTES = 1 << 20;
 
     private static final long IDLE_NS = 3 * LAST_PATIENCE_NS;
     /** How much slower the favoured replica may be. Keeping to one saves connections and packets. */
@@ -257,7 +253,7 @@ public final class Fetcher {
                     .orElse(0);
         }
 
-        private boolean isOver() {
+        boolean isOver() {
             return done || closed;
         }
 
@@ -441,8 +437,8 @@ public final class Fetcher {
             boolean late =
                     !attempts.isEmpty() && nowNs - attempts.values().iterator().next().sentNs > overdueNs;
             if (session != null
-                    && (isHeldInVain(session, nowNs)
-                            || (late && (isWasted() || health.quietNs(nowNs) > LAST_PATIENCE_NS)))) {
+                    && (Attempt.areWasted(attempts.values(), late, session.connection(), nowNs)
+                            || (late && health.quietNs(nowNs) > LAST_PATIENCE_NS))) {
                 session.close();
             }
             if (late && wasLate) {
@@ -457,23 +453,6 @@ public final class Fetcher {
                 }
             }
             wasLate = late;
-        }
-
-        /** Whether much is on its way, and all of it has come from elsewhere. Closing is the only way to cancel it. */
-        private boolean isWasted() {
-            return outstandingBytes >= WASTED_BYTES && wantsNothing();
-        }
-
-        /** Answers that a replica has long held back would spend a quota that is short, however small they are. */
-        private boolean isHeldInVain(Session open, long nowNs) {
-            return !attempts.isEmpty()
-                    && open.connection().isKeptWaiting()
-                    && nowNs - attempts.values().iterator().next().sentNs > Connection.WAITING_NS
-                    && wantsNothing();
-        }
-
-        private boolean wantsNothing() {
-            return attempts.values().stream().allMatch(attempt -> attempt.fetch.isOver());
         }
 
         private void drop(Session from, Failure cause) {
