@@ -1,6 +1,5 @@
 package io.weft.client.publish;
 
-import io.weft.protocol.front.Buckets;
 import io.weft.protocol.net.PeerHealth.State;
 import io.weft.protocol.publish.BrokerOutcomes;
 import org.jspecify.annotations.Nullable;
@@ -12,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>For a small batch, a neighbour to which this turn has sent something already, so that they share a packet.
  *   <li>The preferred brokers, in the order of the {@link Preference}. Each takes the part that its weight asks for.
  *   <li>The broker of the same node, for a Kafka listener, since that saves a hop. It waits there unless another has room to spare.
- *   <li>The publisher's own few, and more as its unanswered batches grow. They are among the {@link #NEIGHBOURS}
- *       that follow its bucket, so a shard hears from few brokers. One is drawn, by its delay and by how many answers it owes.
+ *   <li>The publisher's own few, and more as its unanswered batches grow. They are the first of its
+ *       {@link Neighbourhood}. One is drawn, by its delay and by how many answers it owes.
  *   <li>Far brokers, when its own are unhealthy or overloaded. Neighbours keep each other's copies and fill up together,
  *       so overflow must leave the neighbourhood.
  * </ol>
@@ -23,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  * A run also ends after {@link #RUN_NS}, or a slow publisher would stay with a crowded broker for seconds.
  */
 final class BrokerChooser {
-    private static final int NEIGHBOURS = 8;
     private static final int FAR_FOR_OVERFLOW = 2;
     private static final int MOST_FAR = 16;
     private static final int BYTES_FOR_A_BROKER = 1 << 20;
@@ -37,6 +35,7 @@ final class BrokerChooser {
 
     private final Brokers brokers;
     private final LinkPool links;
+    private final Neighbourhood neighbourhood = new Neighbourhood();
     private final int leastSpread;
     private final boolean ownConnections;
     private @Nullable Link current;
@@ -58,7 +57,7 @@ final class BrokerChooser {
     void connect(long publisher, long nowNs) {
         int count = links.count();
         for (int rank = 0; rank < Math.min(count, leastSpread); rank++) {
-            links.want(brokerAt(publisher, rank, count), nowNs);
+            links.want(brokerAt(publisher, rank), nowNs);
         }
     }
 
@@ -84,8 +83,7 @@ final class BrokerChooser {
         Link local = local(nowNs);
         boolean asksAny = local == null || !waiting.isAt(local);
         for (int i = 0; i < Math.min(count, spread + (mayGoFar ? FAR_FOR_OVERFLOW : 0)); i++) {
-            Link link =
-                    links.want(i < spread ? brokerAt(publisher, i, count) : farBrokerAt(publisher, i, count), nowNs);
+            Link link = links.want(i < spread ? brokerAt(publisher, i) : farBrokerAt(publisher, i), nowNs);
             if (!waiting.isAt(link)
                     && (asksAny || link.hasSpare(nowNs))
                     && !link.isDown()
@@ -111,9 +109,9 @@ final class BrokerChooser {
 
     private @Nullable Link gathering(long publisher, Batch batch, long nowNs) {
         int count = links.count();
-        int ranks = ownConnections ? 0 : Math.min(NEIGHBOURS, count);
+        int ranks = ownConnections ? 0 : Math.min(Neighbourhood.SIZE, count);
         for (int rank = -1; rank < ranks; rank++) {
-            Link link = rank < 0 ? current : links.peek(brokerAt(publisher, rank, count));
+            Link link = rank < 0 ? current : links.peek(brokerAt(publisher, rank));
             if (link != null && link.isGathering(batch, nowNs) && isGood(link, nowNs)) {
                 return link;
             }
@@ -129,7 +127,7 @@ final class BrokerChooser {
         }
         int ranks = Math.min(count - 1, ownConnections ? Preference.RANKS / 2 : Preference.RANKS);
         for (int rank = 0; rank < ranks; rank++) {
-            int index = Preference.brokerAt(brokers.turn(nowNs), rank, brokerAt(publisher, 0, count), count);
+            int index = Preference.brokerAt(brokers.turn(nowNs), rank, brokerAt(publisher, 0), count);
             Link link = links.want(index, nowNs);
             if (!isGood(link, nowNs)) {
                 link.refreshDelay(nowNs);
@@ -171,7 +169,7 @@ final class BrokerChooser {
             if (i >= spread + standIns + (overflows ? FAR_FOR_OVERFLOW : 0)) {
                 break;
             }
-            int index = i < spread ? brokerAt(publisher, i, count) : farBrokerAt(publisher, i, count);
+            int index = i < spread ? brokerAt(publisher, i) : farBrokerAt(publisher, i);
             Link link = links.want(index, nowNs);
             State state = link.isDown() ? State.DOWN : link.health().state(nowNs);
             if (link == avoid || state != State.HEALTHY) {
@@ -207,22 +205,11 @@ final class BrokerChooser {
         return link.weigh(delayNs) + waitNs + lastResort;
     }
 
-    /** The index of a publisher's broker of some rank. Ranks below the number of brokers give each broker once. */
-    static int brokerAt(long publisher, int rank, int brokers) {
-        return inRun(Buckets.ofPublisher(publisher), publisher, rank, brokers);
+    private int brokerAt(long publisher, int rank) {
+        return neighbourhood.brokerAt(brokers.ring(), publisher, rank);
     }
 
-    /** Where there is room for it, each further rank has a run of its own, and neighbouring buckets' lie far apart. */
-    static int farBrokerAt(long publisher, int rank, int brokers) {
-        int bucket = Buckets.ofPublisher(publisher);
-        int scattered = (bucket * 633 + rank * 317) % Buckets.COUNT;
-        return inRun(brokers > 2 * NEIGHBOURS ? scattered : bucket, publisher, rank, brokers);
-    }
-
-    private static int inRun(int bucket, long publisher, int rank, int brokers) {
-        int neighbours = Math.min(NEIGHBOURS, brokers);
-        int first = bucket * brokers / Buckets.COUNT;
-        int offset = (int) (publisher * 0x9E3779B97F4A7C15L >>> 40);
-        return (first + (rank < neighbours ? (offset + rank) % neighbours : rank)) % brokers;
+    private int farBrokerAt(long publisher, int rank) {
+        return neighbourhood.farBrokerAt(brokers.ring(), publisher, rank);
     }
 }

@@ -56,6 +56,7 @@ final class Brokers {
     private final Map<String, Broker> known = new LinkedHashMap<>();
 
     private List<String> addresses = List.of();
+    private BrokerRing ring = BrokerRing.EMPTY;
 
     /** The ids of all brokers that it has heard of. */
     private final Set<Integer> met = new HashSet<>();
@@ -83,6 +84,10 @@ final class Brokers {
     /** The same list until the brokers change. */
     List<String> addresses() {
         return addresses;
+    }
+
+    BrokerRing ring() {
+        return ring;
     }
 
     Broker at(String address) {
@@ -137,7 +142,8 @@ final class Brokers {
         List<Server> servers =
                 context.topology().servers().stream().filter(Server::broker).toList();
         Set<String> before = Set.copyOf(addresses);
-        addresses = servers.stream().map(Server::address).toList();
+        ring = ring.with(servers.stream().map(Server::address).toList());
+        addresses = ring.brokers();
         local = addresses.indexOf(context.ownNode());
         boolean isFirst = met.isEmpty();
         List<String> added = new ArrayList<>();

@@ -8,19 +8,25 @@ import io.weft.protocol.front.Buckets;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BrokerChooserTest {
     private static final int SHARDS = 64;
 
+    private final Neighbourhood neighbourhood = new Neighbourhood();
+
     @ParameterizedTest
     @ValueSource(ints = {1, 3, 5, 9, 48, 200, 700, 1000})
     void brokersGetEvenSharesAndAShardHearsFromFew(int brokers) {
+        BrokerRing ring = BrokerRing.EMPTY.with(addresses(0, brokers));
         int[] publishers = new int[brokers];
         for (int shard = 0; shard < SHARDS; shard++) {
             BitSet heardFrom = new BitSet();
@@ -28,7 +34,7 @@ class BrokerChooserTest {
                 int bucketsEach = Buckets.COUNT / SHARDS;
                 long publisher = Buckets.publisher(shard * bucketsEach + i % bucketsEach, 1 + i / bucketsEach);
                 for (int rank = 0; rank < Math.min(3, brokers); rank++) {
-                    int broker = BrokerChooser.brokerAt(publisher, rank, brokers);
+                    int broker = neighbourhood.brokerAt(ring, publisher, rank);
                     publishers[broker]++;
                     heardFrom.set(broker);
                 }
@@ -58,8 +64,10 @@ class BrokerChooserTest {
 
     @Test
     void theOverflowOfOneNeighbourhoodIsSpreadOverTheCluster() {
+        BrokerRing ring = BrokerRing.EMPTY.with(addresses(0, 968));
+
         assertThat(IntStream.range(0, 8000)
-                        .map(i -> BrokerChooser.farBrokerAt(Buckets.publisher(i % 8, 1 + i / 8), 3, 968) / 121)
+                        .map(i -> neighbourhood.farBrokerAt(ring, Buckets.publisher(i % 8, 1 + i / 8), 3) / 121)
                         .distinct()
                         .count())
                 .as("eighths of the cluster")
@@ -70,10 +78,48 @@ class BrokerChooserTest {
     @ValueSource(ints = {1, 5, 8, 9, 1000})
     void aPublisherCanReachEveryBroker(int brokers) {
         long publisher = Buckets.publisher(1000, 77);
+        BrokerRing first = BrokerRing.EMPTY.with(addresses(0, brokers));
 
-        assertThat(IntStream.range(0, brokers)
-                        .map(rank -> BrokerChooser.brokerAt(publisher, rank, brokers))
-                        .sorted())
-                .isEqualTo(IntStream.range(0, brokers).boxed().toList());
+        for (BrokerRing ring : List.of(first, first.with(addresses(2, brokers + 2)))) {
+            assertThat(IntStream.range(0, brokers)
+                            .map(rank -> neighbourhood.brokerAt(ring, publisher, rank))
+                            .sorted())
+                    .isEqualTo(IntStream.range(0, brokers).boxed().toList());
+        }
+    }
+
+    /** One is lost, one is added, and a third are lost that stood in a row. */
+    @ParameterizedTest
+    @CsvSource({"1, 48", "0, 49", "16, 48"})
+    void aChangeMovesOnlyTheShareOfTheBrokersThatChanged(int from, int to) {
+        BrokerRing before = BrokerRing.EMPTY.with(addresses(0, 48));
+        BrokerRing after = before.with(addresses(from, to));
+        BrokerRing undone = after.with(addresses(0, 48));
+        Map<String, Integer> shares = new HashMap<>();
+        int publishers = 40_000;
+        int moved = 0;
+        for (int i = 0; i < publishers; i++) {
+            long publisher = Buckets.publisher(i % Buckets.COUNT, 1 + i / Buckets.COUNT);
+            List<String> old = firstThree(before, publisher);
+            for (String broker : firstThree(after, publisher)) {
+                shares.merge(broker, 1, Integer::sum);
+                moved += old.contains(broker) ? 0 : 1;
+            }
+            assertThat(firstThree(undone, publisher)).isEqualTo(old);
+        }
+
+        assertThat(moved / (3.0 * publishers)).isLessThan(1.1 * (from + to - 48) / 48);
+        double mean = 3.0 * publishers / (to - from);
+        assertThat(shares.values()).hasSize(to - from).allMatch(share -> Math.abs(share / mean - 1) < 0.1);
+    }
+
+    private List<String> firstThree(BrokerRing ring, long publisher) {
+        return IntStream.range(0, 3)
+                .mapToObj(rank -> ring.brokers().get(neighbourhood.brokerAt(ring, publisher, rank)))
+                .toList();
+    }
+
+    private static List<String> addresses(int from, int to) {
+        return IntStream.range(from, to).mapToObj(i -> "node" + i + ":7800").toList();
     }
 }
