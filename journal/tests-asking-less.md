@@ -158,3 +158,19 @@ Each was checked by a reader who had not made the change.
 | The audit's `late-retry` | An acknowledgement that cannot be placed may mean any copy | The old one was wrong. As strict where the record can tell, and it now also looks past an unplaced record |
 | `BrokerChoiceTest.falseAlarms`, `PacketsTest.smallBatches` | Larger batches, and publishers that take turns to be first | As strict |
 | `BrokerChoiceTest.aBrokerThatIsHeard` | Runs without weights | **Slightly weaker:** a little-used broker is no longer covered. With weights it passed once more, so its failure depends on which frames are delayed |
+
+## With paced rounds, even disks and fewer packets
+
+These too were checked by a reader who had not made the change. No other test of these parts had changed in what it asks.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `EpochTreeTest` | Took for granted that the voters follow the epochs, since they need no connection for it | Was weaker. It now counts the nodes that are sent epochs or heartbeats, voters too |
+| `GatheredShardsTest`, all disks hang | Fixed times, since a random one once passed the 5 s after which a leader hands over | Was weaker: the disks always came back in one order. Now the leader's returns first, and last |
+| `ClusterSettingsTest`, one broker's lower limit | Copies at 1 KiB/s, since the excess is otherwise moved and not trimmed | Was weaker: nothing timed the default rate. `RebalancingTest` now has that broker within its limit after 1 s, at three rates |
+| `StarvedVotersTest`, whoever leads is starved | The leader is also a little late between its stalls | **Asks less.** If leaders only freeze, and are punctual between, each is replaced and the lead never settles. `RollbackWithClocksTest` needs that |
+| `BrokerChoiceTest`, a broker that is heard on other connections | Runs without weights, so that every broker has load | **Asks less.** Pings on idle connections used to show that a little-used broker was alive. A delay of 180 ms there can now cost a resend |
+| `BrokerChoiceTest`, false alarms | Batches of 9,000 bytes, since small ones now share a broker | As strict |
+| `PacketsTest`, small batches reach every broker | Each turn begins with another publisher | **Asks less.** If the same one always comes first, a loop's small batches go to its few brokers until they fill a frame. The others then get less of a light load |
+| `KafkaOffsetsTest`'s model | No longer excuses an unknown offset for a trimmed batch | Stricter |
+| `FeedTest`, a filtered replay | Three more seeds | Stricter |

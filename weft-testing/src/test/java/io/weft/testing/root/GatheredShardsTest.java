@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The default placement: all shards on the root loop of the leader. Times are simulated. */
 class GatheredShardsTest {
@@ -144,14 +143,17 @@ class GatheredShardsTest {
         finish();
     }
 
-    /** Some followers sync on the loop that echoes the leader's beats. */
+    /** Some followers sync on the loop that echoes the leader's beats. The leader's disk returns first or last. */
     @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void disksThatAllHangCostNoElectionAndNoIncarnation(int faults) {
+    @CsvSource({"1, 1000", "2, 1000", "1, 4200", "2, 4200"})
+    void disksThatAllHangCostNoElectionAndNoIncarnation(int faults, int leadersMs) {
         start(new SimCluster(8, faults), 400);
         Status.Report before = cluster.status();
 
-        cluster.ids().forEach(id -> cluster.machine(id).disk().stall(ofMillis(1_000 + 600 * id)));
+        cluster.ids()
+                .forEach(id -> cluster.machine(id)
+                        .disk()
+                        .stall(ofMillis(id == before.rootLeader() ? leadersMs : 1_000 + 600 * id)));
         world.run(ofSeconds(8));
 
         Status.Report after = cluster.status();

@@ -4,8 +4,13 @@ import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.weft.core.store.StoredCopies;
 import io.weft.protocol.front.Status;
 import io.weft.testing.cluster.SimCluster;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -34,6 +39,19 @@ class RebalancingTest {
             load(filled, brokers * MIB / 2);
             assertThat(keptBytes(filled)).isGreaterThan(before * 18 / 10);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"200MiB", "256KiB", "1KiB"})
+    void aBrokerWhoseLimitIsLoweredIsSoonWithinItHoweverFastItCopies(String rate) throws IOException {
+        FilledCluster filled = new FilledCluster(FilledCluster.withBrokers(3).set("repair.rate", rate));
+        filled.publish(1500).settle();
+        assertThat(heldBytes(filled, 4)).isGreaterThan(2 * MIB);
+
+        filled.cluster.await(filled.weft.admin().changeSettings(Map.of("retention.bytes.4", "1MiB")));
+        filled.run(1);
+
+        assertThat(heldBytes(filled, 4)).isLessThanOrEqualTo(MIB);
     }
 
     @Test
@@ -92,6 +110,15 @@ class RebalancingTest {
         for (long sent = 0; sent < bytes; sent += 20 * FilledCluster.MESSAGE_BYTES) {
             filled.publish(20).cluster.world().run(ofMillis(200));
         }
+    }
+
+    /** Of the copies with messages, since the limit does not count the index. */
+    private static long heldBytes(FilledCluster filled, int node) throws IOException {
+        ByteBuf message = Unpooled.wrappedBuffer(new byte[FilledCluster.MESSAGE_BYTES]);
+        return StoredCopies.on(filled.disk(node)).values().stream()
+                .filter(copy -> ByteBufUtil.indexOf(message, copy) >= 0)
+                .mapToLong(ByteBuf::readableBytes)
+                .sum();
     }
 
     private static long keptBytes(FilledCluster filled) {

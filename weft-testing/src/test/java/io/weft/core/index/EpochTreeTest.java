@@ -1,4 +1,4 @@
-package io.weft.testing.index;
+package io.weft.core.index;
 
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weft.client.Publisher;
 import io.weft.client.Reader;
 import io.weft.client.Weft;
+import io.weft.core.index.EpochMessages.NewEpochs;
 import io.weft.core.view.Tree;
+import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Service;
+import io.weft.protocol.wire.Wire;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.cluster.SimLoad;
 import io.weft.testing.sim.SimMachine;
@@ -16,7 +19,9 @@ import io.weft.testing.sim.SimWorld;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Which nodes of a large cluster get the epochs. */
@@ -86,11 +91,17 @@ class EpochTreeTest {
         });
     }
 
-    /** A voter may follow its own root, for which it needs no connection. */
-    private static long following(SimCluster cluster) {
-        return cluster.ids().stream()
-                .filter(id -> id <= 2 * cluster.faults() + 1
-                        || cluster.machine(id).traffic().connections(Service.EPOCHS) > 0)
-                .count();
+    /** How many nodes are sent epochs or heartbeats in the next second. A voter may get them from its own root. */
+    private static int following(SimCluster cluster) {
+        Set<SimMachine> fed = new HashSet<>();
+        cluster.world().network().intercept(frame -> {
+            if (frame.type() == FrameType.NOTICE
+                    && frame.body().getInt(frame.body().readerIndex()) == Wire.tag(NewEpochs.class)) {
+                fed.add(frame.to());
+            }
+            return SimNetwork.Verdict.DELIVER;
+        });
+        cluster.world().run(ofSeconds(1));
+        return fed.size();
     }
 }
