@@ -152,12 +152,12 @@ Each was checked by a reader who had not made the change.
 | Test | Change | Verdict |
 | --- | --- | --- |
 | `UserQuotaTest`, a flood on three brokers | A quota of 2 MB/s is compared with a user who keeps to it, and only one of 1 MB/s with no load | The old one was wrong: a user without a quota who offered only that much failed it too. **The new ones ask less**, and 1.5 times does not hold where the quota itself doubles the load |
-| The same at 1 MB/s | It failed at 1.52. The reader made both measurements 30 s in place of 10, with the same limits, which gives 1.10 and 1.15 | The old one was wrong: with no flood, the p99 of 10 s ranged from 33 to 49 ms. Over four seeds it was 46 to 64 beside the flood, and 46 to 59 beside a plain 1 MB/s. A short burst now weighs less. This change has had no second reader |
+| The same at 1 MB/s | It failed at 1.52. The reader made both measurements 30 s in place of 10, with the same limits, which gives 1.10 and 1.15 | The old one was wrong: with no flood, the p99 of 10 s ranged from 33 to 49 ms. Over four seeds it was 46 to 64 beside the flood, and 46 to 59 beside a plain 1 MB/s. A short burst now weighs less. A second reader agreed: both sides of the ratio got longer alike |
 | `UserQuotaTest.aUserCannotUseUpTheTopics`, the quota in `ArchiveReadTest` | One more deletion, and 1,000 messages | Both were staged wrongly. As strict |
 | The audit's numbering of offsets | It counts acknowledged records that nobody read, and gives two bounds among records of unknown outcome | The old one was wrong. Stricter where there are acknowledgements, and the same without holes |
 | The audit's `late-retry` | An acknowledgement that cannot be placed may mean any copy | The old one was wrong. As strict where the record can tell, and it now also looks past an unplaced record |
-| `BrokerChoiceTest.falseAlarms`, `PacketsTest.smallBatches` | Larger batches, and publishers that take turns to be first | As strict |
-| `BrokerChoiceTest.aBrokerThatIsHeard` | Runs without weights | **Slightly weaker:** a little-used broker is no longer covered. With weights it passed once more, so its failure depends on which frames are delayed |
+| `BrokerChoiceTest.falseAlarms` | Larger batches, since small ones now share a broker | As strict |
+| `BrokerChoiceTest.aBrokerThatIsHeard` | Ran only without weights | Was weaker: a little-used broker was no longer covered. It now runs with weights too, and there delays no answer to a ping. The old one could delay that as well, and the broker was then truly silent |
 
 ## With paced rounds, even disks and fewer packets
 
@@ -169,8 +169,6 @@ These too were checked by a reader who had not made the change. No other test of
 | `GatheredShardsTest`, all disks hang | Fixed times, since a random one once passed the 5 s after which a leader hands over | Was weaker: the disks always came back in one order. Now the leader's returns first, and last |
 | `ClusterSettingsTest`, one broker's lower limit | Copies at 1 KiB/s, since the excess is otherwise moved and not trimmed | Was weaker: nothing timed the default rate. `RebalancingTest` now has that broker within its limit after 1 s, at three rates |
 | `StarvedVotersTest`, whoever leads is starved | The leader is also a little late between its stalls | **Asks less.** If leaders only freeze, and are punctual between, each is replaced and the lead never settles. `RollbackWithClocksTest` needs that |
-| `BrokerChoiceTest`, a broker that is heard on other connections | Runs without weights, so that every broker has load | **Asks less.** Pings on idle connections used to show that a little-used broker was alive. A delay of 180 ms there can now cost a resend |
-| `BrokerChoiceTest`, false alarms | Batches of 9,000 bytes, since small ones now share a broker | As strict |
 | `PacketsTest`, small batches reach every broker | Each turn begins with another publisher | **Asks less.** If the same one always comes first, a loop's small batches go to its few brokers until they fill a frame. The others then get less of a light load |
 | `KafkaOffsetsTest`'s model | No longer excuses an unknown offset for a trimmed batch | Stricter |
 | `FeedTest`, a filtered replay | Three more seeds | Stricter |

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weft.client.Weft;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Service;
+import io.weft.protocol.publish.BrokerOutcomes;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimMachine;
 import io.weft.testing.sim.SimNetwork.Frame;
@@ -111,13 +112,20 @@ class BrokerChoiceTest {
         assertThat(senders).allMatch(sender -> Collections.max(sender.latenciesNs) < 200_000_000L);
     }
 
-    @Test
-    void aBrokerThatIsHeardOnOtherConnectionsIsNotSilent() {
+    /** With weights, some brokers have no other connection in use, and only the probe hears them. So its answers are not delayed then. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBrokerThatIsHeardOnOtherConnectionsIsNotSilent(boolean evenLoad) {
         List<Sender> senders = Sender.open(cluster, weft.publisher().ownConnections(), 100);
         cluster.world().run(ofSeconds(1));
         int[] frames = {0};
-        weightless = true; // So every broker has other connections in use.
-        countPayloads(frame -> frame.type() == FrameType.OUTCOMES && ++frames[0] % 100 == 0 && frames[0] <= 2000
+        weightless = evenLoad;
+        countPayloads(frame -> frame.type() == FrameType.OUTCOMES
+                        && (evenLoad
+                                || frame.body().getInt(BrokerOutcomes.HEADER_BYTES - 2 * Integer.BYTES)
+                                        != BrokerOutcomes.PONG)
+                        && ++frames[0] % 100 == 0
+                        && frames[0] <= 2000
                 ? Verdict.delay(ofMillis(180))
                 : Verdict.DELIVER);
 
