@@ -95,3 +95,17 @@ The simulator found no fault in the first version.
 Shards know nothing of deletions, so the client raises a condition to the topic's origin, which it remembers for 2 s. In that time it reported conflicts with the
 earlier topic's keys, or lost calls as too old. Telling the shards through the view would only shorten that time. So a conflict now waits for a record of the topic
 that was asked for after its call began. All calls of a client share one such question, and ordered calls wait for none. The speeds above are from before this.
+
+## Takeovers under load
+
+`weft bench conditions --size 20 --since version` ran for 150 to 160 s on three nodes with heaps of 400 MB, through a kill, a pause, a reshard and a restart of all, about 20 s apart.
+The machine had a load of 130 to 200 on 32 cores, so the times are only hints. No run had a violation.
+
+| Code | Calls a second | Failed calls |
+| --- | --- | --- |
+| 19c1c9c5 | 15,000 | 455,175 |
+| 19c1c9c5 | 3,000 | 8,218 |
+| Shortly before | 3,000 | 44,436 |
+
+At 3,000 a second the slowest calls ran into their 30 s. In the last run, shards answered `BELOW_FLOOR` for about 20 s after each takeover, with a topic of only 200,000 to 330,000 messages.
+They did so up to 12,000 times a second, since waiting calls ask again, and the appends meanwhile fell by half or more at first. Whether those repeats or the background budget slow the loading was not traced.

@@ -49,6 +49,7 @@ On real nodes, shortly after bef157af.
 | Three nodes, twice 200 s of kills, pauses, reshards and restarts of all, once with trims. Retries raced through all nodes, with timeouts from 4 ms | No violation in 7,741 batches with keys, 5,711 met conditions, 6,036 conflicts, 4,513 reads by key, or a follower |
 | The three recipes through the same faults, with two workers that fenced each other | No wrong answer. On that overloaded machine some calls timed out, which ends a publisher |
 | Awkward input, rights, quotas, a revoked token | The faults below |
+| The first run again at 19c1c9c5, after the fixes | No violation in 150 s. An attempt before it was not checked: a paused node stopped in good order, probably on a signal from its shell |
 
 - A repeated condition got 409 once compaction had dropped its first attempt, so its sender would have applied it twice. A rival's win is now confirmed in the log itself, which is a scan. If that is trimmed, the answer is 504.
 - In a topic that was created again, each conflict at position 0 with a key got 504, since the search began among hidden messages. It now begins at the topic's origin.
