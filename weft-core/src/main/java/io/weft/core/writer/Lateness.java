@@ -228,7 +228,8 @@ final class Lateness {
         long quietNs = patience.usualNs() * 3 / 2;
         long sinceNs = nowNs - quietNs;
         boolean quiet = waitNs > quietNs && peer.heardNs <= sinceNs;
-        return !peer.probe.wasAnsweredSince(Math.max(quiet ? sinceNs : Long.MIN_VALUE, nowNs - PeerHealth.TOLERANCE_NS));
+        return !peer.probe.wasAnsweredSince(
+                Math.max(quiet ? sinceNs : Long.MIN_VALUE, nowNs - PeerHealth.TOLERANCE_NS));
     }
 
     /** When all links are full, a detour is quicker only for having no backlog of its own, and a move would leave a link idle. */

@@ -1,0 +1,61 @@
+# Why did faults at the peak last longer on 48 real brokers?
+
+## The problem
+
+At 4 M messages a second, [48 brokers](forty-eight-brokers.md) replaced a paused leader in 180 ms, but the ack p99 stayed at 560 to 590 ms for three seconds.
+A broker's return cost 803 ms. And each broker sent 5,500 data packets a second to other brokers.
+
+All figures below are simulated, from one seed unless it says otherwise. The runs used a `Fleet` at 78% with pushes, publishers whose rates go as 1 / rank,
+and for each machine a random delay that changed every 5 ms. That made round trips of 7 ms between brokers on average, or of 10 ms where packets were counted.
+
+## A paused leader
+
+We guessed that brokers stop storing. **They do not.** Sixteen took and copied batches at the full rate throughout, and no publisher asked about a batch.
+The slowest ack took 228 ms, and the p99 was back at 64 ms after 0.3 s.
+
+On the real machines, readers had dropped what was pushed during the stall, and fetched it again: about 2.8 GB, through links that were three quarters full.
+With a reader's buffer cut to 8 MiB, ten simulated brokers showed that in small: twice the usual p99 for a further 0.3 s. Readers now keep a second of pushes.
+So that is the likely cause, but **the three seconds were not reproduced**.
+
+A lost zone with the leader is another matter. There storing does stop, for 200 to 300 ms. Two seeds of twelve brokers at 40%, with even rates, no added delay and two batches in flight, had 469 and 693 ms.
+That [still misses 600 ms](placement.md#a-lost-zone).
+
+## Neighbourhoods that stay
+
+A publisher's brokers were found by their index among those that are up. So each death and each return shifted them, and publishers with their own connections dialled anew.
+
+| Option | Why not |
+| --- | --- |
+| Rendezvous hashing alone | Each shard would hear from every broker |
+| A ring of hashed ids | Shares are uneven |
+| Keep the places, and skip a vacant one | A lost broker's load falls on the next three, and so does that of a whole row |
+| **Keep the places, and fill a vacant one by rendezvous hashing** | |
+
+Only the last was built. If one of 48 brokers leaves or joins, under 2.3% of 40,000 publishers' links move, and all shares stay within 10% of the mean, also when a row of 16 is lost.
+Clients that started at different times may differ on the places, so a shard hears from a few more brokers. The preferred brokers of a light load still shift. Whether this cures the 803 ms is not known.
+
+## Probes
+
+A writer probed a replica without a pause once it had owed a sync for 10 ms. On full links most syncs take that long.
+Ten brokers sent 3,800 probes a second for 12,600 appends, each with its answer. That is nearly a quarter of the frames between them.
+
+| Option | Result |
+| --- | --- |
+| A replica that has answered within 100 ms is probed only after the silence of a usual sync | 1,200 probes |
+| Of one and a half syncs, for every writer | The crowd of `PacketsTest` asked for credit for 0.07 to 0.26 of its batches in three seeds, where it had for 0.06 to 0.08. `FleetTest` had 61 ms in its first second |
+| And probes of the local replica do not count as pings, which we took for the cause | 0.15 to 0.38 |
+| Or [credit closes only for a queue that lasts](alternatives/close-credit-only-for-a-lasting-queue.patch). One late packet can close it now | 0.16 to 0.25, so that was not the cause either. `FleetTest` had 50 ms, so it is worth a trial on real machines |
+| **Of one and a half syncs, only for a writer that spreads** | 750 probes, and a p99 of 87 ms against 90. In `FleetTest`, 0.035 probes for an append, from 0.101 |
+
+Why the crowd asked more was not found. A writer that spreads now notices a frozen replica later, by one and a half syncs less 10 ms.
+The simulator gives packets no cost, so it shows no gain in time. Its slowest acks in `FleetTest` vary widely, and were worse in the last run:
+
+| Slowest ack, ms | Paused broker | Lost owner | Paused leader | Killed broker | Lost zone |
+| --- | --- | --- | --- | --- | --- |
+| Before | 410 | 139 | 266 | 198 | 309 |
+| Every writer probes less | 269 | 131 | 214 | 235 | 366 |
+| Those that spread do | 405 | 305 | 494 | 418 | 374 |
+
+With one batch in flight, a killed broker cost 162, 194 and 384 ms in those three.
+
+A broker also tells busy connections their credit, 0.4 times for each batch. Leaving that out while the credit still covers what is unanswered saved a seventh of those in one second and none in another, and was not kept.
