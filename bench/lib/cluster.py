@@ -165,12 +165,21 @@ class Cluster:
 
     def metric(self, pattern, nodes=None):
         """The sum of the metrics whose names match, over all nodes or some, numbered from 0. It needs a plain cluster."""
+        return total(pattern, self.metrics(nodes))
+
+    def metrics(self, nodes=None):
+        """Their pages of metrics, one after another."""
         direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        total = 0
+        pages = ""
         for node in range(self.options.nodes) if nodes is None else nodes:
             with direct.open(f"http://127.0.0.1:{self.options.port + node}/metrics", timeout=10) as page:
-                total += sum(map(float, re.findall(rf"^(?:{pattern}).* (\S+)$", page.read().decode(), re.M)))
-        return total
+                pages += page.read().decode()
+        return pages
+
+
+def total(pattern, pages):
+    """The sum of the metrics whose names match."""
+    return sum(map(float, re.findall(rf"^(?:{pattern}).* (\S+)$", pages, re.M)))
 
 
 def result(process):
