@@ -44,6 +44,9 @@ final class Brokers {
     /** Whether the broker that was heard last has room to spare, so that fewer brokers might do. */
     boolean underused;
 
+    /** Follows the sizes of the batches that are sent. */
+    int usualBatchBytes;
+
     /** When any link last heard its broker. */
     long heardNs = Long.MIN_VALUE;
     /** No batch that was left with a silent broker is sent again before this. */

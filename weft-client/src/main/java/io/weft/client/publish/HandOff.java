@@ -9,6 +9,7 @@ import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
 /**
  * Brings callers' work to a loop. A crowd is spread over several turns, so that the loop's sockets are not kept waiting. While calls come
  * thick and fast, the loop comes for them at short intervals instead of being woken for each, so they share a wake-up and a write.
+ * Large batches would only wait for that.
  *
  * @param <T> the work, whose amount the callers bound
  */
@@ -17,7 +18,7 @@ public final class HandOff<T> {
     private static final long LONGEST_PAUSE_NS = 1_000_000L;
 
     private final Loop loop;
-    private final Latency latency;
+    private final Brokers brokers;
     private final Consumer<T> taker;
     private final Queue<T> queue = new MpscUnboundedAtomicArrayQueue<>(TAKEN_IN_A_TURN);
     private final AtomicBoolean willBeTaken = new AtomicBoolean();
@@ -27,9 +28,9 @@ public final class HandOff<T> {
     /** The usual time between two calls. */
     private long callGapNs = LONGEST_PAUSE_NS;
 
-    HandOff(Loop loop, Latency latency, Consumer<T> taker) {
-        this.loop = loop;
-        this.latency = latency;
+    HandOff(Brokers brokers, Consumer<T> taker) {
+        this.loop = brokers.loop;
+        this.brokers = brokers;
         this.taker = taker;
         this.takenNs = loop.nowNs();
     }
@@ -48,12 +49,12 @@ public final class HandOff<T> {
         for (; taken < TAKEN_IN_A_TURN && queue.peek() != null; taken++) {
             taker.accept(queue.remove());
         }
-        long pauseNs = Math.min(2 * latency.paceNs(), LONGEST_PAUSE_NS);
+        long pauseNs = Math.min(2 * brokers.latency.paceNs(), LONGEST_PAUSE_NS);
         callGapNs += (Math.min(nowNs - takenNs, 2 * LONGEST_PAUSE_NS) / Math.max(1, taken) - callGapNs) / 8;
         takenNs = nowNs;
         if (taken == TAKEN_IN_A_TURN) {
             loop.afterTurn(() -> loop.execute(take));
-        } else if (taken > 0 && callGapNs < pauseNs / 2) {
+        } else if (taken > 0 && callGapNs < pauseNs / 2 && Uplink.gainsByCompany(brokers.usualBatchBytes)) {
             loop.schedule(pauseNs, take);
         } else {
             willBeTaken.set(false);

@@ -383,7 +383,7 @@ final class Link implements Receiver, Batch.Carrier {
     }
 
     private void connect(long nowNs) {
-        uplink = new Uplink(loop.connect(endpoint, this), flush::request);
+        uplink = new Uplink(brokers, loop.connect(endpoint, this), flush::request);
         uplink.ping();
         copies = Copies.NONE;
         quietSinceNs = nowNs;

@@ -87,7 +87,7 @@ public final class PublishLoop implements PipelineHome {
     }
 
     public <T> HandOff<T> newHandOff(Consumer<T> taker) {
-        return new HandOff<>(loop, brokers.latency, taker);
+        return new HandOff<>(brokers, taker);
     }
 
     /** On the loop. The caller closes it. */

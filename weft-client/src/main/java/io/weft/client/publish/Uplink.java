@@ -18,6 +18,7 @@ final class Uplink {
     final Connection connection;
     final LinkCredit credit = new LinkCredit();
 
+    private final Brokers brokers;
     private final Runnable flushLater;
     private @Nullable ByteBuf frame;
     private int lastFrameBytes;
@@ -25,9 +26,15 @@ final class Uplink {
     private int turnBytes;
 
     /** @param flushLater has {@link #flush} called at the end of the turn */
-    Uplink(Connection connection, Runnable flushLater) {
+    Uplink(Brokers brokers, Connection connection, Runnable flushLater) {
+        this.brokers = brokers;
         this.connection = connection;
         this.flushLater = flushLater;
+    }
+
+    /** Whether batches of this size are cheaper when they leave together. A large one fills its own packets. */
+    static boolean gainsByCompany(int batchBytes) {
+        return batchBytes <= FRAME_BYTES / 2;
     }
 
     void ping() {
@@ -36,6 +43,7 @@ final class Uplink {
 
     void batch(Batch.Owner owner, Batch batch) {
         int length = batch.payloadBytes();
+        brokers.usualBatchBytes += (length - brokers.usualBatchBytes) / 8;
         ByteBuf out = frame(length <= COPIED_BYTES ? length : 0);
         turnBytes = Math.min(turnBytes + length, FRAME_BYTES);
         Submissions.writeBatchPrefix(out, owner.confirmed(), length, batch.crc);
