@@ -50,6 +50,41 @@ Spinning was expected to shorten a light load's wait, and lengthened it. The lik
 On separate machines packets cost more than bytes. [Three rounds in flight](alternatives/three-rounds-in-flight.patch) for a writer that spreads would save some, but took `FleetTest`'s p99 from under 60 ms to 71.
 The simulator charges nothing for a packet, and real machines were not tried.
 
+## Had the main job become slower?
+
+The single runs above were worse than 3eaf2a6d's, which had 5.0 / 11 ms on 5.7 cores and a peak of 1,040,000. We suspected the pacers, the status timers and the store. **It was nearly all the host.**
+These are three runs of each commit in turn on one host, with [switches](alternatives/switched-rounds.patch) in the later one. The rows at 500,000/s are of the fifth step.
+
+```sh
+bench/point --retention 1GiB --prime 14 --prime-rate 600000 --warmup 1 --seconds 3 --busiest 5 --stages --rates 500000,500000,500000,500000,500000,6400,0
+```
+
+| | 3eaf2a6d | efd8b1fe |
+| --- | --- | --- |
+| 500,000/s: ack p50 / p99, ms | 6.2/44, 5.2/27, 5.9/27 | 6.2/13, 5.7/11, 5.0/9.1 |
+| The same in the first step | 5.4/14, 6.0/15, 5.8/28 | 6.4/17, 6.5/13, 5.5/11 |
+| Server cores | 6.7, 6.2, 6.5 | 6.4, 6.3, 6.1 |
+| Mean wait to be stored, and ordered | 2.9 + 3.3, 2.1 + 2.8, 2.5 + 3.1 | 2.5 + 3.2, 2.2 + 2.9, 1.8 + 2.5 |
+| Mean sync of batches | 1.07, 0.87, 1.04 | 1.03, 0.90, 0.72 |
+| p50 at 6,400/s | 3.2, 2.6, 3.0 | 3.3, 3.0, 2.4 |
+| Peak, thousand/s | 900, 877, 935 | 827, 915, 1,067 |
+
+The disk's sync drifted between 0.72 and 1.27 ms, and each tenth of a millisecond moved the median by about 0.35. So compare only steps with a like sync.
+The cores also count the compilers, which fell from 0.4 to 1.0 in the first step to under 0.4 in the fifth.
+
+The switches were tried in steps two to four. None lowers both the wait and the cores, so the periods stay.
+
+| At 500,000/s | Ack p50 | Mean sync | Cores of brokers, stores, root and pushes |
+| --- | --- | --- | --- |
+| **Rounds 2 ms apart** | 6.2, 5.7, 5.0 | 1.03, 0.90, 0.72 | 5.5, 5.4, 5.2 |
+| Epochs 0.8 ms apart, as in the next two | 6.6, 6.8, 5.3 | 1.12, 1.10, 0.82 | 5.5, 5.7, 5.5 |
+| Appends 1 ms apart with two in flight, and no pause in the client | 5.7, 5.5, 4.7 | 1.00, 1.05, 0.80 | 6.0, 5.7, 5.7 |
+| Appends 3.4 ms apart, and a second commit only from 1 MiB | 6.1, 5.8, 5.5 | 0.97, 0.89, 0.88 | 5.5, 5.2, 5.1 |
+
+One small loss was real. The median exceeded the two mean waits by 0.2 to 0.75 ms, against -0.3 to 0.6 before, and -0.2 to 0.3 without the [client's pause](publishers-packets.md).
+That pause lets small batches share packets, but one of 64 KiB fills its own. So a loop with large batches no longer pauses.
+In the simulator, batches of 40 KiB that come every 0.15 ms left six or seven at a time, and now each leaves at once. We expect 0.25 ms from that, but it was not timed by itself.
+
 ## Space and replay
 
 In 15 s of a light load, five nodes' segments took at most 187 MB at 3,000 single messages a second, and 319 MB at 6,400 in batches. Release 0.3 took 185 and 322.

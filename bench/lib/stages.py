@@ -24,7 +24,7 @@ class Timers:
                 for stage, (timer, labels) in STAGES.items()}
 
     def since_last(self) -> str:
-        """Each stage's mean in milliseconds, and how often it was timed in a second."""
+        """Each stage's mean in milliseconds, and how often it was timed in a second. It takes in the warm-up, and the next one's start."""
         began, before = self.when, self.sums
         self.when, self.sums = time.monotonic(), self.read()
         parts = []

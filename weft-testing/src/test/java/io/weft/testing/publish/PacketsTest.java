@@ -1,6 +1,7 @@
 package io.weft.testing.publish;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -43,6 +44,26 @@ class PacketsTest {
         Sender.assertAllOrdered(cluster, senders);
         assertThat(batches / uploads).isGreaterThan(10);
         assertThat(used).hasSize(12);
+    }
+
+    /** The first half wait for the credit of new connections. */
+    @Test
+    void largeBatchesDoNotWaitForCompany() {
+        SimCluster cluster = new SimCluster(1, 1).set("segment.bytes", "8MiB");
+        List<Sender> senders =
+                Sender.open(cluster.start(), cluster.client("app").publisher(), 400);
+        count(cluster);
+
+        List<Boolean> leftAtOnce = new ArrayList<>();
+        for (Sender sender : senders) {
+            double before = batches;
+            sender.send(40 << 10);
+            cluster.world().run(ofNanos(150_000));
+            leftAtOnce.add(batches > before);
+        }
+
+        assertThat(leftAtOnce.subList(senders.size() / 2, senders.size())).containsOnly(true);
+        Sender.assertAllOrdered(cluster, senders);
     }
 
     /** Outcomes take longer than a silent broker is given, and a loop seldom hears from any one broker. */
