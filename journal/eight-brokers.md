@@ -37,3 +37,8 @@ What to look at next, in order:
 1. One client's machine was 76 to 83% busy in nearly every step, where the median was about 50%. Use more clients, and report each one's p99.
 2. The leader's machine was 50 to 68% busy while it sent under 10 MB/s. So its rounds and packets cost, and not its bytes. Brokers were 50 to 68% busy at a third of their links, of which Weft had under one core.
 3. The paused leader also had all shards here.
+
+## Beside Kafka
+
+**The question,** written before the run. With fewer packets and trips, how much do eight brokers now carry within 60 ms, and how much does unsynced Kafka on the same machines?
+On one machine the disk decides that comparison, and not the links.
