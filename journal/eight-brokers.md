@@ -42,3 +42,20 @@ What to look at next, in order:
 
 **The question,** written before the run. With fewer packets and trips, how much do eight brokers now carry within 60 ms, and how much does unsynced Kafka on the same machines?
 On one machine the disk decides that comparison, and not the links.
+
+They took turns twice at efd8b1fe, with `--clients 6-11 --brokers 12-19 --retention 3GiB` and otherwise as above. Kafka had three copies, and was not tuned.
+These machines were slow and unsteady: the links measured 731,000 to 931,000 messages a second in four tries, so shares of them say little.
+
+| Ack p50 / p99, ms | Weft | Kafka | Weft | Kafka |
+| --- | --- | --- | --- | --- |
+| 100,000 | | 11 / 59 | | 10 / 45 |
+| 200,000 | | 17 / 428 | | 16 / 134 |
+| 300,000 | | 33 / 764 | | 22 / 658 |
+| 500,000 | 22 / 49 | 100 / 716 | 25 / 74 | 165 / 2,900 |
+| 600,000 | 30 / 76 | | 23 / 52 | |
+| 700,000 | 33 / 84 | Carried 607,000 | 39 / 123 | Carried 462,000 |
+| 800,000 | 36 / 79 | | 56 / 222 | |
+| 900,000 | 87 / 422 | | Carried 821,000 | |
+| The peak | 898,000 | | 849,000 | |
+
+Within 60 ms Weft had 500,000 and 600,000, or about two thirds of the links. Kafka had 100,000, and was far beyond the bound at 200,000. The aim of 85% is still missed.
