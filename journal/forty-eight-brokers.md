@@ -78,3 +78,8 @@ So the load was moved to the 25 machines that had lost least, **which left the w
 
 At 4 M the slowest ack was 360 ms with two brokers killed, 416 with one paused, 305 with a shard's owner killed and 709 with the leader paused. It was 803 when the paused broker came back.
 Pacing had cut the sequencers' packets, but raised the wait for ordering from 13 to 16 ms, and from 27 to 36 for single messages. No run had a violation, or a lost or unknown message, among 765 M.
+
+## Fourth question
+
+Written before the run. Pacing is now shorter, readers keep their pushes through a stall, and a broker that dies or returns moves only its own share of connections. The simulator showed neither long stall.
+Are they gone, and does 4 M/s hold for ten minutes, with a slow disk among the faults? Do eight sequencers carry 2.5 M single messages?
