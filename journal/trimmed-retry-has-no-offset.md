@@ -15,10 +15,15 @@ The audit's rule was first changed to allow that. A second reader rejected the c
 
 The options were judged on paper. With the default retention, names expire before their batches are trimmed, and nothing is noted.
 
-A note can be missing: the root keeps 65,536, and a trim waits for a shard or an indexer for only 4 s. The batch then times out. So no path is left that acknowledges with -1.
+A note can be missing: the root keeps 65,536, and at first a trim waited for a shard or an indexer for only 4 s. The batch then times out. So no path is left that acknowledges with -1.
 
 **Tests.** `KafkaTrimsTest.aRetryOfATrimmedBatchGetsItsFirstOffset`. The model in `KafkaOffsetsTest` had excused -1 for trimmed batches, and no longer does.
 
 **An independent test**, at 41ef3f09, sent 450 raw batches again after trims, kills, resharding and a cold start. On a compacted topic the retries were acknowledged with 0, since they were counted
 in the archive, which no longer had them. Batches are now never sought there (`KafkaTrimsTest.soDoesOneThatCompactionHasRemoved`), and all 450 are right.
+
+**The audit of e6d5ee68** then failed `f1-tls-heavy`: four partitions of two producers got no answer for the rest of the run. Each had stopped at a fault, and its batch was trimmed seconds later.
+The likely cause is that the survey passed over any failure, and a retry without a note is refused for as long as its producer repeats it. The logs do not show that, but the simulator does
+(`KafkaTrimsTest.soDoesOneWhoseShardIsOutOfReachWhenItsTrimIsDue`). It was wrong to copy that rule from the groups, where a missing note costs only exactness. A trim now repeats the survey until it succeeds.
+
 After a forced trim a retry gets its offset in the new numbering. That stays, since the other choice is a timeout for a stored batch.

@@ -10,17 +10,20 @@ import io.weft.protocol.topicindex.AskPlaces.Answer;
 import io.weft.protocol.topicindex.AskPlaces.Question;
 import io.weft.protocol.topicindex.Lookup;
 import io.weft.protocol.topicindex.Place;
+import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
-/** The step of a {@link TrimSurvey} that notes the offsets of some batches below {@code to}. {@code then} also runs after a failure. */
-record BatchSurvey(Sources sources, List<ProducerBatches> batches, long to, Runnable then) {
+/** The step of a {@link TrimSurvey} that notes the offsets of some batches below {@code to}. */
+record BatchSurvey(
+        Sources sources, List<ProducerBatches> batches, long to, Runnable then, Consumer<Failure> onFailure) {
     void start() {
         if (batches.isEmpty()) {
             then.run();
         } else {
-            sources.topics().sync(this::count, failure -> then.run());
+            sources.topics().sync(this::count, onFailure);
         }
     }
 
@@ -34,8 +37,7 @@ record BatchSurvey(Sources sources, List<ProducerBatches> batches, long to, Runn
                                     .mapToObj(position -> Lookup.atPosition(partition.number(), position))
                                     .toList())));
         }
-        sources.index()
-                .ask(to, questions, Sources.TIMEOUT_NS, answers -> note(questions, answers), failure -> then.run());
+        sources.index().ask(to, questions, Sources.TIMEOUT_NS, answers -> note(questions, answers), onFailure);
     }
 
     private void note(List<Question> questions, List<Answer> answers) {
@@ -53,6 +55,6 @@ record BatchSurvey(Sources sources, List<ProducerBatches> batches, long to, Runn
                 Subject.BATCHES,
                 found.stream().mapToLong(Place::position).toArray(),
                 found.stream().mapToLong(Place::offset).toArray());
-        sources.cluster().askRoot(new NoteCounts(notes), done -> then.run(), failure -> then.run());
+        sources.cluster().askRoot(new NoteCounts(notes), done -> then.run(), onFailure);
     }
 }

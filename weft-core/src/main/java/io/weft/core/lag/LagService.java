@@ -75,9 +75,14 @@ public final class LagService {
         agent.onJoined(() -> host.serve(Service.LAG, List.of(new Host.Lane(loop, routes))));
     }
 
-    /** From any loop: runs a {@link TrimSurvey} for a trim from one position to another. The callbacks run on this service's loop. */
-    public void survey(long from, long to, BooleanSupplier isWanted, Runnable onDone) {
-        joined.thenAccept(sources -> loop.execute(new TrimSurvey(sources, from, to, isWanted, onDone)::start));
+    /** From any loop: the groups' part of a {@link TrimSurvey} for a trim from one position to another. */
+    public CompletableFuture<Void> noteCommits(long from, long to, BooleanSupplier isWanted) {
+        return joined.thenComposeAsync(sources -> new TrimSurvey(sources, from, to, isWanted).noteCommits(), loop);
+    }
+
+    /** Likewise the producers' part. It fails if a note may be missing. */
+    public CompletableFuture<Void> noteBatches(long from, long to, BooleanSupplier isWanted) {
+        return joined.thenComposeAsync(sources -> new TrimSurvey(sources, from, to, isWanted).noteBatches(), loop);
     }
 
     private <R, Q extends Request<R>> void onQuestion(

@@ -3,45 +3,62 @@ package io.weft.core.lag;
 import io.weft.core.cluster.ShardRequests.ListBatches;
 import io.weft.core.cluster.ShardRequests.ListedBatches;
 import io.weft.core.group.Coordinator.ListBuckets;
+import io.weft.core.host.Steps;
 import io.weft.core.topicindex.TrimNotes.NoteCounts;
 import io.weft.core.view.ShardInfo;
 import io.weft.protocol.group.GroupMessages.GroupNames;
+import io.weft.protocol.wire.Failure;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * Finds the groups' commits and the producers' last batches that a coming trim will pass, and has the root note their counts.
- * It passes over whatever keeps failing, since a full disk cannot wait. A loss is then less exact, or a retry times out.
+ * It passes over groups that keep failing, whose loss is then less exact. But a retry without its note could never be answered,
+ * and would hold up its producer's partition. So a failure among the batches is reported.
  *
  * @param isWanted false once the trim no longer waits
  */
-record TrimSurvey(Sources sources, long from, long to, BooleanSupplier isWanted, Runnable onDone) {
-    void start() {
-        List<ShardInfo> shards = sources.cluster().view().shards();
-        int[] open = {2 * shards.size() + 1};
-        Runnable onShardDone = () -> {
-            if (--open[0] == 0) {
-                onDone.run();
-            }
-        };
-        shards.forEach(shard -> list(shard.firstBucket(), shard.endBucket(), onShardDone));
-        shards.forEach(shard -> listBatches(shard.firstBucket(), shard.endBucket(), onShardDone));
-        onShardDone.run();
+record TrimSurvey(Sources sources, long from, long to, BooleanSupplier isWanted) {
+    /** The result fails if a note may be missing. */
+    CompletableFuture<Void> noteBatches() {
+        return inEachShard((shard, done) -> listBatches(shard.firstBucket(), shard.endBucket(), done));
     }
 
-    private void listBatches(int first, int end, Runnable then) {
+    CompletableFuture<Void> noteCommits() {
+        return inEachShard((shard, done) -> list(shard.firstBucket(), shard.endBucket(), () -> done.complete(null)));
+    }
+
+    private CompletableFuture<Void> inEachShard(BiConsumer<ShardInfo, CompletableFuture<Void>> work) {
+        return CompletableFuture.allOf(sources.cluster().view().shards().stream()
+                .map(shard -> {
+                    CompletableFuture<Void> done = new CompletableFuture<>();
+                    work.accept(shard, done);
+                    return done;
+                })
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    private void listBatches(int first, int end, CompletableFuture<Void> done) {
         if (first == end || !isWanted.getAsBoolean()) {
-            then.run();
+            done.complete(null);
             return;
         }
+        Consumer<Failure> onFailure = Steps.failing(done);
         sources.shards()
                 .ask(
                         first,
                         new ListBatches(first, end, from, to),
                         (ListedBatches found) -> new BatchSurvey(
-                                        sources, found.batches(), to, () -> listBatches(found.endBucket(), end, then))
+                                        sources,
+                                        found.batches(),
+                                        to,
+                                        () -> listBatches(found.endBucket(), end, done),
+                                        onFailure)
                                 .start(),
-                        failure -> then.run());
+                        onFailure);
     }
 
     private void list(int first, int end, Runnable then) {

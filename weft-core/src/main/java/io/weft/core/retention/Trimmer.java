@@ -13,7 +13,7 @@ import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -59,8 +59,8 @@ final class Trimmer {
     /** Where the log is to begin next, or 0. */
     private long target;
 
-    /** Once the target is prepared: true until the commits that it passes are noted, or the trim stops waiting for that. */
-    private @Nullable AtomicBoolean surveying;
+    /** Once the target is prepared: what it still waits for. */
+    private @Nullable Survey survey;
 
     private long begunNs;
 
@@ -156,12 +156,16 @@ final class Trimmer {
     }
 
     private void trimOnceSurveyed() {
-        if (surveying == null) {
-            AtomicBoolean open = surveying = new AtomicBoolean(true);
+        Survey current = survey;
+        if (current == null) {
             begunNs = leadership.loop().nowNs();
-            trims.lags.survey(root.view().start(), target, open::get, () -> open.set(false));
-        } else if (!surveying.get() || waitedNs() > ADMIN_PATIENCE_NS) {
+            survey = new Survey(root.view().start(), target);
+        } else if (current.isOver()) {
             trim(target, false);
+        } else if (current.batches.isCompletedExceptionally()) {
+            current.batches = current.noteBatches();
+            waiting = true;
+            pause();
         }
     }
 
@@ -245,10 +249,10 @@ final class Trimmer {
     }
 
     private void dropTarget() {
-        if (surveying != null) {
-            surveying.set(false);
+        if (survey != null) {
+            survey.wanted = false;
         }
-        surveying = null;
+        survey = null;
         target = 0;
     }
 
@@ -266,5 +270,35 @@ final class Trimmer {
                     cause);
         });
         unlogged.clear();
+    }
+
+    /** The noting of what a prepared trim will pass. */
+    private final class Survey {
+        private final long from;
+        private final long to;
+        private final CompletableFuture<Void> commits;
+        private CompletableFuture<Void> batches;
+        private volatile boolean wanted = true;
+
+        Survey(long from, long to) {
+            this.from = from;
+            this.to = to;
+            commits = trims.lags.noteCommits(from, to, () -> wanted);
+            batches = noteBatches();
+        }
+
+        CompletableFuture<Void> noteBatches() {
+            return trims.lags.noteBatches(from, to, () -> wanted);
+        }
+
+        /** Shards may be unable to answer while the log is stopped, and then only this trim can help them. */
+        boolean isOver() {
+            boolean isLate = waitedNs() > ADMIN_PATIENCE_NS;
+            boolean isStopped = Shortage.isIn(root.view()) || trims.catalog.lostSegments() > 0;
+            boolean areBatchesOver = isStopped
+                    ? batches.isDone() || isLate
+                    : (batches.isDone() && !batches.isCompletedExceptionally()) || waitedNs() > FULL_PATIENCE_NS;
+            return areBatchesOver && (commits.isDone() || isLate);
+        }
     }
 }

@@ -3,10 +3,14 @@ package io.weft.testing.kafka;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.weft.client.Admin;
 import io.weft.client.Publisher;
+import io.weft.core.cluster.ShardRequests.ListBatches;
 import io.weft.kafka.common.Software;
 import io.weft.protocol.net.Service;
+import io.weft.protocol.wire.Tag;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.formats.StoredKafkaCluster;
 import io.weft.testing.formats.StoredKafkaCluster.Stored;
@@ -131,6 +135,37 @@ class KafkaTrimsTest {
         SimListener.Connection second = new SimListener(cluster, 2).connect(Software.JAVA);
         for (int sequence = 1; sequence <= 6; sequence++) {
             assertThat(second.append(topic, 2, batch(7, sequence))).isEqualTo(2L * sequence);
+        }
+    }
+
+    @Test
+    void soDoesOneWhoseShardIsOutOfReachWhenItsTrimIsDue() {
+        connect(new SimCluster(1, 1)
+                .set("shard.gather.batches", "0")
+                .set("retention.time", "2s")
+                .start());
+        cluster.await(admin.topics().create("orders", 16, Map.of()));
+        SimListener.Connection producer = new SimListener(cluster, 1).connect(Software.JAVA);
+        cluster.world().run(ofSeconds(10));
+        for (int partition = 0; partition < 16; partition++) {
+            producer.append("orders", partition, batch(7, 0));
+            producer.append("orders", partition, batch(7, 1));
+        }
+        long end = publishAmongOthers(1).get(0);
+
+        int question = ListBatches.class.getAnnotation(Tag.class).value();
+        cluster.world()
+                .network()
+                .intercept(frame -> frame.service() == Service.SHARD
+                                && ByteBufUtil.indexOf(Unpooled.copyInt(question), frame.body()) >= 0
+                        ? Verdict.DROP
+                        : Verdict.DELIVER);
+        cluster.world().run(ofSeconds(20));
+        cluster.world().network().intercept(frame -> Verdict.DELIVER);
+        cluster.awaitStatus("it has trimmed", report -> report.start() >= end);
+
+        for (int partition = 0; partition < 16; partition++) {
+            assertThat(producer.append("orders", partition, batch(7, 1))).isEqualTo(1L);
         }
     }
 
