@@ -2,7 +2,6 @@ package io.weft.protocol.index;
 
 import static io.weft.protocol.wire.MalformedException.require;
 
-import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 
 /**
@@ -28,7 +27,7 @@ final class PackedDigestHeaders {
         previousMs = 0;
     }
 
-    void write(DigestHeader header, ByteBuf out) {
+    void write(DigestHeader header, PackedEntry out) {
         out.writeByte(header.flags);
         if (!header.isKnown()) {
             return;
@@ -37,35 +36,41 @@ final class PackedDigestHeaders {
         if (topics[place] == header.topic) {
             out.writeByte(place + 1);
         } else {
-            out.writeByte(0).writeLong(header.topic);
+            out.writeByte(0);
+            out.writeFixed(header.topic, Long.BYTES);
             topics[place] = header.topic;
         }
-        Varints.writeSigned(out, header.latestMs - previousMs);
+        out.writeSigned(header.latestMs - previousMs);
         previousMs = header.latestMs;
-        Varints.write(out.writeInt(header.routing), header.bodyBytes);
-        Varints.write(out, header.rowsBytes);
+        out.writeFixed(header.routing, Integer.BYTES);
+        out.writeVarint(header.bodyBytes);
+        out.writeVarint(header.rowsBytes);
         if (header.rowsBytes > 0) {
-            Varints.write(out, header.stride);
+            out.writeVarint(header.stride);
         }
     }
 
     /** Reads the next one. */
-    void read(ByteBuf in, DigestHeader header) {
+    void read(PackedEntry in, DigestHeader header) {
         header.clear();
-        header.flags = in.readUnsignedByte();
+        header.flags = in.readByte();
         if (!header.isKnown()) {
             return;
         }
-        int number = in.readUnsignedByte();
+        int number = in.readByte();
         require(number <= topics.length, "no such topic in a slice");
-        header.topic = number == 0 ? in.readLong() : topics[number - 1];
-        topics[placeOf(header.topic)] = header.topic;
-        previousMs += Varints.readSigned(in);
+        if (number == 0) {
+            header.topic = in.readFixed(Long.BYTES);
+            topics[placeOf(header.topic)] = header.topic;
+        } else {
+            header.topic = topics[number - 1];
+        }
+        previousMs += in.readSigned();
         header.latestMs = previousMs;
-        header.routing = in.readInt();
-        header.bodyBytes = (int) Varints.read(in);
-        header.rowsBytes = (int) Varints.read(in);
-        header.stride = header.rowsBytes > 0 ? (int) Varints.read(in) : 0;
+        header.routing = (int) in.readFixed(Integer.BYTES);
+        header.bodyBytes = (int) in.readVarint();
+        header.rowsBytes = (int) in.readVarint();
+        header.stride = header.rowsBytes > 0 ? (int) in.readVarint() : 0;
     }
 
     private int placeOf(long topic) {

@@ -23,8 +23,10 @@ public final class SlicePacking {
     private static final int NEW_SEGMENT = 1;
     private static final int WITH_MESSAGES = 2;
     private static final int WITH_TAG = 4;
+    private static final int TAG_BYTES = 3;
 
     private final PackedDigestHeaders headers = new PackedDigestHeaders();
+    private final PackedEntry entry = new PackedEntry();
     private final short[] topicHashes = new short[1 << Byte.SIZE];
     private long segment;
     private long end;
@@ -41,34 +43,39 @@ public final class SlicePacking {
         int flags = (batch.segment == segment ? 0 : NEW_SEGMENT)
                 | (batch.messages == 1 ? 0 : WITH_MESSAGES)
                 | (batch.tag == expectedTag(batch.digest) ? 0 : WITH_TAG);
-        headers.write(batch.digest, out.writeByte(flags));
+        entry.beginWriting();
+        entry.writeByte(flags);
+        headers.write(batch.digest, entry);
         if ((flags & NEW_SEGMENT) != 0) {
-            Varints.writeSigned(out, batch.segment - segment);
+            entry.writeSigned(batch.segment - segment);
             end = 0;
         }
-        Varints.writeSigned(out, batch.offset - end - batch.digest.rowsBytes);
-        Varints.writeSigned(out, (long) batch.length - batch.digest.bodyBytes);
+        entry.writeSigned(batch.offset - end - batch.digest.rowsBytes);
+        entry.writeSigned((long) batch.length - batch.digest.bodyBytes);
         if ((flags & WITH_MESSAGES) != 0) {
-            Varints.writeSigned(out, batch.messages);
+            entry.writeSigned(batch.messages);
         }
         if ((flags & WITH_TAG) != 0) {
-            out.writeMedium(batch.tag);
+            entry.writeFixed(batch.tag, TAG_BYTES);
         }
+        entry.endWriting(out);
         remember(batch);
     }
 
     public void read(ByteBuf in, OrderedBatch batch) {
-        int flags = in.readByte();
-        headers.read(in, batch.digest);
+        entry.beginReading(in);
+        int flags = entry.readByte();
+        headers.read(entry, batch.digest);
         batch.segment = segment;
         if ((flags & NEW_SEGMENT) != 0) {
-            batch.segment += Varints.readSigned(in);
+            batch.segment += entry.readSigned();
             end = 0;
         }
-        batch.offset = (int) (Varints.readSigned(in) + end + batch.digest.rowsBytes);
-        batch.length = (int) (Varints.readSigned(in) + batch.digest.bodyBytes);
-        batch.messages = (flags & WITH_MESSAGES) == 0 ? 1 : (int) Varints.readSigned(in);
-        batch.tag = (flags & WITH_TAG) == 0 ? expectedTag(batch.digest) : in.readUnsignedMedium();
+        batch.offset = (int) (entry.readSigned() + end + batch.digest.rowsBytes);
+        batch.length = (int) (entry.readSigned() + batch.digest.bodyBytes);
+        batch.messages = (flags & WITH_MESSAGES) == 0 ? 1 : (int) entry.readSigned();
+        batch.tag = (flags & WITH_TAG) == 0 ? expectedTag(batch.digest) : (int) entry.readFixed(TAG_BYTES);
+        entry.endReading(in);
         remember(batch);
     }
 

@@ -30,11 +30,18 @@ public final class Varints {
 
     /** In zigzag form, so that a small negative number is short too. */
     public static void writeSigned(ByteBuf out, long value) {
-        write(out, value << 1 ^ value >> 63);
+        write(out, toZigzag(value));
     }
 
     public static long readSigned(ByteBuf in) {
-        long zigzag = read(in);
+        return fromZigzag(read(in));
+    }
+
+    static long toZigzag(long value) {
+        return value << 1 ^ value >> 63;
+    }
+
+    static long fromZigzag(long zigzag) {
         return zigzag >>> 1 ^ -(zigzag & 1);
     }
 }

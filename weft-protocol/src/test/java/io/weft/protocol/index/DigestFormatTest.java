@@ -1,6 +1,7 @@
 package io.weft.protocol.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -11,6 +12,7 @@ import io.weft.protocol.batch.BatchReader;
 import io.weft.protocol.batch.Batches;
 import io.weft.protocol.batch.Compression;
 import io.weft.protocol.batch.Topics;
+import io.weft.protocol.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -101,12 +103,15 @@ class DigestFormatTest {
             header.read(Unpooled.wrappedBuffer(ByteBufUtil.decodeHexDump(hex(made))), 0);
             header.write(words, 0);
             header.read(words, 0);
-            packer.write(header, packed);
+            pack(packer, header, packed);
         }
 
         packer.reset();
+        PackedEntry entry = new PackedEntry();
         for (String expected : sent) {
-            packer.read(packed, header);
+            entry.beginReading(packed);
+            packer.read(entry, header);
+            entry.endReading(packed);
             assertThat(hex(header)).isEqualTo(expected);
         }
         assertThat(packed.isReadable()).isFalse();
@@ -159,6 +164,28 @@ class DigestFormatTest {
                         + "0056");
     }
 
+    @Example
+    void anEntryThatIsCutShortIsRefusedAlthoughTheWholeWasReadBefore() {
+        OrderedBatch batch = new OrderedBatch();
+        batch.digest.copyFrom(digest(List.of(new Sent("abc", 7, false, 1000, 5)), Compression.NONE));
+        batch.segment = Long.MAX_VALUE;
+        SlicePacking packing = new SlicePacking();
+        ByteBuf packed = Unpooled.buffer();
+        packing.write(batch, packed);
+        packing.read(packed.slice(), batch);
+
+        for (int length = 0; length < packed.readableBytes(); length++) {
+            ByteBuf cut = packed.slice(0, length);
+            assertThatThrownBy(() -> packing.read(cut, batch)).isInstanceOf(MalformedException.class);
+        }
+    }
+
+    private static void pack(PackedDigestHeaders packer, DigestHeader header, ByteBuf out) {
+        PackedEntry entry = new PackedEntry();
+        packer.write(header, entry);
+        entry.endWriting(out);
+    }
+
     private String describe(OrderedBatch batch) {
         return List.of(batch.segment, batch.offset, batch.length, batch.messages, batch.tag) + hex(batch.digest);
     }
@@ -168,7 +195,7 @@ class DigestFormatTest {
         DigestHeader header = digest(
                 List.of(new Sent("abc", 7, false, 1000, 5), new Sent("abc", 19, false, 999, 0)), Compression.NONE);
         ByteBuf packed = Unpooled.buffer();
-        new PackedDigestHeaders().write(header, packed);
+        pack(new PackedDigestHeaders(), header, packed);
 
         assertThat(ByteBufUtil.hexDump(writer.rows()))
                 .isEqualTo("8100000100000002" + "ba7816bf8f01cfea" + "0000000711d00f" + "000000130c01");
