@@ -7,14 +7,16 @@ import io.weft.protocol.wire.Tag;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The fact in the view that gives the values of the settings that belong to the whole cluster. */
 @Tag(0xFEF83303)
 public record SettingsInForce(List<SettingText> values) {
     private static final Settings NONE = new Settings(Map.of());
 
-    /** Only those that the cluster has a value for. This decodes them, so keep it off the path of batches. */
+    /** Only those that the cluster has a value for. This copies them, so keep it off the path of batches. */
     public static Settings of(ClusterView view) {
         return over(NONE, view);
     }
@@ -43,7 +45,7 @@ public record SettingsInForce(List<SettingText> values) {
     public static final class Follower {
         private final Settings own;
         private final Consumer<Settings> listener;
-        private Object facts = List.of();
+        private @Nullable SettingsInForce fact;
         private Settings latest = NONE;
         private boolean started;
 
@@ -52,12 +54,13 @@ public record SettingsInForce(List<SettingText> values) {
             this.listener = listener;
         }
 
-        /** This is cheap unless the view's facts have changed. */
+        /** This is cheap unless the settings have changed. */
         public void onView(ClusterView view) {
-            if (view.facts() == facts) {
+            SettingsInForce before = fact;
+            fact = view.fact(SettingsInForce.class);
+            if (started && Objects.equals(fact, before)) {
                 return;
             }
-            facts = view.facts();
             Settings now = over(own, view);
             if (!started || !now.equals(latest)) {
                 started = true;

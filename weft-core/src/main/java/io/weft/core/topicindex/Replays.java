@@ -317,7 +317,7 @@ final class Replays {
         }
 
         private void see(Digest batch) {
-            if (needsRows(batch)) {
+            if (batch.messages() == 1 || needsRows(batch)) {
                 batch.forEach(this::see);
             } else {
                 cursors.get(batch.header().topic()).forEach(cursor -> cursor.seeWhole(batch));

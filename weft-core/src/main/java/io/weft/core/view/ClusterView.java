@@ -52,10 +52,10 @@ public record ClusterView(
         return finished == null ? 1 : finished.format();
     }
 
-    /** Decodes the latest fact of a type, so keep the result on a path that matters. Null if none was ever set. */
+    /** The latest fact of a type, or null if none was ever set. Callers share it, so do not change its arrays. */
     public <T extends Record> @Nullable T fact(Class<T> type) {
         ViewChange.FactSet fact = facts.get(Wire.tag(type));
-        return fact == null ? null : Wire.fromBytes(fact.value(), type);
+        return fact == null ? null : DecodedFact.of(fact, type);
     }
 
     public @Nullable ShardInfo shardOf(int bucket) {
