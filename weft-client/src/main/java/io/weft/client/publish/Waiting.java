@@ -14,6 +14,7 @@ final class Waiting {
     private final Waiters.Waiter waiter;
     private final List<Link> links = new ArrayList<>(0);
     private long askedNs;
+    private int asksSinceJoining;
 
     Waiting(Waiters.Waiter waiter) {
         this.waiter = waiter;
@@ -28,17 +29,20 @@ final class Waiting {
         return links.contains(link);
     }
 
-    /** When to ask one more broker. Each takes twice as long as the last. */
+    /** When to ask one more broker. Each takes twice as long as the last, even with none left to ask, or a crowd's timers would fill the loop. */
     long nextAskNs(Latency latency) {
-        return askedNs + Backoff.pauseNs(latency.callNs(), LONGEST_PAUSE_NS, Math.max(0, links.size() - 1));
+        int doublings = Math.max(0, links.size() - 1) + Math.max(0, asksSinceJoining - 1);
+        return askedNs + Backoff.pauseNs(latency.callNs(), LONGEST_PAUSE_NS, doublings);
     }
 
     void onAsked(long nowNs) {
         askedNs = nowNs;
+        asksSinceJoining++;
     }
 
     void join(Link link, boolean hasBacklog, int waitingBytes) {
         link.addWaiter(waiter, hasBacklog, waitingBytes);
+        asksSinceJoining = 0;
         if (!links.contains(link)) {
             links.add(link);
         }

@@ -1,0 +1,35 @@
+package io.weft.client.publish;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class WaitingTest {
+    @Test
+    void aPublisherWithNoBrokerLeftToAskLooksAboutOnceASecond() {
+        Waiting waiting = new Waiting(new Idle());
+        Latency latency = new Latency();
+        int asks = 0;
+        for (long nowNs = 0; nowNs < Duration.ofSeconds(10).toNanos(); nowNs = waiting.nextAskNs(latency)) {
+            waiting.onAsked(nowNs);
+            asks++;
+        }
+
+        assertThat(asks).isBetween(10, 20);
+    }
+
+    private static final class Idle implements Waiters.Waiter {
+        @Override
+        public void wake() {}
+
+        @Override
+        public @Nullable Batch nextBatch(long nowNs) {
+            return null;
+        }
+
+        @Override
+        public void onTurn(Batch batch, Link link, long nowNs) {}
+    }
+}
