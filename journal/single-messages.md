@@ -111,3 +111,34 @@ bench/point --retention 1GiB --workload dispatch --prime 11 --prime-rate 250000 
 | Pauses: median / longest | 21/109, 6.8/19, 6.6/21 | | 4.3/11, 4.4/9.5, 4.1/12 | |
 
 **The aims are missed:** 1.7 ms at 6,400/s, 3 cores at 500,000/s, and `dispatch` at 500,000/s within 20 ms. The p99 of 232 ms was not traced.
+
+## What a message costs besides its rounds
+
+These are all from a machine at a load of 150 to 400. With `dispatch` at 100,000/s on five nodes, 43% of the servers' samples were system calls, and nothing of ours was over 2.2%.
+
+| Change | Before | After |
+| --- | --- | --- |
+| A fact of the view is decoded once, and settings are merged only when they change | 1% of the samples, and 3% of the garbage | Not measured |
+| A replay in the topic index counts a single message without asking whether it needs rows | 8% of the garbage | Not measured |
+
+Every standby, and every index server with a reader or an indexer, unpacks each entry. That is 1.4 M a second with `dispatch` at 2.5 M/s. A loop over slices of 500 single messages took this much processor time for an entry:
+
+| Option | Reading, ns | Writing, ns |
+| --- | --- | --- |
+| Byte by byte from the buffer | 126, 122, 180, 148 | 69, 65, 87, 82 |
+| The same with the JDK's limits on inlining | 95 | 42 |
+| Four bytes of a varint at once | 97 | Unchanged |
+| Each entry is copied to an array | 84 | 52 |
+| **And fixed fields are read as words** | 59, 47, 82 | 44, 29, 49 |
+
+So the nodes' [lower limits on inlining](#the-compiler) make code that reads buffers byte by byte half as slow again. Three single nodes side by side, with depths of 6, 10 and 15, showed no difference for a message, but their clients were overloaded.
+
+A quarter of the garbage is the two objects that a feed of digests makes for each batch. That was left.
+
+## A crowd that waits
+
+**Problem.** One client with 40,000 publishers was offered more than its thread could send. It fell to 4,000 messages a second and stayed there, beside a node that was idle.
+
+**Cause.** A waiting publisher wakes to ask one more broker, and its pause doubled only with each broker that it had joined. With none left to ask, it woke at a fixed pace, and the crowd's timers took the loop. Now each look in vain doubles the pause too, up to a second.
+
+With one node, 100 bytes and 1 M/s offered, three runs in turn carried 7,800, 4,600 and 142,000 a second before, and 59,000, 45,000 and 163,000 after. In the last pair the client got more processor time.
