@@ -10,11 +10,14 @@ import java.util.List;
  */
 final class Waiting {
     private static final long LONGEST_PAUSE_NS = 1_000_000_000L;
+    private static final int WAITED_PART = 4;
 
     private final Waiters.Waiter waiter;
     private final List<Link> links = new ArrayList<>(0);
     private long askedNs;
-    private int asksSinceJoining;
+    private boolean hasJoined = true;
+    /** Since when its looks have found no broker to ask, and none has called. */
+    private long inVainSinceNs;
 
     Waiting(Waiters.Waiter waiter) {
         this.waiter = waiter;
@@ -29,20 +32,24 @@ final class Waiting {
         return links.contains(link);
     }
 
-    /** When to ask one more broker. Each takes twice as long as the last, even with none left to ask, or a crowd's timers would fill the loop. */
+    /**
+     * When to ask one more broker. Each takes twice as long as the last. With none left to ask, the pause grows with the wait,
+     * or a crowd's timers would fill the loop.
+     */
     long nextAskNs(Latency latency) {
-        int doublings = Math.max(0, links.size() - 1) + Math.max(0, asksSinceJoining - 1);
-        return askedNs + Backoff.pauseNs(latency.callNs(), LONGEST_PAUSE_NS, doublings);
+        long pauseNs = Backoff.pauseNs(latency.callNs(), LONGEST_PAUSE_NS, Math.max(0, links.size() - 1));
+        return askedNs + Math.max(pauseNs, Math.min(LONGEST_PAUSE_NS, (askedNs - inVainSinceNs) / WAITED_PART));
     }
 
     void onAsked(long nowNs) {
         askedNs = nowNs;
-        asksSinceJoining++;
+        inVainSinceNs = hasJoined ? nowNs : inVainSinceNs;
+        hasJoined = false;
     }
 
     void join(Link link, boolean hasBacklog, int waitingBytes) {
         link.addWaiter(waiter, hasBacklog, waitingBytes);
-        asksSinceJoining = 0;
+        hasJoined = true;
         if (!links.contains(link)) {
             links.add(link);
         }

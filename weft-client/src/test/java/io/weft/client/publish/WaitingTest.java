@@ -8,16 +8,16 @@ import org.junit.jupiter.api.Test;
 
 class WaitingTest {
     @Test
-    void aPublisherWithNoBrokerLeftToAskLooksAboutOnceASecond() {
+    void aPublisherWithNoBrokerLeftToAskSoonLooksOnceASecond() {
         Waiting waiting = new Waiting(new Idle());
         Latency latency = new Latency();
         int asks = 0;
-        for (long nowNs = 0; nowNs < Duration.ofSeconds(10).toNanos(); nowNs = waiting.nextAskNs(latency)) {
+        for (long nowNs = 0; nowNs < Duration.ofSeconds(15).toNanos(); nowNs = waiting.nextAskNs(latency)) {
             waiting.onAsked(nowNs);
-            asks++;
+            asks += nowNs >= Duration.ofSeconds(5).toNanos() ? 1 : 0;
         }
 
-        assertThat(asks).isBetween(10, 20);
+        assertThat(asks).isEqualTo(10);
     }
 
     private static final class Idle implements Waiters.Waiter {
