@@ -139,6 +139,15 @@ A quarter of the garbage is the two objects that a feed of digests makes for eac
 
 **Problem.** One client with 40,000 publishers was offered more than its thread could send. It fell to 4,000 messages a second and stayed there, beside a node that was idle.
 
-**Cause.** A waiting publisher wakes to ask one more broker, and its pause doubled only with each broker that it had joined. With none left to ask, it woke at a fixed pace, and the crowd's timers took the loop. Now each look in vain doubles the pause too, up to a second.
+**Cause.** A waiting publisher wakes to ask one more broker, and its pause doubled only with each broker that it had joined. With none left to ask, it woke at a fixed pace, and the crowd's timers took the loop.
 
-With one node, 100 bytes and 1 M/s offered, three runs in turn carried 7,800, 4,600 and 142,000 a second before, and 59,000, 45,000 and 163,000 after. In the last pair the client got more processor time.
+These are thousands of messages a second, with one node, 100 bytes and 1 M/s offered. The runs in turn mostly show how the machine's load changed.
+
+| Option | Runs | Before | After |
+| --- | --- | --- | --- |
+| Each look in vain doubles the pause | In turn | 7.8, 4.6, 142 | 59, 45, 163 |
+| **The pause is at least a quarter of the wait, up to a second** | In turn, with more processor time | 169, 457, 196 | 103, 194, 405 |
+| | Side by side | 199 | 192 |
+| | Side by side, on the same two busy processors | 6.7 | 42 |
+
+So it helps only a client that is short of processor time. With doubling, a paused leader stalled a publisher of `FleetTest` for 506 ms, where 500 are allowed.
