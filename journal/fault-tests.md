@@ -322,3 +322,19 @@ offsets into positions for the other rules.
 | --- | --- |
 | `late-retry`, 3 times | The checker was wrong. One batch of two records was stored at 1,718,095 as all nodes were killed, and never answered. Its retry was stored at 1,847,831 and acknowledged with that copy's offsets, and the next batch followed at 1,870,518. No consumer had numbered that stretch, so the checker could not place the offsets, and took the first copy of the second record for the acknowledged one. The other two were one batch of three, at 3,018,536 and 3,047,918. Now it allows for any copy where it cannot place the offset, and is unchanged where it can |
 | `reader` 142, `edges` 47, `false-reset` 59, `reset-skip` 20 | The checker was wrong. It numbered only the records that some reader had seen, so in a stretch that was trimmed unread it placed offsets up to 700,000 positions too low. Counting acknowledged records too left 2 of the 268. Both lay in stretches with three or four unread records of unknown outcome, where an offset has no single position. It now gets two bounds there, and the same record passes |
+
+## Every byte, after the work on speed
+
+One process had about 660 publishers, 16 readers (whole, filtered, replaying and in a group), and Kafka's producers and consumers. Values had 0 bytes to 8 MiB, mostly near
+the sizes at which buffers and frames change, and batches up to 16 MiB. Every byte, position, offset and outcome was checked. Nodes were killed, paused, cut off and wiped, on JDK 17.
+No power was cut. The nine runs took 39 minutes, with 9.3 million messages and 11 GiB, on a machine with 3 to 9 times more work than cores.
+
+| Commit | Clusters | Result |
+| --- | --- | --- |
+| cc4ecee4 | 4 nodes, and 22 | The reads passed. The check at the end failed, and says nothing: it wanted a Kafka producer's order across partitions. With that corrected, it passed in all later runs |
+| cc4ecee4 | 3 nodes and 2 relays, TLS | No wrong answer. But some publishers fell 30 s behind a healthy cluster, and 47,367 messages were reported lost, truly. **The cause was not found.** That load did not do it again in two runs. In one of them the client's loops waited up to 85% of the time for a processor |
+| dcd9a03b | The same, and 5 nodes whose disks were made nearly full in turn, so that copies moved during the faults | Passed |
+| 0c320d71 | 22 nodes with TLS, and 5 of 512 MiB with 2 relays | Passed |
+| 95dc3498, 7d60064c | 3 nodes at up to 45 MB/s, and 3 with 2 relays and TLS | Passed |
+
+In the first run, one of Kafka's consumers took over a minute to catch up by about 700 MB, though the load had fallen to a trickle. That was not traced.
