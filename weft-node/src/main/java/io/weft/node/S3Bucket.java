@@ -14,7 +14,6 @@ import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import java.io.IOException;
 import java.net.URI;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -25,7 +24,6 @@ import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
@@ -46,7 +44,6 @@ final class S3Bucket implements AutoCloseable {
     private static final int PIECE_BYTES = 256 << 10;
 
     private static final int BEYOND_THE_END = 416;
-    private static final Duration SILENCE = Duration.ofSeconds(10);
 
     private final String url;
     private final String endpoint;
@@ -85,8 +82,9 @@ final class S3Bucket implements AutoCloseable {
     private synchronized S3Client client() {
         if (client == null) {
             S3ClientBuilder builder = S3Client.builder()
-                    .httpClientBuilder(
-                            Apache5HttpClient.builder().maxConnections(THREADS).socketTimeout(SILENCE))
+                    .httpClientBuilder(defaults -> new S3Http(THREADS))
+                    // Signing in chunks copies each byte to fresh heap.
+                    .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false))
                     .overrideConfiguration(calls -> calls.retryStrategy(retries -> retries.maxAttempts(1)))
                     .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                     .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED);

@@ -8,6 +8,7 @@ import io.weft.client.read.Assembler;
 import io.weft.client.read.Chunk;
 import io.weft.client.read.ChunkSource;
 import io.weft.core.archive.file.ArchiveFile;
+import io.weft.core.archive.file.FileWriter;
 import io.weft.core.archive.file.OrderTimes;
 import io.weft.core.host.Steps;
 import io.weft.core.index.EpochTimes;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class RangeReader implements ChunkSource.Listener {
     private static final long MOST_STALLED_TICKS = 20 * Archiver.TICK_NS / ChunkSource.TICK_NS;
     private static final Failure STALLED = new Failure(Failure.Code.UNAVAILABLE, "it cannot read the log");
+
+    /** More would only wait while a file is stored, in memory that the pool must fetch afresh each time. */
+    private static final int MOST_AHEAD_BYTES = FileWriter.SECTION_BYTES;
 
     private final Job job;
     private final ArrayDeque<Chunk> chunks = new ArrayDeque<>();
@@ -102,7 +106,7 @@ final class RangeReader implements ChunkSource.Listener {
 
     private void readBrokers() {
         source = new Assembler(
-                job.worker.reads(), position, to, filter.isAll() ? null : filter, (int) job.worker.fileBytes(), this);
+                job.worker.reads(), position, to, filter.isAll() ? null : filter, (int) Math.min(MOST_AHEAD_BYTES, job.worker.fileBytes()), this);
     }
 
     private boolean isArchived(Failure failure) {

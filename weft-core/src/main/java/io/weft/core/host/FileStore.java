@@ -2,6 +2,7 @@ package io.weft.core.host;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.wire.Done;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -10,6 +11,9 @@ import java.util.concurrent.CompletableFuture;
  * fail with {@link Steps.Stopped}. After a {@linkplain Failure#isPassing passing} failure, a change may still take effect.
  */
 public interface FileStore {
+    /** A request fails once the store has taken and given nothing for this long. */
+    Duration SILENCE = Duration.ofSeconds(10);
+
     /** Takes over the buffer. The file appears whole or not at all. */
     CompletableFuture<Done> put(String name, ByteBuf bytes);
 

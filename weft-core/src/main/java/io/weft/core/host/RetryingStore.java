@@ -11,7 +11,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
-/** Repeats a request a few times after a passing failure. Stores throttle now and then, and a job or a read needs many requests to succeed. */
+/**
+ * Repeats a request a few times after a passing failure. Stores throttle now and then, and a job or a read needs many requests to succeed.
+ * It does not wait out a silence twice, so that a store that hangs is soon reported.
+ */
 public record RetryingStore(Loop loop, FileStore store) implements FileStore {
     private static final int TRIES = 5;
     private static final long FIRST_PAUSE_NS = 50_000_000;
@@ -37,11 +40,12 @@ public record RetryingStore(Loop loop, FileStore store) implements FileStore {
     }
 
     private <T> CompletableFuture<T> repeat(Supplier<CompletableFuture<T>> request) {
+        long beganNs = loop.nowNs();
         CompletableFuture<T> result = request.get();
         for (int failures = 0; failures < TRIES - 1; failures++) {
             long pauseNs = FIRST_PAUSE_NS << failures;
             Executor later = task -> loop.schedule(loop.random().nextLong(pauseNs / 2, pauseNs), task);
-            result = result.exceptionallyCompose(thrown -> Steps.cause(thrown).isPassing()
+            result = result.exceptionallyCompose(thrown -> Steps.cause(thrown).isPassing() && loop.nowNs() - beganNs < SILENCE.toNanos()
                     ? completedFuture(request).thenComposeAsync(Supplier::get, later)
                     : failedFuture(thrown));
         }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.weft.client.Publisher;
 import io.weft.protocol.admin.DeleteTopics;
 import io.weft.protocol.memory.MemoryUse;
+import io.weft.core.host.FileStore;
 import io.weft.protocol.wire.Failure;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimMachine;
@@ -198,6 +199,17 @@ class ArchiveTest {
                 "it goes on",
                 archive -> archive.localStart() > 0 && archive.problem().isEmpty());
         assertThat(log.read()).isEqualTo(log.sent());
+    }
+
+    @Test
+    void aStoreThatHangsShowsInTheStatusWithinHalfAMinute() {
+        KeptLog log = new KeptLog(KeptLog.clusterOf(1, true));
+        log.world.objectStore().setDelay(FileStore.SILENCE);
+        log.world.objectStore().refuse(AWAY);
+        log.publish("plain", 10);
+        log.world.run(Duration.ofSeconds(30));
+
+        assertThat(log.archive().problem()).contains(AWAY.message());
     }
 
     @Test

@@ -34,19 +34,22 @@ public record ArchiveFile(String name, FileInfo info, Source source) {
                 List.of(part), stored -> completedFuture(new PartDecoder().read(stored, part.offset(), part, type)));
     }
 
-    /** Reads it all back, a section at a time, and fails unless every checksum holds. */
+    /** Reads it all back, two sections at a time, and fails unless every checksum holds. */
     public CompletableFuture<Done> check() {
         PartDecoder decoder = new PartDecoder();
         return footer().thenCompose(footer -> {
             Stream<Part> pages = footer.topics().stream()
                     .flatMap(topic -> Stream.concat(Stream.of(topic.page(), topic.slots()), topic.keys().stream()));
-            CompletableFuture<Done> checked =
+            CompletableFuture<Done> last =
                     check(Stream.concat(pages, Stream.of(footer.times())).toList(), decoder);
+            CompletableFuture<Done> beforeLast = completedFuture(new Done());
             for (List<Footer.Block> section : footer.sections()) {
-                checked = checked.thenCompose(
+                CompletableFuture<Done> next = beforeLast.thenCompose(
                         done -> check(section.stream().map(Footer.Block::part).toList(), decoder));
+                beforeLast = last;
+                last = next;
             }
-            return checked;
+            return last.thenCombine(beforeLast, (done, too) -> done);
         });
     }
 
