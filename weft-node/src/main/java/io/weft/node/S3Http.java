@@ -39,7 +39,8 @@ final class S3Http implements SdkHttpClient {
     private static final int WRITE_BYTES = 128 << 10;
 
     private final CloseableHttpClient http;
-    private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(1, new DefaultThreadFactory("s3-timer", true));
+    private final ScheduledThreadPoolExecutor timer =
+            new ScheduledThreadPoolExecutor(1, new DefaultThreadFactory("s3-timer", true));
 
     S3Http(int connections) {
         timer.setRemoveOnCancelPolicy(true);
@@ -67,16 +68,22 @@ final class S3Http implements SdkHttpClient {
         HttpUriRequestBase request = new HttpUriRequestBase(head.method().name(), head.getUri());
         head.forEachHeader((name, values) -> values.forEach(value -> request.addHeader(name, value)));
         request.removeHeaders(HttpHeaders.CONTENT_LENGTH);
-        long length = head.firstMatchingHeader(HttpHeaders.CONTENT_LENGTH).map(Long::parseLong).orElse(-1L);
+        long length = head.firstMatchingHeader(HttpHeaders.CONTENT_LENGTH)
+                .map(Long::parseLong)
+                .orElse(-1L);
         given.contentStreamProvider()
-                .ifPresent(body -> request.setEntity(new EntityTemplate(length, null, null, out -> upload(body, out, request))));
+                .ifPresent(body ->
+                        request.setEntity(new EntityTemplate(length, null, null, out -> upload(body, out, request))));
         return new ExecutableHttpRequest() {
             @Override
             public HttpExecuteResponse call() throws IOException {
                 ClassicHttpResponse response = http.executeOpen(null, request, null);
                 SdkHttpResponse.Builder answer = SdkHttpResponse.builder().statusCode(response.getCode());
-                response.headerIterator().forEachRemaining(header -> answer.appendHeader(header.getName(), header.getValue()));
-                InputStream body = response.getEntity() == null ? InputStream.nullInputStream() : response.getEntity().getContent();
+                response.headerIterator()
+                        .forEachRemaining(header -> answer.appendHeader(header.getName(), header.getValue()));
+                InputStream body = response.getEntity() == null
+                        ? InputStream.nullInputStream()
+                        : response.getEntity().getContent();
                 return HttpExecuteResponse.builder()
                         .response(answer.build())
                         .responseBody(AbortableInputStream.create(body, this))

@@ -9,16 +9,20 @@ import io.weft.protocol.group.GroupMessages.Offset;
 import io.weft.protocol.net.netty.Listener;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reads from the archive, as far as that reaches. It has one request open, and its server reads ahead by a multiple of what it has
- * taken so far. So a reader that seeks again has cost little.
+ * Reads from the archive, as far as that reaches. Its server reads ahead by a multiple of what it has taken so far, so a reader that
+ * seeks again has cost little. A reader of everything has a few requests open, for neighbouring ranges. Any other has one, since its marks
+ * may change with each answer.
  */
 public final class ArchiveSource implements ChunkSource {
     private static final int FIRST_BYTES = 128 << 10;
     private static final int AHEAD_FACTOR = 4;
+    private static final int MOST_OPEN = 4;
 
     /** Readers of a topic that begin within so many bits of positions share a server. */
     private static final int NEIGHBOUR_BITS = 24;
@@ -30,16 +34,45 @@ public final class ArchiveSource implements ChunkSource {
     private final Listener listener;
     private final Runnable onEnd;
 
+    /** What has not been delivered below {@link #position}, in order and with no gap. */
+    private final List<Part> parts = new ArrayList<>();
+
     private Consumer<List<Offset>> onPassed = marks -> {};
-    private Runnable unchecked = () -> {};
     private Wanted wanted;
+
+    /** Where the next part begins. */
     private long position;
+
+    /** About so many positions fit in an answer, or 0 while it has one request at a time. */
+    private long span;
+
     private long takenBytes;
     private long heldBytes;
     private long askedNs;
     private String trouble = "";
-    private boolean asking;
     private boolean closed;
+
+    /** A range for one request. Its outcome waits for those of the parts before it. */
+    private static final class Part {
+        final long from;
+        final long stop;
+        boolean asked;
+
+        @Nullable
+        Archived answer;
+
+        @Nullable
+        Failure failure;
+
+        Part(long from, long stop) {
+            this.from = from;
+            this.stop = stop;
+        }
+
+        boolean hasEnded() {
+            return answer != null || failure != null;
+        }
+    }
 
     /** {@code onEnd} runs if the archive ends before {@code to}, so that the rest is to be read from the brokers. */
     public ArchiveSource(
@@ -75,35 +108,54 @@ public final class ArchiveSource implements ChunkSource {
 
     @Override
     public int stalledTicks() {
-        return asking ? (int) ((home.loop().nowNs() - askedNs) / TICK_NS) : 0;
+        return !parts.isEmpty() && parts.get(0).asked ? (int) ((home.loop().nowNs() - askedNs) / TICK_NS) : 0;
     }
 
     @Override
     public void close() {
         closed = true;
+        for (Part part : parts) {
+            if (part.answer != null) {
+                part.answer.bytes().release();
+            }
+        }
+        parts.clear();
     }
 
     private void readOn() {
-        if (!asking && position < to && heldBytes <= bufferBytes / 2) {
-            asking = true;
-            askedNs = home.loop().nowNs();
-            ask();
+        int open = 0;
+        for (int i = 0; !closed && open < MOST_OPEN && (i < parts.size() || position < to); i++) {
+            if (i == 0
+                    ? heldBytes > bufferBytes / 2
+                    : heldBytes + (long) parts.size() * ArchiveMessages.MAX_READ_BYTES >= bufferBytes / 3) {
+                return;
+            } else if (i == parts.size()) {
+                parts.add(new Part(position, span == 0 ? to : position + Math.min(span, to - position)));
+                position = parts.get(i).stop;
+            }
+            Part part = parts.get(i);
+            if (!part.asked) {
+                part.asked = true;
+                askedNs = i == 0 ? home.loop().nowNs() : askedNs;
+                ask(part);
+            }
+            open += part.hasEnded() ? 0 : 1;
         }
     }
 
-    private void ask() {
+    private void ask(Part part) {
         if (!closed) {
             int bytes =
                     (int) Math.min(FIRST_BYTES + takenBytes, Math.min(bufferBytes / 2, ArchiveMessages.MAX_READ_BYTES));
             int aheadBytes = (int) Math.min(Integer.MAX_VALUE, AHEAD_FACTOR * takenBytes);
             home.archive()
-                    .call(new ReadArchive(wanted, position, to, bytes, aheadBytes), affinity)
-                    .start(this::take, this::fail);
+                    .call(new ReadArchive(wanted, part.from, to, bytes, aheadBytes, part.stop), affinity)
+                    .start(answer -> take(part, answer), failure -> onFailure(part, failure));
         }
     }
 
-    private void take(Archived answer) {
-        checkLast();
+    private void take(Part part, Archived answer) {
+        deliverEnded();
         if (closed) {
             return;
         }
@@ -111,41 +163,67 @@ public final class ArchiveSource implements ChunkSource {
             wanted = wanted.passing(answer.passed());
             onPassed.accept(answer.passed());
         }
-        if (answer.end() <= position) {
-            close();
-            onEnd.run();
-            return;
-        }
-        long from = position;
-        int bytes = Chunks.cost(from, answer.end(), answer.bytes().readableBytes());
-        heldBytes += bytes;
-        takenBytes += bytes;
-        position = answer.end();
-        trouble = "";
-        asking = false;
-        readOn();
-        // The next request leaves first, so the server works while this answer is checked.
         answer.bytes().retain();
-        unchecked = () -> deliver(from, answer, bytes);
-        home.loop().schedule(1, this::checkLast);
-    }
-
-    private void checkLast() {
-        Runnable check = unchecked;
-        unchecked = () -> {};
-        check.run();
-    }
-
-    private void deliver(long from, Archived answer, int bytes) {
-        try {
-            if (!closed) {
-                Chunk chunk = decode(from, answer);
-                chunk.afterRelease(() -> home.loop().execute(() -> {
-                    heldBytes -= bytes;
-                    readOn();
-                }));
-                listener.onChunk(chunk);
+        part.answer = answer;
+        trouble = parts.indexOf(part) == 0 ? "" : trouble;
+        if (answer.end() > part.from) {
+            int bytes = Chunks.cost(part.from, answer.end(), answer.bytes().readableBytes());
+            takenBytes += bytes;
+            if (wanted.filter().isAll()
+                    && wanted.key() == null
+                    && takenBytes > MOST_OPEN * ArchiveMessages.MAX_READ_BYTES) {
+                span = (long) Math.ceil(
+                        0.9 * ArchiveMessages.MAX_READ_BYTES / Math.max(1, bytes) * (answer.end() - part.from));
             }
+            if (part.stop == position) {
+                position = answer.end();
+            } else if (answer.end() < part.stop) {
+                parts.add(parts.indexOf(part) + 1, new Part(answer.end(), part.stop));
+            }
+            readOn();
+        }
+        // The next request leaves first, so the server works while this answer is checked.
+        home.loop().schedule(1, this::deliverEnded);
+    }
+
+    private void onFailure(Part part, Failure failure) {
+        trouble = failure.message();
+        if (failure.isPassing()) {
+            home.loop().schedule(TICK_NS, () -> ask(part));
+        } else {
+            part.failure = failure;
+            deliverEnded();
+        }
+    }
+
+    private void deliverEnded() {
+        while (!parts.isEmpty() && parts.get(0).hasEnded()) {
+            Part part = parts.remove(0);
+            askedNs = home.loop().nowNs();
+            if (part.answer != null) {
+                deliver(part.from, part.answer);
+            } else if (part.failure != null) {
+                fail(part.failure);
+            }
+        }
+        readOn();
+    }
+
+    private void deliver(long from, Archived answer) {
+        try {
+            if (answer.end() <= from) {
+                close();
+                onEnd.run();
+                return;
+            }
+            int bytes = Chunks.cost(from, answer.end(), answer.bytes().readableBytes());
+            Chunk chunk = decode(from, answer);
+            heldBytes += bytes;
+            chunk.afterRelease(() -> home.loop().execute(() -> {
+                heldBytes -= bytes;
+                readOn();
+            }));
+            listener.onChunk(chunk);
         } catch (MalformedException e) {
             fail(new Failure(
                     Failure.Code.INVALID,
@@ -157,11 +235,8 @@ public final class ArchiveSource implements ChunkSource {
     }
 
     private void fail(Failure failure) {
-        checkLast();
         trouble = failure.message();
-        if (failure.isPassing()) {
-            home.loop().schedule(TICK_NS, this::ask);
-        } else if (!closed) {
+        if (!closed) {
             close();
             listener.onFailure(failure);
         }

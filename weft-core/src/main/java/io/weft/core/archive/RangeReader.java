@@ -106,7 +106,12 @@ final class RangeReader implements ChunkSource.Listener {
 
     private void readBrokers() {
         source = new Assembler(
-                job.worker.reads(), position, to, filter.isAll() ? null : filter, (int) Math.min(MOST_AHEAD_BYTES, job.worker.fileBytes()), this);
+                job.worker.reads(),
+                position,
+                to,
+                filter.isAll() ? null : filter,
+                (int) Math.min(MOST_AHEAD_BYTES, job.worker.fileBytes()),
+                this);
     }
 
     private boolean isArchived(Failure failure) {

@@ -45,9 +45,10 @@ public record RetryingStore(Loop loop, FileStore store) implements FileStore {
         for (int failures = 0; failures < TRIES - 1; failures++) {
             long pauseNs = FIRST_PAUSE_NS << failures;
             Executor later = task -> loop.schedule(loop.random().nextLong(pauseNs / 2, pauseNs), task);
-            result = result.exceptionallyCompose(thrown -> Steps.cause(thrown).isPassing() && loop.nowNs() - beganNs < SILENCE.toNanos()
-                    ? completedFuture(request).thenComposeAsync(Supplier::get, later)
-                    : failedFuture(thrown));
+            result = result.exceptionallyCompose(
+                    thrown -> Steps.cause(thrown).isPassing() && loop.nowNs() - beganNs < SILENCE.toNanos()
+                            ? completedFuture(request).thenComposeAsync(Supplier::get, later)
+                            : failedFuture(thrown));
         }
         return result;
     }

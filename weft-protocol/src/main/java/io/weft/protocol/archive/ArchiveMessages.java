@@ -102,12 +102,17 @@ public final class ArchiveMessages {
      * Asks for the next messages of a range. It fails as {@code TRIMMED} if some that it wants may be gone.
      *
      * @param aheadBytes how much more the reader is likely to ask for soon
+     * @param stop the answer ends here at the latest, since another request has the rest
      */
     @Tag(0x41C4C003)
-    public record ReadArchive(Wanted wanted, long from, long to, int maxBytes, int aheadBytes)
+    public record ReadArchive(Wanted wanted, long from, long to, int maxBytes, int aheadBytes, long stop)
             implements Request<Archived> {
+        public ReadArchive(Wanted wanted, long from, long to, int maxBytes, int aheadBytes) {
+            this(wanted, from, to, maxBytes, aheadBytes, to);
+        }
+
         public ReadArchive {
-            if (from < 0 || to <= from || maxBytes < 1 || maxBytes > MAX_READ_BYTES || aheadBytes < 0) {
+            if (from < 0 || stop <= from || to < stop || maxBytes < 1 || maxBytes > MAX_READ_BYTES || aheadBytes < 0) {
                 throw new IllegalArgumentException("a read needs a range, and a size of up to " + MAX_READ_BYTES);
             }
         }

@@ -110,6 +110,37 @@ class ArchiveReadTest {
                 .isEqualTo(log.sent("audit").stream().skip(count).toList()));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void aLongReplayKeepsItsOrderThroughFaultsAndStopsAtAMissingFile(int seed) {
+        KeptLog log = start(seed, true);
+        // Changing sizes make the ranges of a reader's open requests too long and too short.
+        for (int round = 0; round < 80; round++) {
+            int bytes = 4000 << log.world.random().nextInt(5);
+            for (int sent = 0; sent < 500_000; sent += bytes) {
+                log.send("plain", "key", bytes);
+            }
+            log.flush();
+        }
+        int count = log.sent().size();
+        log.awaitArchive("the disks are trimmed", archive -> archive.localStart() > 0.8 * count);
+        log.world.objectStore().setFaultShare(0.1);
+        Reader reader = log.cluster.await(log.weft.reader().openAsync());
+        List<Long> got = take(log, reader, count / 3);
+        log.cluster.machine(log.cluster.ids().get(seed - 1)).kill();
+        log.publish("plain", 100);
+        got.addAll(take(log, reader, log.sent().size() - got.size()));
+
+        assertThat(got).isEqualTo(positions(log.sent()));
+
+        List<String> names = List.copyOf(log.world.objectStore().files().keySet());
+        String missing = names.get(names.size() / 2);
+        log.world.objectStore().files().remove(missing);
+        log.world.run(Duration.ofSeconds(35)); // The servers drop their blocks.
+        Reader again = log.cluster.await(log.weft.reader().openAsync());
+        assertThatThrownBy(() -> take(log, again, count)).hasStackTraceContaining(missing);
+    }
+
     @Test
     void aUsersQuotaHoldsInTheArchiveToo() {
         KeptLog log = start(1, true);

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.client.Publisher;
+import io.weft.core.host.FileStore;
 import io.weft.protocol.admin.DeleteTopics;
 import io.weft.protocol.memory.MemoryUse;
-import io.weft.core.host.FileStore;
 import io.weft.protocol.wire.Failure;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimMachine;

@@ -248,7 +248,12 @@ public final class ArchiveServer implements ArchivedCounts {
 
     private static ReadArchive cut(ReadArchive read, long mostBytes) {
         return new ReadArchive(
-                read.wanted(), read.from(), read.to(), (int) Math.min(read.maxBytes(), mostBytes), read.aheadBytes());
+                read.wanted(),
+                read.from(),
+                read.to(),
+                (int) Math.min(read.maxBytes(), mostBytes),
+                read.aheadBytes(),
+                read.stop());
     }
 
     private static CompletableFuture<Void> quotaTurn(Throttle quotas, Connection connection) {

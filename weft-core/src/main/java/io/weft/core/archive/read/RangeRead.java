@@ -126,7 +126,7 @@ final class RangeRead {
     }
 
     private Archived nothingUpTo(long end) {
-        return new Archived(end, 0, Unpooled.EMPTY_BUFFER, new long[0], passed);
+        return new Archived(Math.min(end, request.stop()), 0, Unpooled.EMPTY_BUFFER, new long[0], passed);
     }
 
     private CompletableFuture<Archived> read(Listing listing) {
@@ -235,7 +235,7 @@ final class RangeRead {
                     (topic, partition) -> !wanted.hasPartition(partition, partition)
                             ? Long.MAX_VALUE
                             : Math.max(from, hiding == null ? 0 : hiding.floor(topic, partition)));
-            return items.write(request, merged, end, bytes, passed);
+            return items.write(request, merged, Math.min(end, request.stop()), bytes, passed);
         });
     }
 }
