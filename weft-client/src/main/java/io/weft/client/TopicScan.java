@@ -4,6 +4,7 @@ import io.weft.client.read.ReadLoop;
 import io.weft.protocol.batch.Batches;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Slots;
+import io.weft.protocol.net.Loop;
 import io.weft.protocol.wire.Failure;
 import java.time.Duration;
 import java.util.List;
@@ -31,6 +32,13 @@ public final class TopicScan {
                 .from(from)
                 .until(to)
                 .bufferBytes(Batches.MAX_BYTES / 4);
+    }
+
+    /** A node's client for scans that publishers wait for, which replicas do not pace. Call it on the loop. */
+    public static Weft unpacedClient(Loop loop, String address) {
+        Weft weft = Weft.inNode(List.of(loop), address);
+        weft.homeLoop().fetchUnpaced();
+        return weft;
     }
 
     /** Reads the log itself, with what floors hide and compaction drops. */

@@ -143,6 +143,11 @@ public final class ReadLoop {
         sharing = false;
     }
 
+    /** Has replicas serve all that this loop fetches from now on outside their background budget. Call it on the loop. */
+    public void fetchUnpaced() {
+        context.fetcher().unpaced();
+    }
+
     /** Asks any node. */
     public <R> void askFront(Request<R> request, Consumer<R> onReply, Consumer<Failure> onFailure) {
         client.ask(request, TIMEOUT_NS, onReply, onFailure);

@@ -38,7 +38,7 @@ public final class DigestFeeds {
         this.index = index;
         this.loop = loop;
         // Rows are few bytes, and answers and trims wait for them, so they must not queue behind readers' replays.
-        this.rows = new Fetcher(loop, index.locator(loop)).forRepair();
+        this.rows = new Fetcher(loop, index.locator(loop)).unpaced();
         this.payloads = new Fetcher(loop, index.locator(loop));
     }
 

@@ -74,7 +74,7 @@ public final class Repairer {
         this.checker = checker;
         this.managerDisk = managerDisk;
         this.bulkDisk = bulkDisk;
-        this.fetcher = new Fetcher(loop, cluster::askRoot).forRepair();
+        this.fetcher = new Fetcher(loop, cluster::askRoot).unpaced();
         this.budget = host.background();
         this.bytesPerSecond = host.settings().get(StoreSettings.REPAIR_RATE);
         this.dueNs = loop.nowNs();

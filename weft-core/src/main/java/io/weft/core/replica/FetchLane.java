@@ -222,7 +222,7 @@ public final class FetchLane {
                 sendNotHere(fetch);
                 return;
             }
-            if (mayWait && !fetch.isForRepair() && catchingUp.isBehind(copy, fetch.end)) {
+            if (mayWait && !fetch.isUnpaced() && catchingUp.isBehind(copy, fetch.end)) {
                 catchingUp.add(() -> serve(fetch, filter, false), fetch.length);
                 return;
             }

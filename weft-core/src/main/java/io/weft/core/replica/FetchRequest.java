@@ -60,8 +60,8 @@ final class FetchRequest {
         return number >= 0 && number < FetchMessages.FILTERS;
     }
 
-    /** A repair is paced where its copy is made. */
-    boolean isForRepair() {
+    /** Whether it is paced elsewhere, as a repair is, or others wait for it. */
+    boolean isUnpaced() {
         return id < 0;
     }
 }

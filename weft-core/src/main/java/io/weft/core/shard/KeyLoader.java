@@ -69,7 +69,7 @@ final class KeyLoader {
     }
 
     private void start(Load load) {
-        weft = weft != null ? weft : Weft.inNode(List.of(loop()), NodeSettings.address(host.settings()));
+        weft = weft != null ? weft : TopicScan.unpacedClient(loop(), NodeSettings.address(host.settings()));
         List<Found> found = new ArrayList<>();
         cancelFirst = new TopicScan(weft, load.topic, load.slots, load.from, load.to)
                 .start(

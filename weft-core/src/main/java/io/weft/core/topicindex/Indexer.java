@@ -96,7 +96,7 @@ final class Indexer {
         this.onVoid = onVoid;
         this.mostDeltaBytes = memoryBytes / 2;
         this.feeds = new DigestFeeds(epochs, loop, state::listedTopics);
-        this.samples = new Samples(loop, new Fetcher(loop, epochs.locator(loop)).forRepair(), memoryBytes / 4);
+        this.samples = new Samples(loop, new Fetcher(loop, epochs.locator(loop)).unpaced(), memoryBytes / 4);
         this.replays = new Replays(loop, feeds, host.metrics().counter("weft.indexer.replayed"));
         this.sampler = new Sampler(host, cluster, state, samples, replays, memoryBytes / 8);
         this.counted = host.metrics().counter("weft.indexer.counted");

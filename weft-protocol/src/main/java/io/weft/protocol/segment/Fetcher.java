@@ -67,7 +67,7 @@ public final class Fetcher {
     private long usualWaitNs;
     private long nextSweepNs;
     private boolean ticking;
-    private boolean forRepair;
+    private boolean unpaced;
     private int favoured;
     private boolean closed;
 
@@ -124,9 +124,9 @@ public final class Fetcher {
                 new Fetch(segment, offset, Math.min(length, end - offset), end, null, NO_RANGES, onBytes, onFailure));
     }
 
-    /** Marks its fetches as those of a repair, which replicas do not hold behind readers that are catching up. */
-    public Fetcher forRepair() {
-        forRepair = true;
+    /** Has replicas serve its fetches outside their background budget: for work that is paced elsewhere, or cannot wait. */
+    public Fetcher unpaced() {
+        unpaced = true;
         return this;
     }
 
@@ -363,7 +363,7 @@ public final class Fetcher {
             if (attempts.isEmpty()) {
                 health.restart(nowNs);
             }
-            int id = forRepair ? nextId++ | Integer.MIN_VALUE : nextId++ & Integer.MAX_VALUE;
+            int id = unpaced ? nextId++ | Integer.MIN_VALUE : nextId++ & Integer.MAX_VALUE;
             int bytes = length + FetchMessages.lengthOf(fetch.further);
             allOutstandingBytes += bytes;
             Attempt attempt = new Attempt(fetch, bytes, nowNs, allOutstandingBytes * QUEUED_NS_A_BYTE);

@@ -35,8 +35,10 @@ import io.weft.testing.cluster.Contender;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimMachine;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -237,6 +239,38 @@ class ConditionsTest {
         assertThat(cluster.metric("weft.shard.conditions"))
                 .as("one answer for each call")
                 .isEqualTo(answers + 200);
+    }
+
+    /** Another publisher keeps the log growing, so the brokers pace readers that are behind. */
+    @Test
+    void aNewOwnerIsNotPacedWhileCallsWaitForItsKeys() {
+        start(CONDITIONAL);
+        Publisher plain = cluster.await(weft.publisher().openAsync());
+        byte[] value = new byte[1000];
+        new Random(1).nextBytes(value);
+        for (int round = 0; round < 30; round++) {
+            IntStream.range(1000 * round, 1000 * (round + 1))
+                    .mapToObj(i -> weft.publishIf("loads", bytes("key-" + i), 0, value))
+                    .toList()
+                    .forEach(cluster::await);
+        }
+        cluster.world().run(Duration.ofSeconds(2));
+        List<CompletableFuture<Long>> waitsNs = new ArrayList<>();
+
+        for (int i = 0; i < 800; i++) {
+            if (i == 200) {
+                weft.admin().reshard(3);
+            }
+            long startNs = cluster.world().nowNs();
+            waitsNs.add(weft.publishIf("loads", bytes("new-" + i), 0, null)
+                    .thenApply(decision -> cluster.world().nowNs() - startNs));
+            plain.publish("plain", null);
+            cluster.world().run(Duration.ofMillis(5));
+        }
+
+        long longestNs = waitsNs.stream().mapToLong(cluster::await).max().orElseThrow();
+        assertThat(cluster.status().shards()).hasSize(3);
+        assertThat(Duration.ofNanos(longestNs)).isLessThan(Duration.ofSeconds(1));
     }
 
     @Test
