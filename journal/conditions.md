@@ -108,4 +108,18 @@ The machine had a load of 130 to 200 on 32 cores, so the times are only hints. N
 | Shortly before | 3,000 | 44,436 |
 
 At 3,000 a second the slowest calls ran into their 30 s. In the last run, shards answered `BELOW_FLOOR` for about 20 s after each takeover, with a topic of only 200,000 to 330,000 messages.
-They did so up to 12,000 times a second, since waiting calls ask again, and the appends meanwhile fell by half or more at first. Whether those repeats or the background budget slow the loading was not traced.
+They did so up to 12,000 times a second, since waiting calls ask again, and the appends meanwhile fell by half or more at first.
+
+## Loading outside the budget
+
+The background budget was most of it. In the simulator, with 30 MB in the topic and a reshard, the longest call took 2,060 ms, and 303 ms once only the loader's fetches were unpaced.
+
+Then two clusters of three real nodes ran side by side, with `weft bench conditions --rate 3000 --size 20 --since version --warmup 2 --seconds 125` and reshards after about 90 and 110 s.
+The machine was shared, so the times are hints.
+
+| Nodes | Paced: p99 / longest, s | Unpaced |
+| --- | --- | --- |
+| With the quick compiler only | 10.2 / 10.9 | 3.1 / 4.0 |
+
+What remains was not traced. A node loads for one shard at a time, each passes over the topic, and a waiting call asks again only after half as long as it has waited.
+The clients' repeats and reads by key are unchanged, and their share was not measured.

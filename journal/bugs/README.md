@@ -14,6 +14,7 @@ Each file says how the bug showed, its cause, its fix, its test and what the fix
 | [kafkajs-equal-sends-lost-at-restart](kafkajs/kafkajs-equal-sends-lost-at-restart.md) | An idempotent kafkajs lost an acknowledged record after a restart, if its records were equal |
 | [kafkajs-stays-at-hung-home](kafkajs/kafkajs-stays-at-hung-home.md) | kafkajs stays at a home that hangs |
 | [librdkafka-one-in-flight-reordered](kafka/librdkafka-one-in-flight-reordered.md) | librdkafka with `max.in.flight=1` gets a record stored after later ones when a listener pauses |
+| [old-conditions-stall-after-takeover](publishing/old-conditions-stall-after-takeover.md) | After a takeover, conditions with old positions wait for seconds |
 | [restore-on-new-host-revokes-voters-key](rights/restore-on-new-host-revokes-voters-key.md) | A restore with one node on a new host revoked a key that another node had |
 
 ## Not reproduced
