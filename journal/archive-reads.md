@@ -6,7 +6,7 @@ Three readers want different layouts. One of the whole log wants positions in or
 One of a small topic must not fetch the others. One of a key wants 20 messages out of 100 million. And Kafka's offsets, lag and size limits rest on
 the topic index, whose samples go with each trim.
 
-All figures are from a machine of 32 cores at a load of 50 to 65, on JDK 17. Times are hints, and bytes are exact. None has been repeated on a quiet machine.
+Unless a paragraph says otherwise, figures are from a machine of 32 cores at a load of 50 to 65, on JDK 17. Times are hints, and bytes are exact.
 
 ## The layout
 
@@ -16,7 +16,7 @@ All figures are from a machine of 32 cores at a load of 50 to 65, on JDK 17. Tim
 | A block for each partition | 3,200 partitions in 8 MiB give blocks of 2.5 KB, and a footer of 3%. Not built |
 | **Sort within sections of 8 MiB, with a topic's partitions sharing blocks** | Chosen. A small topic costs a request for each section |
 
-A topic with 1.00% of the bytes fetched 1.02 to 1.06% in five runs, and 2.11% in two with a longer log (`bench/archive-replay`). The cause of the second figure is not known.
+A topic with 1.00% of the bytes fetched 1.02 to 1.06% in five runs, and 2.11% in two with a longer log (`bench/archive-replay`). The second figure very likely had an archiver's reading back in it. Since the script waits for that, three runs gave 1.07%, beside 1.05 to 1.78% without the wait.
 
 One `FileWriter` takes 234 to 295 MB for a second of CPU with random values of 1 KiB, and its file is 3.7% larger than the values. With JSON it takes 314 to 414 MB, and the file is 19%.
 That is with 64 topics of 16 partitions.
@@ -32,7 +32,17 @@ ahead, since half of a reader's buffer does not cover 50 ms at that rate.
 | Answers of 2 MiB, pooled pieces, the next request first | 599, 364, 275 | 726, 442, 438 |
 
 The three changes were not timed apart, and the ranges overlap, so their gain is not shown. In the first version's profile, the server's loop spent three quarters of its time in three copies:
-rows to items, items to the frame, and the frame to the socket. Next would be to write items into the frame, and to keep two requests open.
+rows to items, items to the frame, and the frame to the socket.
+
+That loop takes 1.3 CPU seconds for a GB, which allows 770 MB/s. But with one request open it idles while it asks the root, and while the answer travels. So a reader of everything now has four open.
+In turns on a machine of its own, where a star marks a host short of processors:
+
+| Requests open | First pass, MB/s | Second pass |
+| --- | --- | --- |
+| One | 281\*, 322\*, 322 | 318\*, 331\*, 375 |
+| Four | 353\*, 436, 379 | 442\*, 539, 433 |
+
+On another host, one request gave 376 and 418. The gain is less than that sum promised, and what limits it now is not traced. The script's delaying proxy, in Python, has not been timed alone.
 
 ## Keys
 
@@ -41,6 +51,9 @@ and one block in 300 passes wrongly, which is 34 MB more. Pages of plain CRCs co
 
 With 5 million keys of 20 tiny messages each, in segments, a search read 3.1 MB. It took 73 to 108 ms with a request for each block, and 53 to 99 ms with the blocks side by side.
 A new client's first took 300 ms. The aim was 50 ms.
+
+`bench/archive --one-key`, with three nodes, values of 32 bytes and a new key for each read over HTTP, gave a median of 219 ms on a machine of its own. It was not profiled.
+A request covers only 32 files, and requests go one after another, so that is the first thing to try.
 
 ## Counts
 
@@ -88,4 +101,4 @@ Files knew nothing of slots. So when a floor or the log's start passed unread me
 
 - The index does not count by both slot and partition. So a member that has not read beyond its topic's highest floor since it began can be told of an own message that was hidden already then, if the topic loses others.
 - After a forced trim or a recovery, Kafka's partitions begin at the last loss, since nothing else would tell its consumers. One recovery left Weft's readers 11,379 messages, and Kafka's 611.
-- A store that hangs shows in the status only after about a minute. If the disks fill sooner, the advice is to trim.
+- A store that hangs shows in the status after about 25 s. If the disks fill sooner, the advice is to trim.

@@ -58,3 +58,16 @@ MinIO on the same disk of a busy machine. Samples are those of the archiver's pr
 The last change showed no gain here. It stays because a copy does nothing while it uploads, which takes longer with a real store. The largest costs left are the upload, whose SHA-256
 the client insists on without TLS, and reading back. A run on a machine of its own, with four archivers and the main job's latency, was void: its host withheld
 most of the processors, so that even the main job with no archive fell behind.
+
+## Uploads
+
+A warm archiver took 6.8 CPU seconds for a GB on the busy machine: 0.8 for SHA-256, 0.7 for writes of 8 KiB to the socket, 0.8 to fetch files back, and 2.4 to read the log and make files.
+The S3 library cannot be told to write more at once. Nor does it time out a write, so a store that hung during an upload held the job until it was given up. `S3Http` replaces its adapter.
+
+Four changes were timed together, not apart: writes of 128 KiB, signing without chunks, reading back two sections at once, and reading 8 MiB ahead in place of 64.
+In turns on a machine of its own, one archiver went from 282, 337 and 355 MB/s on 2.0 cores to 298, 379 and 396 on 1.8. The ranges overlap. [The manual](../docs/archive.md#speed) has the other rows.
+A second run of four archivers and of the main job's latency was void, since its host withheld the processors. Latency with archivers on nodes of their own timed out twice, and has no figure.
+
+Not tried: unsigned uploads, which would save the SHA-256 but weaken a link without TLS, and keeping a file's buffers for the next, whose page faults are about 5% of the profile.
+
+A request that has failed by silence is no longer repeated. With MinIO stopped under load, the status showed it after 25 s, where it had taken a minute.
