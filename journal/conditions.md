@@ -112,14 +112,16 @@ They did so up to 12,000 times a second, since waiting calls ask again, and the 
 
 ## Loading outside the budget
 
-The background budget was most of it. In the simulator, with 30 MB in the topic and a reshard, the longest call took 2,060 ms, and 303 ms once only the loader's fetches were unpaced.
+The background budget was one cause. In the simulator, with 30 MB in the topic and a reshard, the longest call took 2,060 ms, and 303 ms once only the loader's fetches were unpaced.
 
 Then two clusters of three real nodes ran side by side, with `weft bench conditions --rate 3000 --size 20 --since version --warmup 2 --seconds 125` and reshards after about 90 and 110 s.
 The machine was shared, so the times are hints.
 
 | Nodes | Paced: p99 / longest, s | Unpaced |
 | --- | --- | --- |
-| With the quick compiler only | 10.2 / 10.9 | 3.1 / 4.0 |
+| With the quick compiler only, at a load of 11 to 26 | 10.2 / 10.9 | 3.1 / 4.0 |
+| With both compilers, at a load of about 50 | 5.2 / 8.0 | 5.0 / 7.8 |
 
-What remains was not traced. A node loads for one shard at a time, each passes over the topic, and a waiting call asks again only after half as long as it has waited.
+No call failed. The second pair shows no gain, so the budget is not the only limit. We guess at processor time, but did not trace it.
+A node loads for one shard at a time, each passes over the topic, and a waiting call asks again only after half as long as it has waited.
 The clients' repeats and reads by key are unchanged, and their share was not measured.

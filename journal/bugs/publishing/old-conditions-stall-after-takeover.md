@@ -12,4 +12,4 @@
 
 **Cost.** Loading now competes with appends, with one range at a time for each node. What that does to other publishers' latency was not measured.
 
-**What remains.** Calls still wait until their shard has read the topic, which takes seconds at this size and grows with it. What is read from the archive, such as a compacted topic's files, is still paced.
+**What remains.** One of two comparisons on real nodes showed no gain, for a reason that was not traced. Calls still wait until their shard has read the topic, which takes seconds at this size and grows with it. What is read from the archive, such as a compacted topic's files, is still paced.
