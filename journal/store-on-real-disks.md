@@ -15,6 +15,19 @@ The evacuation had noticed, and distrusted the copy so that it would be read thr
 the copy over, and nobody told the root. The epoch log's segment can stay open for hours. The evacuation now hands the copy to the scrub as a suspect, which also covers sealed copies.
 Of ten files deleted under load, one was noticed in 30 s before the fix. After it, all of eleven were.
 
+## A false alarm
+
+In ten minutes on 48 brokers, at 280 MB/s each, the scrub once called a copy damaged on a broker that had no fault. The first guesses were an extent that was used again too early, and a race with evacuation.
+Reading showed neither: a reader looks whether its extent was freed after it has read.
+
+A commit takes what fits in 2 MiB and in its extent, so under a heavy load it may end within a record. The scrub took an open copy's durable bytes as its length, and so found the last record cut.
+The copy was struck off and repaired, though every byte was right. The scrub's tests had records of at most 600 bytes and a light load. `HiddenDamageTest` now gives the same warning without the fix.
+The warning did not say where the copy failed, so it is not proven that this was the case on that broker.
+
+An open copy is now checked up to its last whole append. Ending commits only between appends would not do, since a record may be larger than a commit. Excusing a cut last record would hide a damaged length.
+
+A seal also shortened the file before it marked the copy as sealed, so a check in between could find an open copy short. It now marks first.
+
 ## Other failures
 
 | Seen | Judgement |

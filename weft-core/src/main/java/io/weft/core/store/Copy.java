@@ -28,6 +28,9 @@ final class Copy implements SegmentStore.CopyState {
     volatile int readableBytes;
     volatile boolean sealed;
 
+    /** Where the last append ends that is durable as a whole. A commit, and so {@link #readableBytes}, may end within a record. */
+    volatile int wholeBytes;
+
     /** Once it takes no more appends, where the bytes end that it keeps. */
     int keptBytes = GROWING;
 

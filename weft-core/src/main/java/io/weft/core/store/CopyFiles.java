@@ -70,12 +70,16 @@ final class CopyFiles {
                     table.spans(copy).stream().mapToInt(CopySpan::end).max().orElse(length);
             keptBytes = Math.max(Math.max(length, logEnd), name == null ? 0 : storedBytes(name));
         }
-        if (name != null) {
+        if (name == null) {
+            table.seal(copy, length, keptBytes);
+        } else {
             try (Disk.File file = folder.open(name)) {
                 // What a killed process wrote may be right, and not be durable yet.
                 if (!copy.writtenHere && !copy.sealed) {
                     file.sync();
                 }
+                // This comes first, or a check of the open copy could take the shortened file for damage.
+                table.seal(copy, length, keptBytes);
                 long size = (long) SegmentFiles.HEADER_BYTES + keptBytes;
                 if (file.size() > size + Math.max(size / 8, Disk.restOfBlock(size))) {
                     file.truncate(size + Disk.restOfBlock(size));
@@ -83,7 +87,6 @@ final class CopyFiles {
                 copy.fileBytes = file.size();
             }
         }
-        table.seal(copy, length, keptBytes);
         rename(copy);
     }
 

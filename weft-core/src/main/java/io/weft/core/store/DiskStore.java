@@ -191,7 +191,7 @@ public final class DiskStore implements SegmentStore {
     @Override
     public int openBytes(long segment) {
         Copy copy = copyOrEmpty(segment);
-        return copy.trusted && !copy.sealed ? copy.readableBytes : 0;
+        return copy.trusted && !copy.sealed ? copy.wholeBytes : 0;
     }
 
     @Override

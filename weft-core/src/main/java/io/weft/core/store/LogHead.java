@@ -202,7 +202,7 @@ final class LogHead implements SegmentStore.Lane {
     }
 
     /** What a commit has of one segment, carried bytes included. */
-    private record Entry(Appender appender, int start, int end, boolean hasNews) {}
+    private record Entry(Appender appender, int start, int end, int wholeEnd, boolean hasNews) {}
 
     /** One write. */
     private final class Commit implements BlockFile.Completion {
@@ -254,7 +254,7 @@ final class LogHead implements SegmentStore.Lane {
             format.addEntry(out, into.extent.key, position, segment, start, carried, newBytes);
             appender.take(out, newBytes);
             into.index.add(segment, start, position + ExtentFormat.ENTRY_BYTES, appender.taken - start);
-            entries.add(new Entry(appender, start, appender.taken, newBytes > 0));
+            entries.add(new Entry(appender, start, appender.taken, appender.takenWhole, newBytes > 0));
             appender.isDue = false;
             if (appender.taken < appender.received) {
                 appender.makeDue();
@@ -307,6 +307,9 @@ final class LogHead implements SegmentStore.Lane {
 
         /** Where the bytes end that commits have taken. */
         private int taken;
+
+        /** Where the last append ends of which they have taken all. */
+        private int takenWhole;
 
         private boolean isDue;
         private boolean closed;
@@ -368,6 +371,7 @@ final class LogHead implements SegmentStore.Lane {
                 left -= length;
                 if (!first.isReadable()) {
                     waiting.removeFirst().release();
+                    takenWhole = taken + bytes - left;
                 }
             }
             taken += bytes;
@@ -383,6 +387,7 @@ final class LogHead implements SegmentStore.Lane {
                 copy.onBatches(nowNs);
             }
             table.onDurable(copy, new CopySpan(extent, entry.start, entry.end));
+            copy.wholeBytes = entry.wholeEnd;
             if (entry.hasNews) {
                 listener.onDurable(entry.end, nowNs - startedNs);
             }

@@ -68,7 +68,7 @@ public interface SegmentStore {
     /** The segments of the copies that have been added since the last call. */
     long[] takeCreated();
 
-    /** How much this process has written of a copy that is not sealed yet and not known to be damaged, or else 0. */
+    /** How much this process has written, in whole records, of a copy that is not sealed yet and not known to be damaged, or else 0. */
     int openBytes(long segment);
 
     /** The segments that have {@link #openBytes}. */
@@ -117,7 +117,7 @@ public interface SegmentStore {
 
     /** Hears what becomes of an appender's bytes, never inside a call to it. */
     interface Listener {
-        /** All before an offset is durable, and can be read. */
+        /** All before an offset is durable, and can be read. The offset may be within a record. */
         void onDurable(int end, long writeNs);
 
         /** The appender has been closed. */

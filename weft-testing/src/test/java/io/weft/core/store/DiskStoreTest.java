@@ -94,6 +94,39 @@ class DiskStoreTest {
     }
 
     @Test
+    void anOpenCopyIsCheckedOnlyToTheEndOfItsLastWholeAppend() {
+        int bytes = 700_000;
+        lone.start();
+        lone.disk.setOperationsPerSecond(100);
+        for (int i = 0; i < 10; i++) {
+            lone.send(bytes, 1);
+        }
+
+        boolean wasCut = false;
+        for (int millis = 0; millis < 1000; millis++) {
+            lone.idle(1);
+            int durable = lone.confirmed.getOrDefault(1L, 0);
+            wasCut |= durable % bytes > 0;
+            assertThat(lone.store.openBytes(1)).isEqualTo(durable - durable % bytes);
+        }
+        assertThat(wasCut).isTrue();
+        assertThat(lone.store.openBytes(1)).isEqualTo(10 * bytes);
+    }
+
+    /** A check on another thread would take the missing end for damage. The cut stops the seal just as it shortens the file. */
+    @Test
+    void aCopyIsNoLongerOpenWhenItsSealShortensItsFile() {
+        lone.start();
+        lone.append(10, 9000, 1);
+        lone.idle(2000);
+        lone.disk.cutPowerAfter(0);
+
+        assertThat(lone.run(() -> lone.store.seal(1, 9000, false))).isFalse();
+
+        assertThat(lone.store.openBytes(1)).isZero();
+    }
+
+    @Test
     void aHeavyLoadThatIsNeverTrimmedHasOneExtentAllocatedAhead() throws IOException {
         LoneStore large = new LoneStore(1, "2MiB");
         large.start();

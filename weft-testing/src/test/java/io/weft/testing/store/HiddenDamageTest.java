@@ -52,6 +52,20 @@ class HiddenDamageTest {
         rig.verify();
     }
 
+    /** Each record takes two commits, and the disks are so slow that the scrub comes between them. */
+    @Test
+    void aRecordThatIsOnlyPartlyWrittenYetIsNoDamage() {
+        StoreRig rig = new StoreRig(1, 1, 2, "segment.bytes", "128MiB");
+        rig.extraRecordBytes = 2 << 20;
+        rig.ids().forEach(node -> rig.machine(node).disk().setOperationsPerSecond(4));
+        StoreRig.Load load = rig.new Load(1);
+        rig.run(30_000);
+        load.finish();
+
+        assertThat(rig.counter("weft.store.damaged")).isZero();
+        rig.verify();
+    }
+
     /** As when the process is out of file handles for a moment. The next round of a large disk is days away. */
     @Test
     void aCopyThatCouldNotBeOpenedForItsCheckIsNotLeftToTheNextRound() {

@@ -53,6 +53,9 @@ final class StoreRig {
     /** While false, no segment of batches gets from closing to closed. */
     boolean shardsConfirm = true;
 
+    /** What every record has beyond its few hundred bytes. Set it before the first load. */
+    int extraRecordBytes;
+
     private final Settings settings;
     private final Loop rootLoop;
     private final int brokers;
@@ -158,14 +161,14 @@ final class StoreRig {
         return new Fetcher(loop, new Handle(loop, null)::askRoot);
     }
 
-    private static int assertSame(byte[] bytes, Ordered record) {
+    private int assertSame(byte[] bytes, Ordered record) {
         assertThat(bytes).isEqualTo(payload(record.token));
         return 1;
     }
 
-    private static byte[] payload(long token) {
+    private byte[] payload(long token) {
         Random random = new Random(token);
-        byte[] bytes = new byte[1 + random.nextInt(600)];
+        byte[] bytes = new byte[extraRecordBytes + 1 + random.nextInt(600)];
         random.nextBytes(bytes);
         return bytes;
     }
