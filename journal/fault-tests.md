@@ -338,3 +338,7 @@ No power was cut. The nine runs took 39 minutes, with 9.3 million messages and 1
 | 95dc3498, 7d60064c | 3 nodes at up to 45 MB/s, and 3 with 2 relays and TLS | Passed |
 
 In the first run, one of Kafka's consumers took over a minute to catch up by about 700 MB, though the load had fallen to a trickle. That was not traced.
+
+## The audit of e6d5ee68
+
+The same command and seed, at a load of 200. Six scenarios passed. In `f1-tls-heavy` two Kafka producers never finished, because [some of their retries were never answered](trimmed-retry-has-no-offset.md).

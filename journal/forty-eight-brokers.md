@@ -83,3 +83,15 @@ Pacing had cut the sequencers' packets, but raised the wait for ordering from 13
 
 Written before the run. Pacing is now shorter, readers keep their pushes through a stall, and a broker that dies or returns moves only its own share of connections. The simulator showed neither long stall.
 Are they gone, and does 4 M/s hold for ten minutes, with a slow disk among the faults? Do eight sequencers carry 2.5 M single messages?
+
+These machines were slower. [The tables](../docs/scale.md#what-do-48-brokers-carry) are of 0c320d71, and the second run is of e35e5c7b.
+
+**Single messages.** Eight sequencers carried and delivered 2.5 M/s, at a p99 of 189 ms. The wait for ordering at 1.8 M fell from 36 to 26 ms. No rate was within 100 ms.
+
+**The first run of ten minutes** was set to 4 M/s before the links were measured, and that was 98% of them. It was carried, but with no room for a failure. Two lost brokers cost 3.8 s, and eight seconds to drain.
+The leader's pause cost 500 ms and was over within the second, so its three seconds are gone. A broker's return cost 614 ms.
+
+- Three clients had a p99 of 0.4 to 3.1 s, against a median of 139 ms. Bare round trips from them had a p99 of 76 to 122 ms. One's readers fell behind a log of 11 s, and were told of 2.6 M trimmed messages.
+  The benchmark called that 563 M undelivered, since it counts the positions that each reader passed.
+- One sequencer was declared dead while it ran, and joined again.
+- One scrub reported a damaged copy, though no reader met one.
