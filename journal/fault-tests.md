@@ -342,3 +342,4 @@ In the first run, one of Kafka's consumers took over a minute to catch up by abo
 ## The audit of e6d5ee68
 
 The same command and seed, at a load of 200. Six scenarios passed. In `f1-tls-heavy` two Kafka producers never finished, because [some of their retries were never answered](trimmed-retry-has-no-offset.md).
+With the fix for that, 70a4faf0 passed the scenario in its one run, on a less busy machine.

@@ -94,4 +94,4 @@ The leader's pause cost 500 ms and was over within the second, so its three seco
 - Three clients had a p99 of 0.4 to 3.1 s, against a median of 139 ms. Bare round trips from them had a p99 of 76 to 122 ms. One's readers fell behind a log of 11 s, and were told of 2.6 M trimmed messages.
   The benchmark called that 563 M undelivered, since it counts the positions that each reader passed.
 - One sequencer was declared dead while it ran, and joined again.
-- One scrub reported a damaged copy, though no reader met one.
+- One scrub reported a damaged copy, though no reader met one. That was most likely [a false alarm](store-on-real-disks.md), whose cause is fixed.
