@@ -172,3 +172,5 @@ These too were checked by a reader who had not made the change. No other test of
 | `PacketsTest`, small batches reach every broker | Each turn begins with another publisher | **Asks less.** If the same one always comes first, a loop's small batches go to its few brokers until they fill a frame. The others then get less of a light load |
 | `KafkaOffsetsTest`'s model | No longer excuses an unknown offset for a trimmed batch | Stricter |
 | `FeedTest`, a filtered replay | Three more seeds | Stricter |
+
+`NettyLoopTest.tasksComeBeforeTheEndOfTheTurnAndCancelledTimersNever` failed once, at 98ac7f9b. A turn leaves its tasks for the next after 5 ms, which cold code can take. The test now checks the order in the first turn that was shorter.

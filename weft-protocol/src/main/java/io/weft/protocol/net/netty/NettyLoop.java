@@ -25,7 +25,7 @@ import java.util.random.RandomGenerator;
 public final class NettyLoop implements Loop {
     private static final int TASKS_PER_TURN = 1024;
     /** For a turn's timers, and again for its tasks. Nothing is sent meanwhile, so a longer turn would look like a dead node. */
-    private static final long SHARE_OF_TURN_NS = 5_000_000;
+    static final long SHARE_OF_TURN_NS = 5_000_000;
     /** How often end-of-turn work may ask for more of its kind before the sockets get their turn. */
     private static final int ROUNDS_PER_TURN = 8;
 

@@ -20,18 +20,31 @@ class NettyLoopTest {
         transport.close();
     }
 
+    /** A turn that has used up its time leaves tasks for the next, so only a short one shows the order. */
     @Test
     void tasksComeBeforeTheEndOfTheTurnAndCancelledTimersNever() {
-        List<String> order = new ArrayList<>();
-        CompletableFuture<List<String>> done = new CompletableFuture<>();
-        loop.execute(() -> {
-            loop.schedule(0, () -> order.add("cancelled")).cancel();
-            loop.schedule(Long.MAX_VALUE, () -> order.add("never"));
-            loop.schedule(1_000_000, () -> done.complete(order));
-            loop.afterTurn(() -> order.add("end of turn"));
-            loop.execute(() -> order.add("task"));
-        });
-        assertThat(Peer.await(done)).containsExactly("task", "end of turn");
+        for (int tries = 0; tries < 100; tries++) {
+            List<String> order = new ArrayList<>();
+            CompletableFuture<Long> turnNs = new CompletableFuture<>();
+            CompletableFuture<List<String>> done = new CompletableFuture<>();
+            long beganNs = loop.nowNs();
+            loop.execute(() -> {
+                loop.schedule(0, () -> order.add("cancelled")).cancel();
+                loop.schedule(Long.MAX_VALUE, () -> order.add("never"));
+                loop.schedule(1_000_000, () -> loop.execute(() -> loop.afterTurn(() -> done.complete(order))));
+                loop.afterTurn(() -> {
+                    order.add("end of turn");
+                    turnNs.complete(loop.nowNs() - beganNs);
+                });
+                loop.execute(() -> order.add("task"));
+            });
+            assertThat(Peer.await(done)).containsExactlyInAnyOrder("task", "end of turn");
+            if (Peer.await(turnNs) < NettyLoop.SHARE_OF_TURN_NS / 2) {
+                assertThat(order).containsExactly("task", "end of turn");
+                return;
+            }
+        }
+        throw new AssertionError("no turn was short");
     }
 
     @Test
