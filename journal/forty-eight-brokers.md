@@ -95,3 +95,8 @@ The leader's pause cost 500 ms and was over within the second, so its three seco
   The benchmark called that 563 M undelivered, since it counts the positions that each reader passed.
 - One sequencer was declared dead while it ran, and joined again.
 - One scrub reported a damaged copy, though no reader met one. That was most likely [a false alarm](store-on-real-disks.md), whose cause is fixed.
+
+**The second run** was at 3.2 M/s, or 74% of the links, and did worse. Twenty-four clients had a p99 of 172 to 337 ms, and one had 79 s. For three minutes a bare round trip from that machine took 68 to 92 ms in the median, against 2 to 3 before and after.
+It lost 18% of its processors over the whole run. 123,776 messages timed out. It is not known how much of that was the host, and how much the client's own resends and fetches. That is the next thing to trace, on one machine.
+
+Two killed brokers cost 1.5 s, where df251d3b had 0.4 on faster links. Both runs with the new neighbourhoods were slow there, so those are a suspect.
