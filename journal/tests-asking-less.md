@@ -173,4 +173,4 @@ These too were checked by a reader who had not made the change. No other test of
 | `KafkaOffsetsTest`'s model | No longer excuses an unknown offset for a trimmed batch | Stricter |
 | `FeedTest`, a filtered replay | Three more seeds | Stricter |
 
-`NettyLoopTest.tasksComeBeforeTheEndOfTheTurnAndCancelledTimersNever` failed once, at 98ac7f9b. A turn leaves its tasks for the next after 5 ms, which cold code can take. The test now checks the order in the first turn that was shorter.
+`NettyLoopTest.tasksComeBeforeTheEndOfTheTurnAndCancelledTimersNever` failed once, at 98ac7f9b. A turn leaves its tasks for the next after 5 ms, which cold code can take. The test now checks the order in the first turn that was shorter. A second reader found it as strict.
