@@ -40,3 +40,10 @@ With those exempt, the slowest ack took 1,017 ms with no fault, 1,499 after the 
 The model is too harsh there: only frames wake a path, though a writer connects to its spares' replicas ahead of need.
 
 Most of the leader's frames are for proposals, about 350 a second from each shard however little it orders. So use few shards.
+
+## On real machines
+
+### First question
+
+Written before the run. The simulator gives work no cost, and one machine cannot run 1,000 JVMs. Paths go cold only beyond 256 machines, so 300 is the least that shows them.
+What do 48 brokers with one core carry, which is the baseline? Do 270 carry as much each, through a lost rack and a lost leader? And do 1,000 nodes form when those machines run several each?

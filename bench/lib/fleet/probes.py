@@ -107,7 +107,7 @@ class Echoes:
     """
 
     def __init__(self, plan: Plan) -> None:
-        hubs = plan.roots + plan.sequencers
+        hubs = plan.roots + plan.sequencers + plan.clients
         near = [place for place in plan.servers if abs(place - plan.index) <= 8]
         self.peers = [(socket.gethostbyname(plan.hosts[place]), plan.port_of(place))
                       for place in (plan.everyone if plan.index in hubs else hubs + near) if place != plan.index]
