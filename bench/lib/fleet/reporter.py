@@ -110,6 +110,7 @@ class Reporter:
         self.histories += [histories[place] for place in results if place in histories]
         self.complain("clients whose history is missing", set(results) - set(histories))
         self.complain("clients that saw violations", [place for place, each in results.items() if each["violations"]])
+        self.complain("clients with messages left over", [place for place, each in results.items() if summary.left_over(each)])
         struck = [self.board.values(f"fault-{turn}", [], 0) for turn in range(len(faults))]
         self.complain("faults that struck nobody, by second", [fault.second for fault, hit in zip(faults, struck) if not hit])
         self.say(*summary.step(plan, step, result, usage), *summary.stalls(step, result, faults, struck),
