@@ -54,4 +54,4 @@ On real nodes, shortly after bef157af.
 - A repeated condition got 409 once compaction had dropped its first attempt, so its sender would have applied it twice. A rival's win is now confirmed in the log itself, which is a scan. If that is trimmed, the answer is 504.
 - In a topic that was created again, each conflict at position 0 with a key got 504, since the search began among hidden messages. It now begins at the topic's origin.
 - A conditional message with the lowest timestamp got the node's time. Fixed.
-- Not fixed: for 10 s after a node has seen a topic, a request can create it again outside its user's quota of topics.
+- For 10 s after a deletion, a request could create the topic again outside its user's quota. [Fixed](bugs/publishing/deleted-topic-created-again-wrongly.md).

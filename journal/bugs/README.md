@@ -158,6 +158,7 @@ Each file says how the bug showed, its cause, its fix, its test and what the fix
 | [batch-default-timestamp](publishing/batch-default-timestamp.md) | In a MessageBatch, the default timestamp was the one given to the first message |
 | [body-check-outside-the-budget](publishing/body-check-outside-the-budget.md) | Each lane's check of a compressed batch took up to 32 MiB outside the memory budget |
 | [cut-off-broker-refuses-by-old-size-limit](publishing/cut-off-broker-refuses-by-old-size-limit.md) | A broker that was cut off refused messages by a size limit that had been raised |
+| [deleted-topic-created-again-wrongly](publishing/deleted-topic-created-again-wrongly.md) | A deleted topic came back outside its user's quota, or without its retention |
 | [failed-publish-drops-or-blanks-others](publishing/failed-publish-drops-or-blanks-others.md) | An error while a batch was built damaged or dropped other messages |
 | [far-client-starved](publishing/far-client-starved.md) | A client that was further away could never join a busy group, or make an admin's change |
 | [idle-publishers-refused-as-too-many](publishing/idle-publishers-refused-as-too-many.md) | Idle publishers lost messages as "too many publishers", below the limit |

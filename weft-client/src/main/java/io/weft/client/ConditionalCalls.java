@@ -161,11 +161,7 @@ final class ConditionalCalls {
                             ? null
                             : described.topics().get(0);
                     if (topic == null || topic.isDeleted()) {
-                        onFailure.accept(new Failure(
-                                Failure.Code.NOT_FOUND,
-                                "there is no topic '" + name
-                                        + "' that these credentials may use: create it with `weft topics create " + name
-                                        + " --set conditional=true`"));
+                        onFailure.accept(KeyedBatches.noTopic(name));
                     } else if (!topic.settings().conditional()) {
                         onFailure.accept(KeyedBatches.notConditional(name));
                     } else {

@@ -9,6 +9,7 @@ import io.weft.core.archive.Archiver;
 import io.weft.core.archive.read.ArchiveServer;
 import io.weft.core.broker.Broker;
 import io.weft.core.broker.BrokerSettings;
+import io.weft.core.broker.TopicRegistration.TopicsDeleted;
 import io.weft.core.catalog.Catalog;
 import io.weft.core.cluster.ClusterSettings;
 import io.weft.core.consensus.Consensus;
@@ -179,6 +180,11 @@ public final class Node {
             cluster.onChange(check);
             check.run();
         });
+    }
+
+    /** Runs a task on a loop whenever the node hears that topics have been deleted. */
+    public void onTopicsDeleted(Loop loop, Runnable task) {
+        agent.onJoined(loop, cluster -> TopicsDeleted.follow(cluster, task));
     }
 
     /** For the host's own requests, which it adds before {@link #start}. */

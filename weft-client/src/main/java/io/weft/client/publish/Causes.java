@@ -82,7 +82,7 @@ final class Causes {
                         Code.DENIED,
                         "a condition takes the rights to publish to '" + topic(batch, 0)
                                 + "' and to read it: use credentials that have both");
-            case BrokerOutcomes.WRONG_KIND_OF_TOPIC -> KeyedBatches.notConditional(topic(batch, 0));
+            case BrokerOutcomes.WRONG_KIND_OF_TOPIC -> KeyedBatches.noTopic(topic(batch, 0));
             default -> refusal(code, value, batch);
         };
     }

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The topics that the root has confirmed to one lane. A batch with any other is stored as usual, but its descriptor waits for
@@ -50,8 +49,6 @@ final class KnownTopics {
 
     private final Deque<Waiting> waiting = new ArrayDeque<>();
     private final Backoff backoff = new Backoff(FULL_FOR_NS / 128, FULL_FOR_NS / 2);
-    private Object facts = List.of();
-    private TopicRegistration.@Nullable TopicsDeleted deleted;
 
     /** Counts deletions and changes of the quota. An answer that was on its way during one is not remembered. */
     private long changes;
@@ -62,8 +59,7 @@ final class KnownTopics {
     KnownTopics(Cluster cluster, Listener listener) {
         this.cluster = cluster;
         this.listener = listener;
-        cluster.onChange(this::onView);
-        onView();
+        TopicRegistration.TopicsDeleted.follow(cluster, this::forget);
     }
 
     void setQuota(int topics) {
@@ -76,18 +72,10 @@ final class KnownTopics {
         }
     }
 
-    private void onView() {
-        if (cluster.view().facts() == facts) {
-            return;
-        }
-        facts = cluster.view().facts();
-        TopicRegistration.TopicsDeleted latest = cluster.view().fact(TopicRegistration.TopicsDeleted.class);
-        if (latest != null && !latest.equals(deleted)) {
-            deleted = latest;
-            registered.clear();
-            fullAtNs.clear();
-            changes++;
-        }
+    private void forget() {
+        registered.clear();
+        fullAtNs.clear();
+        changes++;
     }
 
     boolean refuses(String user, String topic) {
@@ -146,18 +134,20 @@ final class KnownTopics {
                     Map<String, Boolean> listed = new HashMap<>();
                     (all.hasRoom() ? asked : all.topics()).forEach(topic -> listed.put(topic, false));
                     all.conditional().forEach(topic -> listed.put(topic, true));
+                    all.deleted().forEach(listed::remove);
                     if (isCurrent) {
                         fullAtNs.values().removeIf(askedNs -> nowNs - askedNs >= FULL_FOR_NS);
                         fullAtNs.compute(user, (same, before) -> all.hasRoom() ? null : nowNs);
                         registered.putAll(listed);
                     }
-                    release(user, covered, listed, isCurrent);
+                    release(user, covered, listed, Set.copyOf(all.deleted()), isCurrent);
                 },
                 failure -> cluster.loop().schedule(backoff.nextNs(), this::register));
     }
 
     /** A user's batches among the first {@code covered} were asked about. Others go too, if their topics are known by now. */
-    private void release(String user, int covered, Map<String, Boolean> listed, boolean mayRefuse) {
+    private void release(
+            String user, int covered, Map<String, Boolean> listed, Set<String> deletedConditional, boolean mayRefuse) {
         for (int i = 0, count = waiting.size(); i < count; i++) {
             Waiting batch = waiting.remove();
             boolean wasAsked = i < covered && batch.user.equals(user);
@@ -167,10 +157,11 @@ final class KnownTopics {
                     .findFirst()
                     .orElse(ALL_KNOWN);
             if (missing == ALL_KNOWN || (wasAsked && mayRefuse)) {
-                boolean exists = missing != ALL_KNOWN && known.containsKey(batch.topics.get(missing));
+                String name = missing == ALL_KNOWN ? "" : batch.topics.get(missing);
+                boolean hasKind = known.containsKey(name) || deletedConditional.contains(name);
                 listener.onRegistered(
                         batch.slot,
-                        exists ? BrokerOutcomes.WRONG_KIND_OF_TOPIC : BrokerOutcomes.TOO_MANY_TOPICS,
+                        hasKind ? BrokerOutcomes.WRONG_KIND_OF_TOPIC : BrokerOutcomes.TOO_MANY_TOPICS,
                         missing);
             } else {
                 waiting.add(batch);

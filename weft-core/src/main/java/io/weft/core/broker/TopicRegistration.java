@@ -1,9 +1,12 @@
 package io.weft.core.broker;
 
+import io.weft.core.cluster.Cluster;
 import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** What lanes and the root say to each other about topics. */
 public final class TopicRegistration {
@@ -18,17 +21,36 @@ public final class TopicRegistration {
      * @param topics empty if all fit and room is left, and otherwise every topic
      * @param conditional the conditional ones among those, or else among those of the request
      * @param full whether they did not all fit or no room is left, which the list cannot say in a cluster without topics
+     * @param deleted the request's deleted conditional topics, which only an admin creates again
      */
     public record Registered(
             List<String> topics,
             @Added List<String> conditional,
-            @Added boolean full) {
+            @Added boolean full,
+            @Added List<String> deleted) {
         boolean hasRoom() {
             return !full && topics.isEmpty();
         }
     }
 
-    /** A fact of the view, by which lanes notice that what they know of the topics is out of date. */
+    /** A fact of the view, by which nodes notice that what they know of the topics is out of date. */
     @Tag(0xAF734E35)
-    public record TopicsDeleted(long viewVersion) {}
+    public record TopicsDeleted(long viewVersion) {
+        /** Runs a task now, and after each deletion. */
+        public static void follow(Cluster cluster, Runnable task) {
+            task.run();
+            cluster.onChange(new Runnable() {
+                private @Nullable TopicsDeleted known = cluster.view().fact(TopicsDeleted.class);
+
+                @Override
+                public void run() {
+                    TopicsDeleted latest = cluster.view().fact(TopicsDeleted.class);
+                    if (!Objects.equals(latest, known)) {
+                        known = latest;
+                        task.run();
+                    }
+                }
+            });
+        }
+    }
 }

@@ -15,7 +15,7 @@ final class ConditionalNames {
 
     private ConditionalNames() {}
 
-    /** What is left of a topic's settings when all are replaced, or when a message creates it again. */
+    /** What is left of a topic's settings when all are replaced. */
     static TopicSettings lastingSettings(@Nullable Topic topic) {
         return isConditional(topic) ? CONDITIONAL : TopicSettings.NONE;
     }

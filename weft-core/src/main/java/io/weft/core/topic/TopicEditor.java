@@ -74,18 +74,27 @@ final class TopicEditor {
     /** Creates topics for their first messages. Returns whether all exist then, and room is left. */
     boolean use(List<String> names, int quota, String owner) {
         for (String name : names) {
-            if (!store.isLive(name)
+            if (isCreatedByUse(name)
                     && store.liveTopics() < quota
                     && !store.hasIdOfAnother(name)
                     && hasRoom(owner, quota)) {
-                store.setOwner(name, owner);
+                // A node that publishes for a user may not have heard of a deletion yet. Then the topic stays its
+                // owner's.
+                if (!owner.isEmpty()) {
+                    store.setOwner(name, owner);
+                }
                 put(created(
                         name,
                         presumedPartitions(settings.get(KafkaSettings.PARTITIONS), store.livePartitions()),
-                        ConditionalNames.lastingSettings(store.find(name))));
+                        TopicSettings.NONE));
             }
         }
-        return store.liveTopics() < quota && names.stream().allMatch(store::isLive);
+        return store.liveTopics() < quota && names.stream().noneMatch(this::isCreatedByUse);
+    }
+
+    /** A conditional topic needs settings that a message cannot give. */
+    private boolean isCreatedByUse(String name) {
+        return !store.isLive(name) && !ConditionalNames.isConditional(store.find(name));
     }
 
     private boolean hasRoom(String owner, int topicsMax) {

@@ -185,10 +185,15 @@ public final class TopicRegistry implements RootPart {
         List<String> listed = hasRoom ? request.topics() : names().topics();
         return new TopicRegistration.Registered(
                 hasRoom ? List.of() : listed,
-                listed.stream()
-                        .filter(name -> isAdopted() && ConditionalNames.isConditional(find(name)))
-                        .toList(),
-                !hasRoom);
+                listed.stream().filter(this::isConditional).toList(),
+                !hasRoom,
+                request.topics().stream()
+                        .filter(name -> isConditional(name) && !store().isLive(name))
+                        .toList());
+    }
+
+    private boolean isConditional(String name) {
+        return isAdopted() && ConditionalNames.isConditional(find(name));
     }
 
     private Done adopt(AdoptTopics command) {

@@ -5,6 +5,7 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.weft.client.Weft;
+import io.weft.core.Node;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
 import io.weft.protocol.memory.MemoryShare;
@@ -27,6 +28,7 @@ public final class MessagesApi {
 
     private final NettyLoop loop;
     private final Host host;
+    private final Node node;
     private final Throttle publishQuota;
     private final Throttle readQuota;
 
@@ -34,7 +36,8 @@ public final class MessagesApi {
     private @Nullable Weft weft;
     private @Nullable Publishing publishing;
 
-    public MessagesApi(Host host) {
+    public MessagesApi(Host host, Node node) {
+        this.node = node;
         this.host = host;
         loop = (NettyLoop) host.newLoop("http");
         publishQuota = new Throttle(loop, host.accounts(), Direction.PUBLISH);
@@ -95,6 +98,7 @@ public final class MessagesApi {
     Publishing publishing() {
         if (publishing == null) {
             publishing = new Publishing(weft(), loop);
+            node.onTopicsDeleted(loop, publishing::forgetTopics);
         }
         return publishing;
     }

@@ -28,15 +28,19 @@ final class Publishing {
     private final Weft weft;
     private final Loop loop;
 
-    /** Topics that were lately seen to exist, so there are no more than {@code topics.max}. */
-    private final Set<String> existing = new HashSet<>();
+    /** Topics that were seen to exist since the last deletion, so there are no more than {@code topics.max}. */
+    private Set<String> existing = new HashSet<>();
 
     private @Nullable CompletableFuture<Publisher> shared;
 
     Publishing(Weft weft, Loop loop) {
         this.weft = weft;
         this.loop = loop;
-        loop.every(Deadline.PATIENCE.toNanos(), existing::clear);
+    }
+
+    /** An answer that is on its way goes to the old set. */
+    void forgetTopics() {
+        existing = new HashSet<>();
     }
 
     /** Gives the position of the first message. */
@@ -65,16 +69,19 @@ final class Publishing {
     }
 
     private CompletableFuture<List<String>> missing(List<String> topics) {
+        Set<String> seen = existing;
         return weft.admin()
                 .topics()
                 .records(topics)
                 .thenApplyAsync(
                         found -> {
+                            // A conditional name is never created here: the broker refuses it, and says why.
                             found.stream()
-                                    .filter(topic -> !topic.isDeleted())
-                                    .forEach(topic -> existing.add(topic.name()));
+                                    .filter(topic -> !topic.isDeleted()
+                                            || topic.settings().conditional())
+                                    .forEach(topic -> seen.add(topic.name()));
                             return topics.stream()
-                                    .filter(topic -> !existing.contains(topic))
+                                    .filter(topic -> !seen.contains(topic))
                                     .toList();
                         },
                         loop);

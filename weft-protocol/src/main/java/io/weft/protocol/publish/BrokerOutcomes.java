@@ -48,7 +48,7 @@ public final class BrokerOutcomes {
     /** No refusal: the batch was taken, but its shard is behind. Send nothing beyond it until outcomes come. */
     public static final byte SHARD_BEHIND = 22;
 
-    /** A topic is conditional and the batch is not, or the reverse. The value is the topic's number in the batch. */
+    /** A name is conditional and the batch is not, or a conditional batch has no such topic. The value is the topic's number in the batch. */
     public static final byte WRONG_KIND_OF_TOPIC = 32;
 
     /** No refusal: the next report is of a conditional batch that was described twice, and may have been ordered the first time. */

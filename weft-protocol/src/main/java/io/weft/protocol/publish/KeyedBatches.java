@@ -31,6 +31,13 @@ public final class KeyedBatches {
         return Slots.where(slot -> slot >= firstBucket / BUCKETS_IN_SLOT && slot * BUCKETS_IN_SLOT < endBucket);
     }
 
+    public static Failure noTopic(String topic) {
+        return new Failure(
+                Failure.Code.NOT_FOUND,
+                "there is no topic '" + topic + "' that these credentials may use: create it with `weft topics create "
+                        + topic + " --set conditional=true`");
+    }
+
     public static Failure notConditional(String topic) {
         return new Failure(
                 Failure.Code.INVALID,

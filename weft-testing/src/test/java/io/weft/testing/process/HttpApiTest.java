@@ -319,7 +319,7 @@ class HttpApiTest {
                     .with("WEFT_CA_FILE", secure.folder().resolve("ca.pem"))
                     .with("WEFT_TOKEN_FILE", secure.folder().resolve("admin.token"));
             HttpUser shop = newUser(secure, admin, "shop --publish shop* --publish drop --read shop*");
-            HttpUser bank = newUser(secure, admin, "bank --publish bank");
+            HttpUser bank = newUser(secure, admin, "bank --publish bank*");
             HttpUser stranger = new HttpUser(secure.node(1), "weft_wrong");
             admin.run("admin quota shop topics=1").expect(0);
 
@@ -333,6 +333,12 @@ class HttpApiTest {
             expect(403, bank.get(""));
             expect(507, shop.post("topic=shop-2", "{}"));
             assertThat(shop.get("").body().lines()).singleElement().asString().contains("own");
+
+            admin.run("admin quota bank topics=1").expect(0);
+            expect(200, bank.post("topic=bank", "{}"));
+            admin.run("topics delete --with-messages bank").expect(0);
+            expect(200, bank.post("topic=bank-2", "{}"));
+            expect(507, bank.post("topic=bank", "{}"));
 
             admin.run("admin quota shop publish.rate=100KB read.rate=100KB").expect(0);
             Drill.sleep(ofSeconds(1));

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.client.Admin;
+import io.weft.client.Weft;
 import io.weft.protocol.admin.QuotaMessages.QuotaLimit;
 import io.weft.testing.cluster.NamedUser;
 import io.weft.testing.cluster.SimCluster;
@@ -201,6 +202,25 @@ class UserQuotaTest {
         assertThat(sender.failures)
                 .singleElement()
                 .matches(failure -> failure.getMessage().contains("quota"));
+    }
+
+    /** HTTP and the Kafka listener publish as the node, and may not have heard of the deletion yet. */
+    @Test
+    void aTopicThatANodesMessageCreatesAgainStaysItsOwners() {
+        SimCluster cluster = new SimCluster(1, 1).start();
+        cluster.clientMachine("app").actAs(new NamedUser("logs").addTo(cluster, Map.of("topics", "1")));
+        Sender sender = Sender.open(cluster, cluster.client("app").publisher());
+        Weft node = cluster.client("node");
+        sendTo(sender, "first");
+        cluster.await(sender.publisher.flushAsync());
+        cluster.await(node.admin().topics().delete("first"));
+        cluster.world().run(ofSeconds(1));
+
+        cluster.await(cluster.await(node.publisher().openAsync()).publish("first", null));
+        sendTo(sender, "second");
+        cluster.await(sender.publisher.flushAsync());
+
+        assertThat(cluster.await(node.topicsAsync())).containsExactly("first");
     }
 
     @Test

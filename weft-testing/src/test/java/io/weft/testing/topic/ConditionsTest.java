@@ -176,8 +176,25 @@ class ConditionsTest {
         assertCannotChange(topics.create("loads", Map.of()));
         assertLost(cluster.await(weft.publisher().openAsync()).publish("loads", null), "is conditional");
 
+        cluster.await(topics.create("loads", CONDITIONAL));
         weft = cluster.client("later");
         assertThat(publishIf("a", 0)).isEqualTo(ordered(1));
+    }
+
+    @Test
+    void nothingButAnAdminCreatesADeletedTopicAgain() {
+        start(Map.of("conditional", "true", "retention.time", "unlimited"));
+        Publisher plain = cluster.await(weft.publisher().openAsync());
+        publishIf("a", 0);
+        cluster.await(weft.admin().topics().delete("loads"));
+        cluster.world().run(Duration.ofMillis(100));
+
+        assertLost(weft.publishIf("loads", bytes("b"), 0, null), "there is no topic");
+        assertLost(plain.publish("loads", null), "is conditional");
+        cluster.await(weft.admin().topics().use(List.of("loads")));
+
+        assertThat(cluster.await(plain.publish("new", null))).isEqualTo(1);
+        assertThat(cluster.await(weft.topicsAsync())).containsExactly("new");
     }
 
     /** The shard either remembers the earlier topic's key, or has the client look for it. */
