@@ -45,7 +45,8 @@ final class AdminCommand {
     void add(
             @Mixin ServerOptions server,
             @Parameters(paramLabel = "HOST:PORT", description = "Where the new node will listen.") String listen,
-            @Option(names = "--id", description = "Its node id. Default: one above the highest.") @Nullable
+            @Option(names = "--id", paramLabel = "N", description = "Its node id. Default: one above the highest.")
+                    @Nullable
                     Integer id) {
         UsageException.checked(() -> Addresses.parse(listen));
         try (Weft weft = server.connectAsAdmin()) {
@@ -86,7 +87,7 @@ final class AdminCommand {
     @Command(description = "Moves a node's shards, copies and vote to other nodes, so that it can be removed.")
     void drain(
             @Mixin ServerOptions server,
-            @Parameters(paramLabel = "NODE") int node,
+            @Parameters(paramLabel = "NODE", description = "The node's id.") int node,
             @Option(names = "--cancel", description = "Lets the node take work again.") boolean cancel,
             @Option(names = "--no-wait", description = NO_WAIT) boolean noWait)
             throws InterruptedException {
@@ -143,7 +144,9 @@ final class AdminCommand {
     @Command(
             description =
                     "Ends the access of a certificate's key, for good. Removed and replaced nodes' keys end by themselves.")
-    void revoke(@Mixin ServerOptions server, @Parameters(paramLabel = "CERTIFICATE") Path certificate)
+    void revoke(
+            @Mixin ServerOptions server,
+            @Parameters(paramLabel = "CERTIFICATE", description = "The certificate's file, in PEM.") Path certificate)
             throws IOException {
         X509Certificate revoked = KeyId.read(certificate);
         if (revoked.getBasicConstraints() >= 0) {
@@ -159,7 +162,8 @@ final class AdminCommand {
     }
 
     @Command(description = "Forgets a node that has been drained and stopped, and revokes its key.")
-    void remove(@Mixin ServerOptions server, @Parameters(paramLabel = "NODE") int node) {
+    void remove(
+            @Mixin ServerOptions server, @Parameters(paramLabel = "NODE", description = "The node's id.") int node) {
         try (Weft weft = server.connect()) {
             if (weft.admin().status().join().nodes().stream().noneMatch(listed -> listed.id() == node)) {
                 throw new IllegalStateException("there is no node " + node + ": see `weft status`");
@@ -171,7 +175,7 @@ final class AdminCommand {
     @Command(description = "Splits and merges shards, under load, until there are this many.")
     void reshard(
             @Mixin ServerOptions server,
-            @Parameters(paramLabel = "SHARDS") int shards,
+            @Parameters(paramLabel = "SHARDS", description = "From 1 to 256.") int shards,
             @Option(names = "--no-wait", description = NO_WAIT) boolean noWait)
             throws InterruptedException {
         try (Weft weft = server.connect()) {
@@ -194,8 +198,8 @@ final class AdminCommand {
     @Command(description = "Moves a shard to a node, and keeps it there while that node is up.")
     void move(
             @Mixin ServerOptions server,
-            @Parameters(paramLabel = "SHARD") int shard,
-            @Parameters(paramLabel = "NODE") int node,
+            @Parameters(paramLabel = "SHARD", description = "The shard's id.") int shard,
+            @Parameters(paramLabel = "NODE", description = "The node's id.") int node,
             @Option(names = "--no-wait", description = NO_WAIT) boolean noWait)
             throws InterruptedException {
         try (Weft weft = server.connect()) {

@@ -37,7 +37,7 @@ final class BackupCommand implements Callable<Integer> {
     @Mixin
     private ServerOptions server = new ServerOptions();
 
-    @Parameters(paramLabel = "DIR")
+    @Parameters(paramLabel = "DIR", description = "The backup's folder.")
     private Path folder = Path.of("");
 
     @Override

@@ -48,7 +48,10 @@ final class ClusterCommand {
         @Option(names = "--faults", paramLabel = "F", description = "How many nodes may fail at once. Default: 2.")
         private @Nullable Integer faults;
 
-        @Option(names = "--port", description = "The first node's port. The others follow. Default: 7400.")
+        @Option(
+                names = "--port",
+                paramLabel = "PORT",
+                description = "The first node's port. The others follow. Default: 7400.")
         private @Nullable Integer port;
 
         @Option(

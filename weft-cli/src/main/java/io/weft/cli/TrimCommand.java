@@ -37,7 +37,7 @@ final class TrimCommand implements Runnable {
     @Mixin
     private ServerOptions server = new ServerOptions();
 
-    @Parameters(paramLabel = "POSITION")
+    @Parameters(paramLabel = "POSITION", description = "The first position to keep.")
     private long position;
 
     @Option(names = "--dry-run", description = "Only names those groups, and deletes nothing.")

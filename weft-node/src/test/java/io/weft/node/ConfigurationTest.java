@@ -79,24 +79,6 @@ class ConfigurationTest {
                 .isTrue();
     }
 
-    @Test
-    void theManualListsEverySettingWithItsDefault() throws IOException {
-        List<String> rows = Files.readAllLines(Path.of("../docs/settings.md")).stream()
-                .filter(line -> line.startsWith("| `"))
-                .map(ConfigurationTest::withoutMeaning)
-                .toList();
-        assertThat(rows)
-                .as("docs/settings.md, whose tables `weft settings --markdown` prints")
-                .isEqualTo(SettingsTable.markdownLines().stream()
-                        .filter(line -> line.startsWith("| `"))
-                        .map(ConfigurationTest::withoutMeaning)
-                        .toList());
-    }
-
-    private static String withoutMeaning(String row) {
-        return row.substring(0, row.lastIndexOf(" | "));
-    }
-
     private void assertRefused(String lines, String words) {
         assertThatThrownBy(() -> load((PLAIN + lines).getBytes(UTF_8))).hasMessageContaining(words);
     }

@@ -54,7 +54,7 @@ public final class TokensCommand {
             name = "create",
             description = "Adds a user, and prints its token this once. A name that ends in * is a prefix.")
     static final class Create extends Asking {
-        @Parameters(paramLabel = "NAME")
+        @Parameters(paramLabel = "NAME", description = "The user's name.")
         private String name = "";
 
         @Option(names = "--publish", split = ",", paramLabel = "TOPIC", description = "Topics it may publish to.")
@@ -148,7 +148,7 @@ public final class TokensCommand {
 
     @Command(name = "revoke", description = "Removes a user. Its open connections end within about a second.")
     static final class Revoke extends Asking {
-        @Parameters(paramLabel = "NAME")
+        @Parameters(paramLabel = "NAME", description = "The user's name.")
         private String name = "";
 
         @Override
