@@ -16,6 +16,7 @@ Each file says how the bug showed, its cause, its fix, its test and what the fix
 | [librdkafka-one-in-flight-reordered](kafka/librdkafka-one-in-flight-reordered.md) | librdkafka with `max.in.flight=1` gets a record stored after later ones when a listener pauses |
 | [old-conditions-stall-after-takeover](publishing/old-conditions-stall-after-takeover.md) | After a takeover, conditions with old positions wait for seconds |
 | [restore-on-new-host-revokes-voters-key](rights/restore-on-new-host-revokes-voters-key.md) | A restore with one node on a new host revoked a key that another node had |
+| [share-told-of-message-hidden-before](reading/share-told-of-message-hidden-before.md) | A share of the keys can be told of losing a message that was hidden before it began |
 
 ## Not reproduced
 

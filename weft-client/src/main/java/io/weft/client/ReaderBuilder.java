@@ -255,7 +255,7 @@ public final class ReaderBuilder {
         Filter filter = new Filter(options.topics(), options.slots());
         Supplier<CompletableFuture<Long>> resumed = () -> position > bounds.end()
                 ? CompletableFuture.completedFuture(bounds.check(position))
-                : Weft.start(home.loop(), ResumePoint.find(home, filter, position, slot -> position))
+                : Weft.start(home.loop(), ResumePoint.find(home, filter, position, slot -> position, List.of()))
                         .thenApply(found -> found < bounds.start() ? bounds.check(position) : found);
         // Should the group be deleted just now, a start that has been trimmed still fails, at the first poll.
         return options.group().isEmpty()

@@ -136,6 +136,11 @@ public final class Floors {
                 List.of(found.gone(), PassedFloors.marks(new TreeMap<>(latest.topics).values(), position)), position);
     }
 
+    /** The marks of what it has accepted above a position. */
+    List<Offset> acceptedAbove(long position) {
+        return PassedFloors.marks(new TreeMap<>(accepted.topics).values(), position);
+    }
+
     /** Whether nothing may be delivered until an answer has come. */
     public boolean isAwaited() {
         return awaited.get() > 0;
@@ -144,6 +149,7 @@ public final class Floors {
     /** A seek may go back to what has just been hidden. {@code toKept} is for one that asks for whatever is kept from there. */
     public void onSeek(boolean toKept, Inbox inbox) {
         passedMarks = new AtomicReference<>(toKept ? null : List.of());
+        accepted = toKept ? accepted : Table.NONE;
         await(() -> accepted = toKept ? latest : Table.NONE, inbox);
     }
 

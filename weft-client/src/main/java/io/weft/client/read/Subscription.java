@@ -244,7 +244,8 @@ public final class Subscription implements ChunkSource.Listener {
             onChunk(Chunk.empty(nextPosition, Math.min(position, to)));
             goOn.run();
         };
-        ResumePoint.find(home, wish.filter(), nextPosition, slot -> bySlot[slot])
+        List<GroupMessages.Offset> accepted = hidden == null ? List.of() : hidden.acceptedAbove(nextPosition);
+        ResumePoint.find(home, wish.filter(), nextPosition, slot -> bySlot[slot], accepted)
                 .start(onFound, failure -> passTrimmed(bounds, goOn));
     }
 

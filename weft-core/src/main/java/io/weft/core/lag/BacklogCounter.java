@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -92,6 +93,33 @@ final class BacklogCounter {
             }
         }
         return marks;
+    }
+
+    /**
+     * Tells, after the count, whether the log's start has passed a message of these bookmarks that their reader does not pass over.
+     * The index does not count by both slot and partition, so it is enough that the slots and one partition have each lost a message
+     * above that partition's mark.
+     */
+    BooleanSupplier askIfLost(List<Bookmark> marks, PassedFloors passed) {
+        List<List<Bookmark>> signs = new ArrayList<>();
+        for (Bookmark mark : marks) {
+            Topic topic = sources.topics().topic(mark.topic());
+            Topic accepted = topic == null ? null : passed.in(topic);
+            if (accepted == null || accepted.highestFloor() <= mark.at()) {
+                signs.add(List.of(mark));
+                continue;
+            }
+            for (int each = 0; each < accepted.mostPartitions() && !isOverfull(); each++) {
+                long from = Math.max(mark.at(), accepted.floor(each));
+                List<Bookmark> both = new ArrayList<>();
+                add(inTopic(mark.topic(), mark.slots(), from, 0), both);
+                add(new Bookmark(mark.topic(), each, Slots.ALL, from, Kind.POSITION, 0), both);
+                signs.add(both);
+            }
+        }
+        return () -> signs.stream()
+                .anyMatch(
+                        all -> all.stream().allMatch(mark -> sum(List.of(mark)).lost() > 0));
     }
 
     /** None if there is no such partition. */

@@ -15,6 +15,7 @@ import io.weft.core.legacy.SummaryMessages.Summaries;
 import io.weft.core.topicindex.Indexers;
 import io.weft.core.view.Upgrade;
 import io.weft.protocol.group.GroupMessages;
+import io.weft.protocol.group.PassedFloors;
 import io.weft.protocol.lag.LagMessages;
 import io.weft.protocol.lag.LagMessages.AskGivenUp;
 import io.weft.protocol.lag.LagMessages.AskLags;
@@ -133,10 +134,8 @@ public final class LagService {
             BacklogCounter counter = new BacklogCounter(sources(), 0);
             // Hidden messages are still in the log, so the reader finds out by meeting one.
             List<Bookmark> marks = counter.mark(request.topics(), readableBy(asker), request.positions(), null);
-            counter.count(
-                    () -> reply.send(
-                            new Resume(counter.start(), counter.sum(marks).lost() > 0)),
-                    reply::fail);
+            BooleanSupplier hasLost = counter.askIfLost(marks, new PassedFloors(request.passed()));
+            counter.count(() -> reply.send(new Resume(counter.start(), hasLost.getAsBoolean())), reply::fail);
         };
         sources().topics().sync(count, reply::fail);
     }

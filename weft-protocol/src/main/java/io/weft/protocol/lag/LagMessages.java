@@ -2,6 +2,7 @@ package io.weft.protocol.lag;
 
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.feed.Slots;
+import io.weft.protocol.group.GroupMessages.Offset;
 import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Sized;
@@ -49,9 +50,10 @@ public final class LagMessages {
      *
      * @param topics none means all that the sender may read
      * @param positions where it is in each slot, or -1 for a slot that it does not read
+     * @param passed the {@link io.weft.protocol.group.PassedFloors marks} of the hidden messages that it does not miss
      */
     @Tag(0x6F0B24D9)
-    public record AskResume(List<String> topics, long[] positions) implements Request<Resume> {
+    public record AskResume(List<String> topics, long[] positions, List<Offset> passed) implements Request<Resume> {
         public AskResume {
             topics.forEach(Topics::check);
             if (positions.length != Slots.COUNT || Arrays.stream(positions).anyMatch(position -> position < -1)) {

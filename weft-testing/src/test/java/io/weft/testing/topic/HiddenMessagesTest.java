@@ -3,6 +3,7 @@ package io.weft.testing.topic;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -26,6 +27,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A topic's retention, its deletion and the deletion of records raise floors, and readers that name the topic heed them. */
 class HiddenMessagesTest {
@@ -176,6 +178,49 @@ class HiddenMessagesTest {
         assertThatThrownBy(() -> read(member)).isInstanceOf(TrimmedException.class);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 3, 4, 5, 6, 7})
+    void aTrimIsALossOnlyIfItTakesMoreThanWhatWasHiddenBeforeTheGroupBegan(long trimmed) {
+        cluster.await(topics.create("t", 3, Map.of()));
+        List.of(0, 0, 0, 0, 1, 0, 0, 2).forEach(routing -> publish("t", routing));
+        hideInFirstPartition("t", 6);
+        ReaderBuilder member = weft.reader().topics("t").group("g").sharedByKey();
+        cluster.await(cluster.await(member.openAsync()).closeAsync());
+
+        trim(trimmed);
+
+        if (trimmed <= 4) {
+            assertThat(read(member)).containsExactly(4L, 6L, 7L);
+        } else {
+            assertThatThrownBy(() -> read(member)).isInstanceOf(TrimmedException.class);
+        }
+    }
+
+    @Test
+    void soItIsForAShareOfTheKeysUnlessItSeeksThere() {
+        Reader even = idleReaderOfEvenSlots();
+        trim(1);
+        assertThat(drain(even, new ArrayList<>())).containsExactly(2L);
+
+        even.seek(0);
+        assertThatThrownBy(() -> drain(even, new ArrayList<>())).isInstanceOf(TrimmedException.class);
+    }
+
+    @Test
+    void aShareIsToldWhenAMessageGoesThatWasKeptAsItBegan() {
+        Reader even = idleReaderOfEvenSlots();
+        trim(3);
+        assertThatThrownBy(() -> drain(even, new ArrayList<>())).isInstanceOf(TrimmedException.class);
+    }
+
+    @Test
+    @ExpectedToFail("reading/share-told-of-message-hidden-before")
+    void butNotWhenThatMessageWasAnotherShares() {
+        Reader even = idleReaderOfEvenSlots();
+        trim(2);
+        assertThatCode(() -> drain(even, new ArrayList<>())).doesNotThrowAnyException();
+    }
+
     @Test
     void aRunningReaderThatIsFarBehindHearsOfItSoon() {
         LongStream.range(0, 100).forEach(i -> publish("t", 0));
@@ -213,6 +258,22 @@ class HiddenMessagesTest {
         cluster.await(topics.delete("u"));
         hideInFirstPartition("t", 7);
         return List.of(1L, 3L, 5L, 7L, 8L, 9L, publish("u", 0));
+    }
+
+    /** Of its own messages, position 0 is hidden and position 2 is kept. Position 1 is kept too, and is another's. */
+    private Reader idleReaderOfEvenSlots() {
+        cluster.await(topics.create("t", 3, Map.of()));
+        List.of(0, 1, 4, 3).forEach(routing -> publish("t", routing));
+        hideInFirstPartition("t", 4);
+        Reader reader = cluster.await(
+                weft.reader().topics("t").keyShare(0, 2).untilEnd().openAsync());
+        reader.freeBuffers();
+        return reader;
+    }
+
+    private void trim(long position) {
+        cluster.await(weft.admin().trim(position));
+        cluster.world().run(ofSeconds(2));
     }
 
     private Lag lag() {

@@ -43,15 +43,14 @@ final class Gone {
     /** Each with floors below which nothing is kept. */
     private final Map<String, Topic> topics = new TreeMap<>();
 
-    /** Some slots that stand below a message which a topic has lost. */
-    private record Suspect(Topic accepted, Progress stand) {
+    /** Some slots that stand below a message which a topic has lost. They have lost nothing below {@code from}. */
+    private record Suspect(String topic, Slots slots, long from) {
         boolean hasLost(Answer inSlots) {
-            return Math.max(inSlots.countedFrom(), inSlots.places().get(0).lastEnd())
-                    > Math.max(stand.position(), accepted.lowestFloor());
+            return Math.max(inSlots.countedFrom(), inSlots.places().get(0).lastEnd()) > from;
         }
 
         Optional<String> loss() {
-            return Optional.of(lossOf(accepted.name()));
+            return Optional.of(lossOf(topic));
         }
     }
 
@@ -184,31 +183,33 @@ final class Gone {
             List<Suspect> suspects = new ArrayList<>();
             for (int i = 0; i < questions.size(); i++) {
                 Topic topic = accepted.get(i);
-                long end = endOfLoss(topic, questions.get(i), answers.get(i));
-                standsOf(request).stream()
-                        .filter(stand -> stand.position() < end)
-                        .forEach(stand -> suspects.add(new Suspect(topic, stand)));
+                for (Progress stand : standsOf(request)) {
+                    long from = startOfLoss(topic, stand.position(), questions.get(i), answers.get(i));
+                    if (from < Long.MAX_VALUE) {
+                        suspects.add(new Suspect(topic.name(), stand.slots(), from));
+                    }
+                }
             }
             return firstLoss(suspects, index);
         });
     }
 
-    /** One past the last message that has gone since the reader began. */
-    private static long endOfLoss(Topic accepted, Question question, Answer answer) {
-        long end = 0;
+    /** The lowest position that a reader wants in any partition that has lost a message there, or {@link Long#MAX_VALUE}. */
+    private static long startOfLoss(Topic accepted, long position, Question question, Answer answer) {
+        long start = Long.MAX_VALUE;
         Iterator<Place> places = answer.places().iterator();
         for (Lookup lookup : question.lookups()) {
-            long lastEnd = places.next().lastEnd();
-            end = lastEnd > accepted.floor(lookup.partition()) ? Math.max(end, lastEnd) : end;
+            long wanted = Math.max(position, accepted.floor(lookup.partition()));
+            start = places.next().lastEnd() > wanted ? Math.min(start, wanted) : start;
         }
-        return end;
+        return start;
     }
 
     /** What has gone may have been in other slots. The index knows that below all partitions' floors, and the files above. */
     private CompletableFuture<Optional<String>> firstLoss(List<Suspect> suspects, TopicIndexClient index) {
         if (suspects.isEmpty()) {
             return completedFuture(Optional.empty());
-        } else if (suspects.get(0).stand.slots().equals(Slots.ALL)) {
+        } else if (suspects.get(0).slots.equals(Slots.ALL)) {
             return completedFuture(suspects.get(0).loss());
         }
         List<Suspect> first = suspects.subList(0, Math.min(Slots.COUNT, suspects.size()));
@@ -221,8 +222,8 @@ final class Gone {
     }
 
     private Question inSlots(Suspect suspect) {
-        Topic topic = Objects.requireNonNull(topics.get(suspect.accepted.name()));
-        return new Question(topic.name(), List.of(Lookup.inSlots(suspect.stand.slots(), topic.lowestFloor())));
+        Topic topic = Objects.requireNonNull(topics.get(suspect.topic));
+        return new Question(topic.name(), List.of(Lookup.inSlots(suspect.slots, topic.lowestFloor())));
     }
 
     private static CompletableFuture<List<Answer>> ask(TopicIndexClient index, List<Question> questions) {
