@@ -383,13 +383,14 @@ public final class CopyManager {
                 });
     }
 
+    /** They cease to be listed first, or the scrub would take a copy that has just gone for a damaged one. */
     private void delete(long[] segments, LongPredicate spared, Runnable next) {
+        Arrays.stream(segments).forEach(listed::remove);
         unsettled.addAll(LongArrayList.wrap(segments));
         onDisk(() -> discard(Arrays.stream(segments).filter(spared.negate()).toArray()), done -> {
             for (long segment : segments) {
                 unsettled.remove(segment);
                 unlisted.remove(segment);
-                listed.remove(segment);
             }
             next.run();
         });

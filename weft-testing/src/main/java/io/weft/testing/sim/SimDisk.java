@@ -38,6 +38,7 @@ public final class SimDisk {
     private boolean forgets;
     private boolean failsBadWrites;
     private BiPredicate<Operation, String> fails = (operation, path) -> false;
+    long deleteNs;
 
     /** What can fail for a file. */
     public enum Operation {
@@ -61,6 +62,11 @@ public final class SimDisk {
 
     public void setSyncTime(Duration usual) {
         syncNs = usual.toNanos();
+    }
+
+    /** As on a file system that discards. */
+    public void setDeleteTime(Duration time) {
+        deleteNs = time.toNanos();
     }
 
     /** Has syncs, and the reads and writes of block files, queue for their turns. */

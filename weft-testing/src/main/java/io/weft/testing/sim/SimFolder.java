@@ -134,6 +134,7 @@ final class SimFolder implements Disk {
     public void delete(String name) throws IOException {
         before(Operation.DELETE, name);
         change(names -> names.remove(name));
+        disk.world().block(disk.deleteNs);
     }
 
     @Override

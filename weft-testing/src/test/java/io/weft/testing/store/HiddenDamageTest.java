@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.core.host.Disk;
+import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.store.SegmentFiles;
 import io.weft.protocol.record.Records;
 import io.weft.testing.cluster.SimCluster;
@@ -64,6 +65,27 @@ class HiddenDamageTest {
 
         assertThat(rig.counter("weft.store.damaged")).isZero();
         rig.verify();
+    }
+
+    /** As when the archive has taken them. The deletions take so long that the scrub comes between them. */
+    @Test
+    void copiesThatAreDeletedDuringARoundAreNoDamage() {
+        StoreRig rig = new StoreRig(1, 1, 2, "segment.bytes", "4KiB");
+        StoreRig.Load load = rig.new Load(1, Kind.ARCHIVE);
+        rig.run(4000);
+        load.finish();
+        rig.awaitWhole();
+        SimDisk disk = rig.machine(1).disk();
+        disk.setDeleteTime(ofMillis(5));
+        List<String> checked = new ArrayList<>();
+        disk.failWhere((operation, path) -> operation == SimDisk.Operation.READ && !checked.add(path));
+        rig.world.runUntil("a round begins", ofSeconds(20), () -> !checked.isEmpty());
+
+        rig.log.stream().mapToLong(record -> record.ref().segment()).distinct().forEach(rig.root.catalog()::delete);
+        rig.run(3000);
+
+        assertThat(disk.paths()).doesNotContain(checked.get(0));
+        assertThat(rig.counter("weft.store.damaged")).isZero();
     }
 
     /** As when the process is out of file handles for a moment. The next round of a large disk is days away. */

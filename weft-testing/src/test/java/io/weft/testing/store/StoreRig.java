@@ -184,10 +184,14 @@ final class StoreRig {
         long lastWaitMs;
 
         Load(int node) {
+            this(node, Kind.BATCHES);
+        }
+
+        Load(int node, Kind kind) {
             SimHost host = machine(node).host();
             loop = host.newLoop("load");
             loop.execute(() -> {
-                writer = new SegmentWriter(host, agents.get(node).cluster(loop), Kind.BATCHES, 0, this::onStored);
+                writer = new SegmentWriter(host, agents.get(node).cluster(loop), kind, 0, this::onStored);
                 loop.every(2_000_000, () -> {
                     if (sending && writer.backlogBytes() < 1 << 20 && !writer.isFull()) {
                         sentNs.put(nextToken, loop.nowNs());
