@@ -157,7 +157,7 @@ With `bench/point --nodes 5 --workload groups --rates 10000` on an overloaded ma
 ### The Kafka listener's reads
 
 A search by time used two caches of what the listener had read, both lost at each restart. Runs carry a latest timestamp, so
-`Timeline` went. `Searched` stays, so that a search through compressed batches, whose timestamps a broker does not see, can resume.
+`Timeline` went. `SearchCache` stays, so that a search through compressed batches, whose timestamps a broker does not see, can resume.
 
 A scan now names the topics that are fetched. It reads unfiltered while those are more than half of the log, because a filtered read
 then went through a feed, which copies every byte twice more. That threshold is reasoned, not measured.

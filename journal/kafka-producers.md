@@ -92,7 +92,7 @@ success. The first two options were judged on paper, against `Sender` and `Trans
 | Find the batch in the log | Chosen |
 
 [Entry 50](kafka-producers.md#50-idempotent-kafka-producers-across-listeners) supposed that a search needs a list of the name's identities. It does not: they all
-share one slot of one bucket, and the slot is part of each identity. So `Recount` counts the slot's messages back from the
+share one slot of one bucket, and the slot is part of each identity. So `DuplicateSearch` counts the slot's messages back from the
 nearest known outcome, 65,536 positions at a time. Only a batch that has been trimmed still times out. The cost is a filtered
 read of that stretch, while the partition's later batches on that connection wait. With the search, the shard's history of 128
 moves is only a cache. It stays, because it is part of the stored format.

@@ -42,7 +42,7 @@ A client also gives a broker that was just added an even share of a light load f
 | `DiskErrorsTest` | As strict. It counts one node's finds until that has stopped. Tried, and it passes too |
 | `KafkaForgettingTest`, `TransportTest` | The same assertions. Names now expire, since nobody may delete them, and the refused frame is surely unfinished |
 | `ScaleTest`, `FeedTest`, `KafkaOutageTest`, `KafkaSecurityTest`, `test_checker.py`, `kafka_rules.py` | Stricter |
-| `RestartRuleTest`, `ScriptedPeers`, `Sender`, `OriginTest`, `NodeConnectionLimitTest`, `TooFewVotersTest`, `FailingVoterDiskTest`, `VoterSpreadTest`, `DrainBesideADeadDiskTest`, `GarbledBlockTest` | Helpers moved or signatures changed. The assertions are the same |
+| `RestartRuleTest`, `ScriptedPeers`, `Sender`, `BatchOriginTest`, `NodeConnectionLimitTest`, `TooFewVotersTest`, `FailingVoterDiskTest`, `VoterSpreadTest`, `DrainBesideADeadDiskTest`, `GarbledBlockTest` | Helpers moved or signatures changed. The assertions are the same |
 
 These were checked by a second independent review.
 
@@ -71,7 +71,7 @@ These were checked by a third.
 | `spec/journal.pml` | As strict. It has the code's new order, commit before page cache. It holds, and all six removed guards are still found. It does not model garbled blocks |
 | `KafkaBoundsTest`, `KafkaOutageTest`, `KafkaSecurityTest`, `KafkaEmptyBatchTest`, `KafkaTopicTableTest` | Stricter |
 | `Line`, `LoneRoot` | `Line` gained options. `LoneRoot` now ignores queries that are registered, and has no limit on shards. No assertion rests on either |
-| `SoundnessTest` | It failed without three of the eight conditions that were taken out in turn. Now it does without each. Nothing failed if the page's survey took no answer for good disks, or if `weft status` listed no failed disk in an upgrade: `SurveyTest` and `StatusInAnUpgradeTest` now do |
+| `HealthSummaryTest` | It failed without three of the eight conditions that were taken out in turn. Now it does without each. Nothing failed if the page's survey took no answer for good disks, or if `weft status` listed no failed disk in an upgrade: `SurveyTest` and `StatusInAnUpgradeTest` now do |
 | `UpgradeStepsTest.whichDisksHaveFailedIsNotKnownUntilThen`, `VoterChangesTest.aColdStartThatWaitsForAVoterWithoutItsRoleNamesTheRole` | Each fails without its fix |
 
 **Test.** `BusyServersTest`, and those in the table.

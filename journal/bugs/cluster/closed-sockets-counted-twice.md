@@ -8,6 +8,6 @@
 
 **Fix.** A socket leaves that count as it closes.
 
-**Test.** `LobbyTest`, which fails without the fix, and that test, unchanged. With the fix no client was let in in 40 runs.
+**Test.** `PendingHandshakesTest`, which fails without the fix, and that test, unchanged. With the fix no client was let in in 40 runs.
 
 **Cost.** None.

@@ -6,7 +6,7 @@
 
 **Cause.** A voter stood for election after at most `root.election.timeout` of silence, though it was as often silent itself. The back-off for leaders in quick succession ended as soon as one had lasted 5 s.
 
-**Fix.** A voter measures its own stalls (`OwnStalls`). After three of 75 ms or more within 15 s, it allows its peers twice the third longest, up to 2 s: as a follower, as a learner, as a leader that waits for echoes, and before it replaces a silent connection. A voter that runs well waits no longer than before, so a leader that is starved alone is still replaced.
+**Fix.** A voter measures its own stalls (`PauseDetector`). After three of 75 ms or more within 15 s, it allows its peers twice the third longest, up to 2 s: as a follower, as a learner, as a leader that waits for echoes, and before it replaces a silent connection. A voter that runs well waits no longer than before, so a leader that is starved alone is still replaced.
 
 **Test.** `StarvedVotersTest`. With stalls of 400, 600 and 900 ms, three and five voters and three seeds each, the lead changed at most once in a minute.
 

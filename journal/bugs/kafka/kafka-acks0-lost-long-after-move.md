@@ -9,6 +9,6 @@
 **Fix.** Such a batch goes by where the log ended a second ago, counted in the listener's own ticks. So what a listener finds in its sockets after a
 pause is still refused.
 
-**Test.** `OriginTest` covers the rule. No test in the suite stages the move itself: that was checked on real nodes.
+**Test.** `BatchOriginTest` covers the rule. No test in the suite stages the move itself: that was checked on real nodes.
 
 **Cost.** Reasoned: a record with `acks=0` that the network holds up across a move and back can land after later ones.

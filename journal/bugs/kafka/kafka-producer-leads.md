@@ -38,5 +38,5 @@ used up its retries or ended already. It then stands for whatever the last answe
 
 ## A test that passed without its fix
 
-`KafkaLateRequestsTest.norDoesItWriteWhatWaitedToBeAccepted` passes either way, since a woken listener accepts one connection before it hears of the log's end. `ContactTest` asks for a connection's age
+`KafkaLateRequestsTest.norDoesItWriteWhatWaitedToBeAccepted` passes either way, since a woken listener accepts one connection before it hears of the log's end. `ClusterLivenessTest` asks for a connection's age
 every 10 ms after a pause in the simulator, and fails without the rule.

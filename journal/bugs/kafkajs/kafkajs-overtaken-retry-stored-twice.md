@@ -11,7 +11,7 @@
 | A retry | OPEN | SHUT | OPEN again, which must not be stored |
 | A send that ran out of retries | OPEN | SHUT | A new OPEN, which must not be acknowledged unless it is stored |
 
-**Fix.** This was thought to have no fix, but an error is a true answer in both. Other records under a stored batch's number show that its answer was lost. The name's note then keeps its digest (`Doubts`),
+**Fix.** This was thought to have no fix, but an error is a true answer in both. Other records under a stored batch's number show that its answer was lost. The name's note then keeps its digest (`UnconfirmedDigests`),
 and a batch with that digest gets `DUPLICATE_SEQUENCE_NUMBER`. The digest goes when such a send has [ended](kafkajs-third-try-stored-twice.md), or when 60 later ones have come.
 The rule only chooses between an error and storing, so it cannot lose a record.
 

@@ -19,7 +19,7 @@ This is right whatever fails. kafkajs gives a broker all the partitions that it 
 | Try | Result |
 | --- | --- |
 | The constant id alone | 2 of 24 busy idempotent producers sent nothing more after node 1 had returned. kafkajs gives its seed broker the id of any new entry with its address. It did so during a request, and so never released the lock of the id 1 |
-| A stand-in also closes each idempotent producer's first connection (`FirstVisits`) | Chosen. kafkajs then picks a seed that it also knows under its own id, which is not entered anew. None of 48 stopped, over seven returns each |
+| A stand-in also closes each idempotent producer's first connection (`DisconnectedOnce`) | Chosen. kafkajs then picks a seed that it also knows under its own id, which is not entered anew. None of 48 stopped, over seven returns each |
 | Node 1 coordinates groups, as before | After its return, consumers took the stand-in for their coordinator until they crashed. It now coordinates only if it is the only listener |
 | A home for each client id, under an id that no node has (on paper) | A healthy cluster would show one broker too many, and `listGroups()` some groups twice |
 | The same, under the id of that client's usual home (on paper) | kafkajs drops a closed address's lowest id. Unless that is the leader's, the seed is left with the wrong id |

@@ -6,7 +6,7 @@
 
 **Cause.** [The guard against late copies](../../../docs/internals/late-copies.md) turned a join away after any member's leave, and a change after any other. The revision with which a sender asks again is a round trip old.
 
-**Fix.** A join on the group's present terms is turned away only after a reset, a deletion or its own member's leave, which a bucket remembers in 64 marks by hash. Admins' changes keep their one revision, but the root's leader takes them in order of arrival, and a sender that is turned away keeps its turn for up to a second (`AdminLine`). That only delays requests, so the guard is as strict as before.
+**Fix.** A join on the group's present terms is turned away only after a reset, a deletion or its own member's leave, which a bucket remembers in 64 marks by hash. Admins' changes keep their one revision, but the root's leader takes them in order of arrival, and a sender that is turned away keeps its turn for up to a second (`AdminQueue`). That only delays requests, so the guard is as strict as before.
 
 **Test.** `FarClientsTest`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A broker refuses only for a second after [the root has confirmed the limit](cut-off-broker-refuses-by-old-size-limit.md). Otherwise it asked the root and sent the batch back at once. The next copy took over a second to arrive, or went to another broker.
 
-**Fix.** The broker keeps the batch's answer back until the root has answered or failed to, and refuses it then (`BatchesInDoubt`). So no second copy is needed.
+**Fix.** The broker keeps the batch's answer back until the root has answered or failed to, and refuses it then (`AwaitingRoot`). So no second copy is needed.
 
 **Test.** Both cases of `SlowRefusalTest` failed before.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A deposed shard answered heartbeats with "no news" without asking anyone. That renewed the lease, and counted as a success that kept the client at that node.
 
-**Fix.** "No news" waits for a read barrier in which the root confirms the shard's generation (`Tenure`, `ConfirmShard`). All heartbeats of a shard share one question. Members' clocks stand still while it is unanswered, so that the root's absence drops nobody.
+**Fix.** "No news" waits for a read barrier in which the root confirms the shard's generation (`OwnershipCheck`, `ConfirmShard`). All heartbeats of a shard share one question. Members' clocks stand still while it is unanswered, so that the root's absence drops nobody.
 
 A client whose other questions the node still answered stayed there even so. A call that has failed on one connection for a second now leaves the node.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Repair copied all that the node held to the other two, and the catalog applied the limit to each new copy. A drain did the same.
 
-**Fix.** The catalog marks a copy as uncounted if it would bring the next trim nearer, and retention leaves it out until it is trimmed (`UncountedCopies`). Repair prefers brokers with room under their limits, and a broker that returns takes its copies back. If publishers come near the end of such a disk, the broker has those copies counted a few at a time (`PublishersRoom`).
+**Fix.** The catalog marks a copy as uncounted if it would bring the next trim nearer, and retention leaves it out until it is trimmed (`UncountedCopies`). Repair prefers brokers with room under their limits, and a broker that returns takes its copies back. If publishers come near the end of such a disk, the broker has those copies counted a few at a time (`RepairHeadroom`).
 
 **Test.** `RepairRoomTest.anOutageTrimsNothingAndLeavesTheCopiesWhereTheyWere`, `aLogAtItsLimitIsRepairedWholeAndThenShrinksToTheLimit`, `aDrainTrimsNothing` and `copiesBeyondTheLimitGiveWayToPublishers`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The Kafka port counted a socket as a client when it accepted it. The node's own port does so after the gate, and evicts sockets that stay silent.
 
-**Fix.** Both ports use one class, `Lobby`. A Kafka connection takes a client's place at its login. A lobby also makes room when the other port's
+**Fix.** Both ports use one class, `PendingHandshakes`. A Kafka connection takes a client's place at its login. A lobby also makes room when the other port's
 clients have used it up.
 
 **Test.** `KafkaLoginTest.silentSocketsTakeNoUsersPlace`.

@@ -7,8 +7,8 @@ It also said "healthy" while a disk had failed, a voter was absent, or a needed 
 
 **Cause.** `Survey` put "none unfit" in place of a missing answer, and the page judged only by nodes that are down and segments that are short of copies.
 
-**Fix.** `Soundness` judges, in the node. A cluster is healthy only if all is known and nothing is lacking. The page says so if the disks' state is not known, and marks a broker that cannot store.
+**Fix.** `HealthSummary` judges, in the node. A cluster is healthy only if all is known and nothing is lacking. The page says so if the disks' state is not known, and marks a broker that cannot store.
 
-**Test.** `SoundnessTest` and `SurveyTest`.
+**Test.** `HealthSummaryTest` and `SurveyTest`.
 
 **Cost.** The page says "degraded" in more cases, all of them true.

@@ -6,7 +6,7 @@
 
 **Cause.** A lane commits its journal on its own loop while the disk is quick, so the hang stopped that loop. Each probe opened a connection, which was handed to the loop and waited there for good.
 
-**Fix.** The listener turns a connection away as unavailable if 16 already wait for its loop and the first has for 2 s (`Arrivals`). That holds for every service and whatever has stopped the loop.
+**Fix.** The listener turns a connection away as unavailable if 16 already wait for its loop and the first has for 2 s (`AcceptQueue`). That holds for every service and whatever has stopped the loop.
 
 **Test.** `StuckLoopTest`.
 

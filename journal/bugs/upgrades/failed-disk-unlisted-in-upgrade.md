@@ -8,6 +8,6 @@
 
 **Fix.** The answer says whether the list is known. If it is not, `unfit_brokers` is null, the command says why, and the page does not say "healthy".
 
-**Test.** `UpgradeStepsTest.whichDisksHaveFailedIsNotKnownUntilThen`, `StatusInAnUpgradeTest` and `SoundnessTest`.
+**Test.** `UpgradeStepsTest.whichDisksHaveFailedIsNotKnownUntilThen`, `StatusInAnUpgradeTest` and `HealthSummaryTest`.
 
 **Cost.** None. `survives` is still given, since a rolling upgrade waits for it and the brokers are asked for it themselves. It misses a disk that hangs until the upgrade ends.

@@ -1,6 +1,6 @@
 package io.weft.cli;
 
-import io.weft.cli.common.Caller;
+import io.weft.cli.common.NodeCaller;
 import io.weft.cli.common.ServerOptions;
 import io.weft.cli.common.UsageException;
 import io.weft.client.Admin;
@@ -104,7 +104,7 @@ final class AdminCommand {
     /** The drain is done, so nothing here fails the command. */
     private static void warnOfSurvival(ServerOptions server) {
         String unknown = "weft: how many failures the cluster survives now is not known: ";
-        try (Caller caller = server.caller()) {
+        try (NodeCaller caller = server.caller()) {
             Status.Report report = caller.askAny(server.servers(), new Status(), STATUS_TIMEOUT);
             if (report.rootLeader() == 0) {
                 System.err.println(unknown + "the root has no leader");
@@ -227,7 +227,7 @@ final class AdminCommand {
 
     /** False if that cannot be learned now. */
     private static boolean isCalledOff(ServerOptions server, int shard, int node) {
-        try (Caller caller = server.caller()) {
+        try (NodeCaller caller = server.caller()) {
             return caller.askAny(server.servers(), new AskPin(shard), ASK_TIMEOUT)
                             .node()
                     != node;

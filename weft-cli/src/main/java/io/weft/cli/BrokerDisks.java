@@ -1,6 +1,6 @@
 package io.weft.cli;
 
-import io.weft.cli.common.Caller;
+import io.weft.cli.common.NodeCaller;
 import io.weft.protocol.front.ListUnfitBrokers;
 import io.weft.protocol.front.ListUnfitBrokers.UnfitBrokers;
 import java.io.IOException;
@@ -14,7 +14,7 @@ final class BrokerDisks {
     private BrokerDisks() {}
 
     /** Empty if that is not known, and then the user is told why. */
-    static Optional<UnfitBrokers> findUnfit(Caller caller, String servers) {
+    static Optional<UnfitBrokers> findUnfit(NodeCaller caller, String servers) {
         try {
             return Optional.of(caller.askAny(servers, new ListUnfitBrokers(), TIMEOUT));
         } catch (IOException e) {

@@ -3,7 +3,7 @@ package io.weft.cli;
 import io.weft.cli.common.Output;
 import io.weft.cli.common.ServerOptions;
 import io.weft.cli.common.UsageException;
-import io.weft.cli.pipe.Place;
+import io.weft.cli.pipe.LogPlace;
 import io.weft.client.GroupInfo;
 import io.weft.client.Lag;
 import io.weft.client.Weft;
@@ -146,14 +146,14 @@ final class GroupsCommand {
         @Option(
                 names = "--to",
                 required = true,
-                paramLabel = Place.LABEL,
+                paramLabel = LogPlace.LABEL,
                 description = "A time is like 2027-01-05T12:00:00Z.")
         private String to = "";
 
         @Override
         public Integer call() {
             String name = group.checked();
-            Place place = Place.parse("--to", to);
+            LogPlace place = LogPlace.parse("--to", to);
             try (Weft weft = server.connect()) {
                 if (hasOnlyNamedOffsets(weft, name)) {
                     throw new IllegalStateException("group " + name + " has only named offsets, which a reset does not"

@@ -1,7 +1,7 @@
 package io.weft.cli;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
-import io.weft.cli.common.Caller;
+import io.weft.cli.common.NodeCaller;
 import io.weft.cli.common.Output;
 import io.weft.cli.common.ServerOptions;
 import io.weft.core.settings.SharedSetting;
@@ -56,7 +56,7 @@ final class StatusCommand implements Callable<Integer> {
         List<ClusterSetting> settings;
         Optional<UnfitBrokers> disks;
         Optional<Boolean> behind;
-        try (Caller caller = server.caller()) {
+        try (NodeCaller caller = server.caller()) {
             report = caller.askAny(server.servers(), new Status(), TIMEOUT).corrected();
             history = caller.history().isKnown() ? caller.history().toString() : "";
             settings = report.rootLeader() == 0 ? List.of() : settings(caller);
@@ -94,7 +94,7 @@ final class StatusCommand implements Callable<Integer> {
     }
 
     /** The rest of the status must be shown without them too. */
-    private List<ClusterSetting> settings(Caller caller) {
+    private List<ClusterSetting> settings(NodeCaller caller) {
         try {
             return caller.askAny(server.servers(), new ListSettings(), TIMEOUT).settings();
         } catch (IOException e) {
@@ -103,7 +103,7 @@ final class StatusCommand implements Callable<Integer> {
         }
     }
 
-    private Optional<Boolean> isRetentionBehind(Caller caller) {
+    private Optional<Boolean> isRetentionBehind(NodeCaller caller) {
         AskRetention request = new AskRetention();
         try {
             return Optional.of(caller.askAny(server.servers(), request, TIMEOUT).behind());

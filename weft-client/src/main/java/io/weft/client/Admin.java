@@ -1,8 +1,8 @@
 package io.weft.client;
 
 import io.weft.client.context.Call;
-import io.weft.client.context.Change;
 import io.weft.client.context.ClientContext;
+import io.weft.client.context.GuardedChange;
 import io.weft.protocol.admin.AccessMessages.ListUsers;
 import io.weft.protocol.admin.AdminChange;
 import io.weft.protocol.admin.AdminMessages.Consented;
@@ -74,9 +74,9 @@ public final class Admin {
 
     private final ClientContext context;
     private final Weft weft;
-    private final Turns turns;
+    private final ChangeTurns turns;
 
-    Admin(ClientContext context, Weft weft, Turns turns) {
+    Admin(ClientContext context, Weft weft, ChangeTurns turns) {
         this.turns = turns;
         this.weft = weft;
         this.context = context;
@@ -223,7 +223,7 @@ public final class Admin {
     }
 
     private CompletableFuture<Done> consent(LongFunction<Request<Consented>> atRevision) {
-        Call<Done> call = Change.of(context, atRevision, RECOVER_TIMEOUT_NS, RECOVER_ATTEMPT_NS)
+        Call<Done> call = GuardedChange.of(context, atRevision, RECOVER_TIMEOUT_NS, RECOVER_ATTEMPT_NS)
                 .map(consented -> new Done());
         return Weft.start(context.loop(), call);
     }
@@ -283,7 +283,7 @@ public final class Admin {
                     // Learns of the present nodes too, so that this client outlasts the ones that it was first given.
                     context.refresh();
                     long id = context.loop().random().nextLong();
-                    Change.of(
+                    GuardedChange.of(
                                     context,
                                     revision -> ChangeCluster.of(new Ticket(id, revision), request),
                                     TIMEOUT_NS,

@@ -4,9 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.weft.client.context.Call;
+import io.weft.client.read.AssignedSlots;
 import io.weft.client.read.Membership;
 import io.weft.client.read.ReadLoop;
-import io.weft.client.read.Share;
 import io.weft.protocol.group.GroupMessages.Progress;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
@@ -20,25 +20,25 @@ import java.util.function.LongSupplier;
  *
  * @param sought where the last seek went, which may be past the end of the log
  */
-record Commits(Share share, Cursor cursor, ReadLoop home, Membership membership, LongSupplier sought) {
+record Commits(AssignedSlots owned, Cursor cursor, ReadLoop home, Membership membership, LongSupplier sought) {
     CompletableFuture<Void> all(boolean closing) {
-        if (closing && share.hasUnfinished(cursor.position())) {
+        if (closing && owned.hasUnfinished(cursor.position())) {
             return refuse(
                     Failure.Code.INVALID,
                     "nothing was stored, since close() also follows an exception, so the work on the uncommitted messages may"
                             + " have failed: call commit(receipt), with the receipt of the last work that ended");
         }
-        List<Progress> progress = share.finish(share.pass(), cursor.position());
+        List<Progress> progress = owned.finish(owned.pass(), cursor.position());
         return progress.isEmpty() ? completedFuture(null) : store(progress);
     }
 
     CompletableFuture<Void> upTo(Receipt receipt) {
-        List<Progress> progress = share.finish(receipt.pass(), receipt.position());
+        List<Progress> progress = owned.finish(receipt.pass(), receipt.position());
         return receipt.pass().slots().isEmpty() ? completedFuture(null) : storeOrFence(progress, receipt.position());
     }
 
     CompletableFuture<Void> upTo(long position, boolean inListener) {
-        return share.finishUpTo(position, cursor.position(), inListener)
+        return owned.finishUpTo(position, cursor.position(), inListener)
                 .map(progress -> storeOrFence(progress, position))
                 .orElseGet(() -> refuse(
                         Failure.Code.INVALID,
@@ -59,7 +59,7 @@ record Commits(Share share, Cursor cursor, ReadLoop home, Membership membership,
 
     private CompletableFuture<Void> store(List<Progress> progress) {
         Call<Done> commit = membership.commit(
-                Objects.requireNonNull(share.assignment()), progress, cursor.position() <= sought.getAsLong());
+                Objects.requireNonNull(owned.assignment()), progress, cursor.position() <= sought.getAsLong());
         return Weft.start(home.loop(), commit).thenAccept(done -> {});
     }
 

@@ -1,8 +1,8 @@
 package io.weft.client;
 
 import io.netty.buffer.ByteBuf;
-import io.weft.client.read.Chunk;
-import io.weft.client.read.Share;
+import io.weft.client.read.AssignedSlots;
+import io.weft.client.read.ReadChunk;
 import io.weft.protocol.batch.BatchReader;
 import io.weft.protocol.batch.Body;
 import io.weft.protocol.batch.Compression;
@@ -22,8 +22,8 @@ final class Cursor implements MessageView {
     private final BatchReader batch = new BatchReader();
     private final BufferView keyView = new BufferView();
     private final BufferView valueView = new BufferView();
-    private final Share share;
-    private @Nullable Chunk chunk;
+    private final AssignedSlots owned;
+    private @Nullable ReadChunk chunk;
     private @Nullable Body body;
     private Filter filter = Filter.ALL;
     private byte @Nullable [] onlyKey;
@@ -40,8 +40,8 @@ final class Cursor implements MessageView {
     @SuppressWarnings("UnusedVariable")
     private int sink;
 
-    Cursor(Share share) {
-        this.share = share;
+    Cursor(AssignedSlots owned) {
+        this.owned = owned;
     }
 
     /** Chunks may hold messages that a reader does not want. A null key stands for all. */
@@ -61,7 +61,7 @@ final class Cursor implements MessageView {
     }
 
     /** Takes over the next chunk, once {@link #find} has returned false. */
-    void begin(Chunk next) {
+    void begin(ReadChunk next) {
         if (next.firstPosition() != position) {
             throw new IllegalStateException("expected position " + position + " but got " + next.firstPosition());
         }
@@ -75,7 +75,7 @@ final class Cursor implements MessageView {
 
     /** Rests on the first wanted message that has not been passed, or returns false if the chunk has no more. */
     boolean find() {
-        for (Chunk current = chunk; current != null; current = chunk) {
+        for (ReadChunk current = chunk; current != null; current = chunk) {
             if (message < messages) {
                 long at = batchPosition + batch.place(message);
                 if (at >= current.endPosition()) {
@@ -187,7 +187,7 @@ final class Cursor implements MessageView {
 
     @Override
     public Receipt receipt() {
-        return new Receipt(share.pass(), position + 1);
+        return new Receipt(owned.pass(), position + 1);
     }
 
     @Override
@@ -232,7 +232,7 @@ final class Cursor implements MessageView {
         private @Nullable ByteBuffer[] views = new ByteBuffer[0];
         private @Nullable ByteBuffer expanded;
 
-        void begin(Chunk next) {
+        void begin(ReadChunk next) {
             views = new ByteBuffer[next.buffers()];
         }
 

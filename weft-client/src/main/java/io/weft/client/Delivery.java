@@ -1,10 +1,10 @@
 package io.weft.client;
 
-import io.weft.client.read.Chunk;
+import io.weft.client.read.AssignedSlots;
 import io.weft.client.read.Floors;
 import io.weft.client.read.Floors.Fate;
 import io.weft.client.read.Inbox;
-import io.weft.client.read.Share;
+import io.weft.client.read.ReadChunk;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
@@ -13,7 +13,7 @@ import java.util.function.Predicate;
  *
  * @param onLost hears where to go on, just before a {@link TrimmedException} for a hidden message
  */
-record Delivery(Inbox inbox, Cursor cursor, Share share, Floors floors, LongConsumer onLost) {
+record Delivery(Inbox inbox, Cursor cursor, AssignedSlots owned, Floors floors, LongConsumer onLost) {
     /** A poll returns once it has gone through about this much of the log, or has copied as much, even if there is more. */
     static final int POLL_BYTES = 4 << 20;
 
@@ -39,7 +39,7 @@ record Delivery(Inbox inbox, Cursor cursor, Share share, Floors floors, LongCons
                 cursor.pass();
                 continue;
             }
-            Chunk chunk = bytes < POLL_BYTES ? inbox.takeChunk() : null;
+            ReadChunk chunk = bytes < POLL_BYTES ? inbox.takeChunk() : null;
             if (chunk == null) {
                 break;
             }
@@ -54,7 +54,7 @@ record Delivery(Inbox inbox, Cursor cursor, Share share, Floors floors, LongCons
 
     private Fate fate(long hiddenEnd) {
         long position = cursor.position();
-        if (!share.wants(cursor.routing(), position)) {
+        if (!owned.wants(cursor.routing(), position)) {
             return Fate.PASSED;
         }
         return position < hiddenEnd

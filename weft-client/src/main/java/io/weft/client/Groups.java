@@ -41,9 +41,9 @@ public final class Groups {
     private final Weft weft;
     private final ReadLoop home;
     private final Log log;
-    private final Turns turns;
+    private final ChangeTurns turns;
 
-    Groups(Weft weft, ReadLoop home, Turns turns) {
+    Groups(Weft weft, ReadLoop home, ChangeTurns turns) {
         this.turns = turns;
         this.weft = weft;
         this.home = home;

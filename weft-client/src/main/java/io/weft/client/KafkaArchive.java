@@ -2,8 +2,8 @@ package io.weft.client;
 
 import io.weft.client.context.Call;
 import io.weft.client.read.ArchiveSource;
-import io.weft.client.read.Chunk;
-import io.weft.client.read.Share;
+import io.weft.client.read.AssignedSlots;
+import io.weft.client.read.ReadChunk;
 import io.weft.protocol.archive.ArchiveMessages.Archived;
 import io.weft.protocol.archive.ArchiveMessages.ReadArchive;
 import io.weft.protocol.archive.ArchiveMessages.Wanted;
@@ -41,8 +41,8 @@ public record KafkaArchive(Log log, String topic, int partition) {
                         onFailure));
     }
 
-    private static void show(Chunk chunk, long[] offsets, ObjLongConsumer<MessageView> viewer) {
-        Cursor cursor = new Cursor(new Share(Slots.ALL));
+    private static void show(ReadChunk chunk, long[] offsets, ObjLongConsumer<MessageView> viewer) {
+        Cursor cursor = new Cursor(new AssignedSlots(Slots.ALL));
         cursor.reset(chunk.firstPosition());
         cursor.begin(chunk);
         for (int message = 0; cursor.find(); cursor.pass()) {

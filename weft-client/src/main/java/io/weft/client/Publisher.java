@@ -4,7 +4,7 @@ import io.weft.client.context.ClientContext;
 import io.weft.client.publish.Options;
 import io.weft.client.publish.Outbox;
 import io.weft.client.publish.Pipeline;
-import io.weft.client.publish.Receipt;
+import io.weft.client.publish.PublishReceipt;
 import io.weft.protocol.batch.BatchBuilder;
 import io.weft.protocol.batch.Batches;
 import io.weft.protocol.batch.Header;
@@ -271,7 +271,7 @@ public final class Publisher implements AutoCloseable {
 
     private boolean offer(MessageBatch batch, BatchCallback callback, boolean wait) {
         try {
-            Receipt receipt = new Forwarder(Objects.requireNonNull(callback), batch.isDivisible());
+            PublishReceipt receipt = new Forwarder(Objects.requireNonNull(callback), batch.isDivisible());
             boolean taken = outbox.offer(batch.builder(), receipt, wait);
             if (taken) {
                 batch.onHandedOver();
@@ -282,7 +282,7 @@ public final class Publisher implements AutoCloseable {
         }
     }
 
-    private static final class Position extends CompletableFuture<Long> implements Receipt {
+    private static final class Position extends CompletableFuture<Long> implements PublishReceipt {
         @Override
         public void onOrdered(long position, int messages) {
             complete(position);
@@ -294,7 +294,7 @@ public final class Publisher implements AutoCloseable {
         }
     }
 
-    private record Forwarder(BatchCallback callback, boolean isDivisible) implements Receipt {
+    private record Forwarder(BatchCallback callback, boolean isDivisible) implements PublishReceipt {
         @Override
         public void onOrdered(long firstPosition, int messages) {
             callback.onOrdered(firstPosition, messages);

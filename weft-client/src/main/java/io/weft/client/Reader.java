@@ -1,13 +1,13 @@
 package io.weft.client;
 
-import io.weft.client.read.Ending;
+import io.weft.client.read.AssignedSlots;
 import io.weft.client.read.Floors;
 import io.weft.client.read.Inbox;
 import io.weft.client.read.Membership;
 import io.weft.client.read.Pass;
+import io.weft.client.read.ReadFailure;
 import io.weft.client.read.ReadLoop;
 import io.weft.client.read.ReadOptions;
-import io.weft.client.read.Share;
 import io.weft.client.read.Subscription;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Slots;
@@ -44,11 +44,11 @@ public final class Reader implements AutoCloseable {
     private volatile Runnable onNews = () -> {};
     private final Inbox inbox = new Inbox(() -> onNews.run());
     private final Cursor cursor;
-    private final Share share;
+    private final AssignedSlots owned;
     private final Floors floors;
     private final Delivery delivery;
     private final @Nullable Commits commits;
-    private final Announcer announcer;
+    private final SlotAnnouncer announcer;
     private final @Nullable Membership membership;
     private @Nullable Subscription subscription;
 
@@ -78,12 +78,12 @@ public final class Reader implements AutoCloseable {
         this.home = home;
         this.options = options;
         this.until = until;
-        this.share = new Share(options.slots());
-        this.cursor = new Cursor(share);
-        this.delivery = new Delivery(inbox, cursor, share, floors, kept -> keptPosition = kept);
-        this.announcer = new Announcer(this, listener);
+        this.owned = new AssignedSlots(options.slots());
+        this.cursor = new Cursor(owned);
+        this.delivery = new Delivery(inbox, cursor, owned, floors, kept -> keptPosition = kept);
+        this.announcer = new SlotAnnouncer(this, listener);
         this.membership = options.group().isEmpty() ? null : new Membership(home, options, inbox, until);
-        this.commits = membership == null ? null : new Commits(share, cursor, home, membership, () -> soughtPosition);
+        this.commits = membership == null ? null : new Commits(owned, cursor, home, membership, () -> soughtPosition);
     }
 
     static CompletableFuture<Reader> open(
@@ -96,7 +96,7 @@ public final class Reader implements AutoCloseable {
             long until) {
         Reader reader = new Reader(weft, home, options, floors, listener, until);
         if (reader.membership == null) {
-            reader.share.seek(options.slots(), from, 0);
+            reader.owned.seek(options.slots(), from, 0);
             reader.subscribe(from, false);
             return CompletableFuture.completedFuture(reader);
         }
@@ -127,7 +127,7 @@ public final class Reader implements AutoCloseable {
 
     /** Polls for copies. They count as handed to the application only once all have been made. */
     List<Message> copy(Duration timeout, int maxMessages, Function<MessageView, Message> copier) {
-        Copies copies = new Copies();
+        PolledCopies copies = new PolledCopies();
         List<Message> messages = copies.messages;
         try {
             read(timeout, maxMessages, view -> copies.add(copier.apply(view)));
@@ -143,7 +143,7 @@ public final class Reader implements AutoCloseable {
             }
             throw e;
         }
-        messages.forEach(message -> share.hand(message.slot(), message.position()));
+        messages.forEach(message -> owned.hand(message.slot(), message.position()));
         return messages;
     }
 
@@ -157,7 +157,7 @@ public final class Reader implements AutoCloseable {
 
     public int poll(Duration timeout, int maxMessages, Consumer<MessageView> handler) {
         return read(timeout, maxMessages, view -> {
-            share.hand(view.slot(), view.position());
+            owned.hand(view.slot(), view.position());
             handler.accept(view);
             return true;
         });
@@ -186,7 +186,7 @@ public final class Reader implements AutoCloseable {
         try {
             while (true) {
                 adoptAssignment();
-                announcer.hold(share.slots());
+                announcer.hold(owned.slots());
                 announcer.rethrow();
                 if (membership != null && !isActive() && membership.groupHasFinished() && cursor.position() < until) {
                     stop(until);
@@ -211,7 +211,7 @@ public final class Reader implements AutoCloseable {
 
     /** Every wanted message below this position has been returned. It also moves over messages that are not wanted. */
     public long position() {
-        share.tell(cursor.position());
+        owned.tell(cursor.position());
         watched = !polling;
         toldPosition = polled && !polling ? cursor.position() : NOWHERE;
         return cursor.position();
@@ -219,7 +219,7 @@ public final class Reader implements AutoCloseable {
 
     /** The receipt for all that has been returned so far. After a poll, that is the poll's receipt. */
     public Receipt receipt() {
-        return new Receipt(share.pass(), cursor.position());
+        return new Receipt(owned.pass(), cursor.position());
     }
 
     /**
@@ -228,19 +228,19 @@ public final class Reader implements AutoCloseable {
      */
     public boolean isFinished() {
         if (cursor.position() == until) {
-            share.tell(until);
+            owned.tell(until);
         }
         return noteEnd();
     }
 
     /** False for a standby, and for a member that has no keys for the moment. It changes only during a poll. */
     public boolean isActive() {
-        return !share.slots().isEmpty();
+        return !owned.slots().isEmpty();
     }
 
     /** The slots that it reads now: see {@link Message#slot}. They change only during a poll. */
     public Set<Integer> slots() {
-        return Announcer.toSet(share.slots());
+        return SlotAnnouncer.toSet(owned.slots());
     }
 
     /**
@@ -253,18 +253,18 @@ public final class Reader implements AutoCloseable {
     public void seek(long position) {
         if (toldPosition != NOWHERE && position == toldPosition && position != keptPosition) {
             checkIdle();
-            share.repeatUncommitted(position);
+            owned.repeatUncommitted(position);
             subscribe(position, true);
         } else {
             boolean pastTrim = keptPosition != NOWHERE && position >= keptPosition;
-            seek(share.slots(), position, pastTrim, pastTrim);
-            share.tell(position);
+            seek(owned.slots(), position, pastTrim, pastTrim);
+            owned.tell(position);
         }
     }
 
     /** Moves just these slots, back or forth, as for positions that the application stores itself. */
     public void seek(Set<Integer> slots, long position) {
-        Slots moved = Slots.where(slot -> slots.contains(slot) && share.slots().has(slot));
+        Slots moved = Slots.where(slot -> slots.contains(slot) && owned.slots().has(slot));
         if (moved.size() != slots.size()) {
             throw new IllegalArgumentException("this reader does not have all of those slots: see slots()");
         }
@@ -278,7 +278,7 @@ public final class Reader implements AutoCloseable {
 
     /** Goes on with whatever its topics keep from a position, and is not told what they have dropped there. */
     public void seekToKept(long position) {
-        seek(share.slots(), position, false, true);
+        seek(owned.slots(), position, false, true);
     }
 
     /**
@@ -368,7 +368,7 @@ public final class Reader implements AutoCloseable {
         checkNotPolling();
         closing = true;
         if (!weft.isClosed()) {
-            announcer.revoke(share.slots());
+            announcer.revoke(owned.slots());
         }
         closed = true;
         stop(cursor.position());
@@ -388,23 +388,23 @@ public final class Reader implements AutoCloseable {
         keptPosition = NOWHERE;
         floors.onSeek(toKept, inbox);
         if (!moved.isEmpty()) {
-            soughtPosition = moved.equals(share.slots()) ? position : Math.max(soughtPosition, position);
+            soughtPosition = moved.equals(owned.slots()) ? position : Math.max(soughtPosition, position);
             if (pastTrim) {
-                share.resume(position, cursor.position());
+                owned.resume(position, cursor.position());
             } else {
-                share.seek(moved, position, cursor.position());
+                owned.seek(moved, position, cursor.position());
             }
-            subscribe(share.lowest(), true);
+            subscribe(owned.lowest(), true);
         }
     }
 
     /** Returns whether it is at its end. The group hears of each change, so that it gives keys to members that still poll. */
     private boolean noteEnd() {
-        boolean atEnd = cursor.position() >= until && !share.awaitsSlotsBelow(until, inbox.peekAssignment());
-        Pass finished = atEnd ? share.pass() : Pass.NONE;
+        boolean atEnd = cursor.position() >= until && !owned.awaitsSlotsBelow(until, inbox.peekAssignment());
+        Pass finished = atEnd ? owned.pass() : Pass.NONE;
         if (membership != null && finished != finishedPass && !closed) {
             finishedPass = finished;
-            membership.setFinished(atEnd ? share.assignment() : null);
+            membership.setFinished(atEnd ? owned.assignment() : null);
         }
         return atEnd;
     }
@@ -414,12 +414,12 @@ public final class Reader implements AutoCloseable {
         if (membership == null || next == null) {
             return;
         }
-        Slots lost = share.lostBy(next);
+        Slots lost = owned.lostBy(next);
         announcer.lose(lost);
-        share.disown(lost);
-        announcer.revoke(share.revokedBy(next));
-        if (share.adopt(next, cursor.position())) {
-            subscribe(share.lowest(), share.lowest() <= soughtPosition);
+        owned.disown(lost);
+        announcer.revoke(owned.revokedBy(next));
+        if (owned.adopt(next, cursor.position())) {
+            subscribe(owned.lowest(), owned.lowest() <= soughtPosition);
             floors.onNewSlots(inbox);
         }
         if (!next.revoked().isEmpty()) {
@@ -430,11 +430,11 @@ public final class Reader implements AutoCloseable {
     private void subscribe(long position, boolean check) {
         stop(position);
         if (isActive()) {
-            Filter filter = new Filter(options.topics(), share.slots(), options.partitions());
+            Filter filter = new Filter(options.topics(), owned.slots(), options.partitions());
             cursor.use(filter, options.key());
             long readScope = membership == null ? Principal.UNKNOWN_SCOPE : membership.readScope();
             subscription = new Subscription(home, options, filter, readScope, position, until, inbox);
-            subscription.open(check, share, floors);
+            subscription.open(check, owned, floors);
         }
     }
 
@@ -448,13 +448,13 @@ public final class Reader implements AutoCloseable {
     }
 
     private void checkEnding() {
-        Ending ending = inbox.ending();
-        if (ending instanceof Ending.Failed failed) {
+        ReadFailure readFailure = inbox.failure();
+        if (readFailure instanceof ReadFailure.Failed failed) {
             throw new WeftException(failed.cause());
-        } else if (ending instanceof Ending.Lost lost) {
+        } else if (readFailure instanceof ReadFailure.Lost lost) {
             keptPosition = lost.position();
             throw new TrimmedException(lost.what(), lost.position());
-        } else if (ending instanceof Ending.Outside outside) {
+        } else if (readFailure instanceof ReadFailure.Outside outside) {
             keptPosition = outside.position() < outside.start() ? outside.start() : NOWHERE;
             new Bounds(outside.start(), outside.end()).check(outside.position());
         }

@@ -28,7 +28,7 @@ public final class Receipt {
 
     /** The slots that the reader had. */
     public Set<Integer> slots() {
-        return Announcer.toSet(pass.slots());
+        return SlotAnnouncer.toSet(pass.slots());
     }
 
     Pass pass() {

@@ -2,8 +2,8 @@ package io.weft.client;
 
 import io.weft.client.context.Binding;
 import io.weft.client.context.Call;
-import io.weft.client.context.Change;
 import io.weft.client.context.ClientContext;
+import io.weft.client.context.GuardedChange;
 import io.weft.client.publish.Counts;
 import io.weft.client.publish.PublishLoop;
 import io.weft.client.read.ReadLoop;
@@ -46,8 +46,8 @@ public final class Weft implements AutoCloseable {
     /** The highest end of the log that {@link Log#bounds} has given. */
     final AtomicLong lastEnd = new AtomicLong();
 
-    private final Turns groupTurns = new Turns();
-    private final Turns adminTurns = new Turns();
+    private final ChangeTurns groupTurns = new ChangeTurns();
+    private final ChangeTurns adminTurns = new ChangeTurns();
     private final Binding binding;
     private final List<ClientContext> contexts;
     private final List<PublishLoop> publishLoops = new ArrayList<>();
@@ -235,7 +235,7 @@ public final class Weft implements AutoCloseable {
                         onFailure.accept(reopened);
                     }
                 },
-                failure -> onFailure.accept(Change.leftOpen(failure)));
+                failure -> onFailure.accept(GuardedChange.leftOpen(failure)));
     }
 
     public PublishStats publishStats() {

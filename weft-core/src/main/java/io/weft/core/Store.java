@@ -13,7 +13,7 @@ import io.weft.core.repair.CopyManager;
 import io.weft.core.repair.CopyOfferer;
 import io.weft.core.repair.DiskWatch;
 import io.weft.core.repair.KeptCheckpoints;
-import io.weft.core.repair.PublishersRoom;
+import io.weft.core.repair.RepairHeadroom;
 import io.weft.core.repair.Repairer;
 import io.weft.core.repair.RoomReporter;
 import io.weft.core.repair.Scrubber;
@@ -160,7 +160,7 @@ public final class Store {
         long retentionBytes = host.settings().get(StoreSettings.RETENTION_BYTES);
         KeptCheckpoints kept = new KeptCheckpoints(cluster, copies);
         CopyManager manager = new CopyManager(cluster, copies, checker, managerDisk, kept, retentionBytes);
-        new PublishersRoom(cluster, copies, manager, managerDisk).start(host.settings());
+        new RepairHeadroom(cluster, copies, manager, managerDisk).start(host.settings());
         new RoomReporter(cluster, copies, manager, managerDisk, host.background()).start();
         new CopyOfferer(host, cluster, manager, checker, managerDisk, bulkDisk).start();
         Scrubber scrubber = new Scrubber(host, loop, copies, manager, checker, bulkDisk);

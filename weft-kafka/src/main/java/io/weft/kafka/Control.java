@@ -6,12 +6,12 @@ import io.weft.client.Weft;
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.Futures;
 import io.weft.kafka.common.Listeners;
-import io.weft.kafka.group.Coordinator;
 import io.weft.kafka.group.GroupAdmin;
+import io.weft.kafka.group.KafkaCoordinator;
 import io.weft.kafka.group.Offsets;
 import io.weft.kafka.group.Sweeper;
 import io.weft.kafka.group.Takeovers;
-import io.weft.kafka.offset.Extents;
+import io.weft.kafka.offset.PartitionExtents;
 import io.weft.kafka.topic.ConfigRequests;
 import io.weft.kafka.topic.Discovery;
 import io.weft.kafka.topic.RecordDeletion;
@@ -48,20 +48,20 @@ import org.apache.kafka.common.requests.MetadataRequest;
 final class Control {
     final TopicTable topics;
     final Listeners listeners;
-    final Contact contact;
+    final ClusterLiveness liveness;
 
     private final Loop loop;
     private final Discovery discovery;
     private final TopicRequests topicRequests;
     private final ConfigRequests configs;
     private final RecordDeletion records;
-    private final Coordinator coordinator;
+    private final KafkaCoordinator coordinator;
     private final Offsets offsets;
     private final GroupAdmin groupAdmin;
 
     Control(Loop loop, KafkaListener.Options options) {
         Weft weft = Weft.inNode(List.of(loop), options.nodeAddress());
-        contact = new Contact(loop, weft.log());
+        liveness = new ClusterLiveness(loop, weft.log());
         listeners = new Listeners(loop, weft, options.nodeId());
         this.loop = loop;
         topics = new TopicTable(loop, weft, options.nodeId());
@@ -69,7 +69,7 @@ final class Control {
         topicRequests = new TopicRequests(topics, options.shared());
         records = new RecordDeletion(topics, weft.log());
         configs = new ConfigRequests(topics, options.shared());
-        coordinator = new Coordinator(
+        coordinator = new KafkaCoordinator(
                 loop,
                 weft.groups(),
                 listeners,
@@ -79,7 +79,7 @@ final class Control {
                 weft.groups(),
                 coordinator,
                 topics,
-                new Extents(loop, weft.log(), topics, options.epochs()),
+                new PartitionExtents(loop, weft.log(), topics, options.epochs()),
                 options.epochs());
         groupAdmin = new GroupAdmin(weft.groups(), coordinator);
         loop.execute(new Sweeper(loop, weft.groups(), coordinator, options.shared())::sweepLater);

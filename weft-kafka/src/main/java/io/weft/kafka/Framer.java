@@ -52,7 +52,7 @@ final class Framer {
     private final Channel channel;
     private final Lane lane;
     private final RequestQueue queue;
-    private final Client client;
+    private final ConnectedClient client;
     private final ArrayDeque<ByteBuf> unread = new ArrayDeque<>();
     private final RequestQueue.Place place;
     private final Pace pace = new Pace();
@@ -76,7 +76,7 @@ final class Framer {
     private boolean ticking;
     private boolean running;
 
-    Framer(Channel channel, Lane lane, Client client) {
+    Framer(Channel channel, Lane lane, ConnectedClient client) {
         this.channel = channel;
         this.lane = lane;
         this.queue = lane.requests();

@@ -19,8 +19,8 @@ import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.HistoryGate;
 import io.weft.protocol.net.netty.ConnectionLimit;
 import io.weft.protocol.net.netty.Gate;
-import io.weft.protocol.net.netty.Lobby;
 import io.weft.protocol.net.netty.NettyLoop;
+import io.weft.protocol.net.netty.PendingHandshakes;
 import io.weft.protocol.net.netty.Sockets;
 import io.weft.protocol.net.netty.Tls;
 import io.weft.protocol.quota.Accounts;
@@ -61,7 +61,7 @@ public final class KafkaListener {
     private final List<Lane> lanes = new ArrayList<>();
     private final Channel socket = Sockets.newServerSocket();
     private final AtomicInteger connections = new AtomicInteger();
-    private final Lobby lobby;
+    private final PendingHandshakes handshakes;
     private final Set<Channel> early = new LinkedHashSet<>();
     private int nextLane;
 
@@ -96,7 +96,7 @@ public final class KafkaListener {
         Unpacker.loadCodecs();
         this.options = options;
         controlLoop = newLoop.apply("kafka-control");
-        lobby = new Lobby(controlLoop, socket, options.clients());
+        handshakes = new PendingHandshakes(controlLoop, socket, options.clients());
         control = new Control(controlLoop, options);
         List<NettyLoop> readLoops = IntStream.range(0, options.threads())
                 .mapToObj(i -> newLoop.apply("kafka-read-" + i))
@@ -126,7 +126,7 @@ public final class KafkaListener {
                             + ". Stop what uses it, or set another kafka.port",
                     bound.cause());
         }
-        control.contact.first().thenRunAsync(() -> List.copyOf(early).forEach(this::endWait), controlLoop);
+        control.liveness.first().thenRunAsync(() -> List.copyOf(early).forEach(this::endWait), controlLoop);
     }
 
     public int connections() {
@@ -138,7 +138,7 @@ public final class KafkaListener {
      * client would time out, since kafkajs never uses a broker again whose first request has.
      */
     private void admit(Channel channel) {
-        if (control.contact.first().isDone() || early.size() == MAX_EARLY) {
+        if (control.liveness.first().isDone() || early.size() == MAX_EARLY) {
             acceptOrClose(channel);
         } else {
             early.add(channel);
@@ -154,7 +154,7 @@ public final class KafkaListener {
 
     private void acceptOrClose(Channel channel) {
         try {
-            if (control.contact.first().isDone()) {
+            if (control.liveness.first().isDone()) {
                 accept(channel);
                 return;
             }
@@ -175,16 +175,16 @@ public final class KafkaListener {
             channel.pipeline().addLast(tls);
         }
         Login login = new Login(channel, lane.loop(), options.gate(), tls, () -> seat(channel));
-        channel.pipeline().addLast(new Client(channel, lane, writers, login));
+        channel.pipeline().addLast(new ConnectedClient(channel, lane, writers, login));
         lane.loop().eventLoop().register(channel);
-        lobby.enter(channel);
+        handshakes.enter(channel);
         connections.incrementAndGet();
         channel.closeFuture().addListener(closed -> connections.decrementAndGet());
     }
 
     /** From any thread. Returns whether there is room for one more client. */
     private boolean seat(Channel channel) {
-        controlLoop.execute(() -> lobby.leave(channel));
+        controlLoop.execute(() -> handshakes.leave(channel));
         return options.clients().admit(channel) == null;
     }
 

@@ -4,8 +4,8 @@ import io.weft.client.Log;
 import io.weft.client.Weft;
 import io.weft.kafka.common.Budget;
 import io.weft.kafka.fetch.BlockCache;
-import io.weft.kafka.fetch.Fetcher;
-import io.weft.kafka.offset.Extents;
+import io.weft.kafka.fetch.FetchHandler;
+import io.weft.kafka.offset.PartitionExtents;
 import io.weft.kafka.produce.BusyProducers;
 import io.weft.kafka.produce.IssuedIds;
 import io.weft.kafka.produce.OpenQueues;
@@ -33,7 +33,7 @@ record Lane(
         RequestParser parser,
         Budget lookups,
         Producer.Context producing,
-        Fetcher.Context fetching) {
+        FetchHandler.Context fetching) {
     static Lane of(NettyLoop loop, KafkaListener.Options options, Control control, BlockCache cache) {
         Weft weft = Weft.inNode(List.of(loop), options.nodeAddress());
         Log log = weft.log();
@@ -61,10 +61,10 @@ record Lane(
                         new BusyProducers(weft),
                         new OpenQueues(producers, producers.limitBytes() / 16 * 11 / options.threads()),
                         options.shared()),
-                new Fetcher.Context(
+                new FetchHandler.Context(
                         loop,
                         log,
-                        new Extents(loop, log, control.topics, options.epochs()),
+                        new PartitionExtents(loop, log, control.topics, options.epochs()),
                         control.topics,
                         cache,
                         new Budget(loop, options.memory().share(MemoryUse.KAFKA_RESPONSES), options.threads()),

@@ -6,14 +6,14 @@ import io.netty.channel.ChannelFutureListener;
 import io.weft.kafka.common.Budget;
 import io.weft.protocol.memory.Pace;
 import io.weft.protocol.net.Loop;
-import io.weft.protocol.net.netty.Backlog;
+import io.weft.protocol.net.netty.SocketBacklog;
 
 /** The responses that one socket has not taken yet. While the lane has no room for others, its client must read at a {@link Pace}. */
 final class Responses {
     private final Loop loop;
     private final Channel channel;
     private final Budget memory;
-    private final Backlog backlog;
+    private final SocketBacklog backlog;
     private final Runnable onTooSlow;
     private final Pace pace = new Pace();
     private long unsentBytes;
@@ -23,7 +23,7 @@ final class Responses {
         this.loop = loop;
         this.channel = channel;
         this.memory = memory;
-        this.backlog = new Backlog(channel);
+        this.backlog = new SocketBacklog(channel);
         this.onTooSlow = onTooSlow;
     }
 

@@ -3,13 +3,13 @@ package io.weft.node;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.netty.ConnectionLimit;
-import io.weft.protocol.net.netty.Lobby;
+import io.weft.protocol.net.netty.PendingHandshakes;
 import java.lang.management.ManagementFactory;
 
 /** Leaves clients only those file descriptors that the node neither uses nor may soon need. */
 final class FileDescriptors {
     /** For what a node opens between two counts, or after clients have taken theirs: files, threads, peers, and two ports' lobbies. */
-    private static final int RESERVE = 256 + 2 * Lobby.SPARE_SOCKETS;
+    private static final int RESERVE = 256 + 2 * PendingHandshakes.SPARE_SOCKETS;
 
     /** A large cluster opens more at once, and has a higher limit. */
     private static final int RESERVED_PART = 32;

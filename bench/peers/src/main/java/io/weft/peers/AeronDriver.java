@@ -62,7 +62,7 @@ public final class AeronDriver extends SingleWriterDriver {
         answers.start();
         // An entry with no messages finds the end of the log.
         CompletableFuture<Long> end = new CompletableFuture<>();
-        append(ByteBuffer.allocate(Entries.HEADER_BYTES), end::complete);
+        append(ByteBuffer.allocate(EntryFormat.HEADER_BYTES), end::complete);
         start(
                 end.orTimeout(60, TimeUnit.SECONDS).join(),
                 cluster.ingressPublication().maxPayloadLength() - AeronCluster.SESSION_HEADER_LENGTH);

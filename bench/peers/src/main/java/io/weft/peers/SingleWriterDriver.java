@@ -63,7 +63,7 @@ abstract class SingleWriterDriver implements Driver {
 
     final void start(long end, int entryBytes) {
         acknowledgedEnd = end;
-        entry = ByteBuffer.allocateDirect(entryBytes).position(Entries.HEADER_BYTES);
+        entry = ByteBuffer.allocateDirect(entryBytes).position(EntryFormat.HEADER_BYTES);
         writer.setDaemon(true);
         writer.start();
     }
@@ -114,7 +114,7 @@ abstract class SingleWriterDriver implements Driver {
                 position += part.messages;
             }
         });
-        entry.clear().position(Entries.HEADER_BYTES);
+        entry.clear().position(EntryFormat.HEADER_BYTES);
     }
 
     @Override
@@ -164,8 +164,8 @@ abstract class SingleWriterDriver implements Driver {
 
         @Override
         public void add(int tag, byte @Nullable [] key, byte[] value, int length) {
-            byte[] message = Entries.message(tag, key, value, length);
-            if (message.length > entry.capacity() - Entries.HEADER_BYTES) {
+            byte[] message = EntryFormat.message(tag, key, value, length);
+            if (message.length > entry.capacity() - EntryFormat.HEADER_BYTES) {
                 throw new IllegalArgumentException("a message must fit an entry of " + entry.capacity() + " bytes");
             }
             messages.add(message);
@@ -191,7 +191,7 @@ abstract class SingleWriterDriver implements Driver {
         private @Nullable Deliveries deliveries;
 
         void deliver(long first, ByteBuffer bytes) {
-            position = Entries.deliver(bytes, first, topics, Objects.requireNonNull(deliveries));
+            position = EntryFormat.deliver(bytes, first, topics, Objects.requireNonNull(deliveries));
         }
 
         @Override

@@ -261,7 +261,7 @@ public final class BenchCommand implements Callable<Integer> {
     }
 
     private int search(Bench bench, Workload workload) throws IOException {
-        Search found = Search.run(
+        RateSearch found = RateSearch.run(
                 rate -> {
                     Result result = bench.run(workload.with("rate", rate));
                     return trials ? print(result) : result;
@@ -302,7 +302,7 @@ public final class BenchCommand implements Callable<Integer> {
         return problem == null ? 0 : 1;
     }
 
-    private void showTrial(Search.Trial trial) {
+    private void showTrial(RateSearch.Trial trial) {
         if (!trials) {
             System.err.printf(
                     "%,11d/s offered  %,11.0f/s acked   %s   %s%n",

@@ -103,15 +103,15 @@ final class Conductor {
         Mix mix = new Mix(workload);
         SplittableRandom random = new SplittableRandom(workload.get(Workload.SEED));
         List<Generator> generators = new ArrayList<>();
-        for (Crowd crowd : Crowd.deal(workload, count)) {
+        for (PublisherCrowd crowd : PublisherCrowd.deal(workload, count)) {
             long limitBytes = Math.max(1, (long) (crowd.share() * inFlightBytes));
             generators.add(new Generator(run, mix, crowd, limitBytes, random.split()));
         }
         return generators;
     }
 
-    private List<CompletableFuture<Follower>> openFollowers() {
-        List<CompletableFuture<Follower>> followers = new ArrayList<>();
+    private List<CompletableFuture<CheckingReader>> openFollowers() {
+        List<CompletableFuture<CheckingReader>> followers = new ArrayList<>();
         for (int reader = 0; reader < workload.get(Workload.READERS); reader++) {
             int members = workload.membersOf(reader);
             long tags = Mix.tagsOf(workload, reader);
@@ -120,7 +120,7 @@ final class Conductor {
             AtomicLongArray behind = new AtomicLongArray(members);
             for (int i = 0; i < members; i++) {
                 int member = i;
-                followers.add(start(() -> new Follower(run, subscription, member, behind)));
+                followers.add(start(() -> new CheckingReader(run, subscription, member, behind)));
             }
         }
         return followers;

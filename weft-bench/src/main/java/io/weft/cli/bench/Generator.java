@@ -67,7 +67,7 @@ final class Generator {
     @SuppressWarnings("UnusedVariable")
     private long sink;
 
-    Generator(Run run, Mix mix, Crowd crowd, long inFlightLimitBytes, SplittableRandom random) {
+    Generator(Run run, Mix mix, PublisherCrowd crowd, long inFlightLimitBytes, SplittableRandom random) {
         this.run = run;
         this.mix = mix;
         this.random = random;
@@ -415,7 +415,7 @@ final class Generator {
 
     /** A place in the workload, which a succession of publishers fills. */
     private static final class Slot {
-        final Backlog backlog = new Backlog();
+        final DueBatches backlog = new DueBatches();
         final Fairness.Account account = new Fairness.Account();
         final int batch;
 

@@ -23,7 +23,7 @@ final class Ledger {
 
     private static final int WORDS = 4;
 
-    private final Tally tally;
+    private final GrantTally tally;
     private final long[] publishers;
 
     private final int mask;
@@ -36,7 +36,7 @@ final class Ledger {
     private long first;
     private long end;
 
-    Ledger(int publishers, int window, Tally tally) {
+    Ledger(int publishers, int window, GrantTally tally) {
         int capacity = Integer.highestOneBit(Math.max(window, 8192)) * 8;
         this.tally = tally;
         this.publishers = new long[publishers * WORDS];

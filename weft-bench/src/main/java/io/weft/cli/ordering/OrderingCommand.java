@@ -148,7 +148,7 @@ public final class OrderingCommand implements Callable<Integer> {
         // The first look at the metrics is slow, so it falls in the warm-up.
         servers.watch(fromNs);
         Servers.Cost cost = servers.watch(fromNs + SECONDS.toNanos(seconds));
-        Tally total = new Tally();
+        GrantTally total = new GrantTally();
         for (SyntheticBroker broker : brokers) {
             total.add(await("waiting for the last answers", broker.finished));
         }

@@ -47,14 +47,14 @@ final class SyntheticBroker {
     final CompletableFuture<Void> ready = new CompletableFuture<>();
 
     /** Completes after the run, when every batch has its outcome. */
-    final CompletableFuture<Tally> finished = new CompletableFuture<>();
+    final CompletableFuture<GrantTally> finished = new CompletableFuture<>();
 
     private final Cluster cluster;
     private final Loop loop;
     private final Load load;
     private final double logPublishers;
     private final SplittableRandom random;
-    private final Tally tally = new Tally();
+    private final GrantTally tally = new GrantTally();
     private final Ledger ledger;
     private final OncePerTurn pump;
     private final List<Session> sessions = new ArrayList<>();

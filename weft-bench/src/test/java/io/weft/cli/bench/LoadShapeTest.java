@@ -89,8 +89,8 @@ class LoadShapeTest {
 
     @Test
     void onlyTheHeaviestSendBatchesAndTheirShareOfMessagesStays() {
-        List<Crowd> crowds =
-                Crowd.deal(Workload.defaults().with("publishers", 40_000).with("batching", 100), 6);
+        List<PublisherCrowd> crowds = PublisherCrowd.deal(
+                Workload.defaults().with("publishers", 40_000).with("batching", 100), 6);
         assertThat(crowds.stream()
                         .flatMapToInt(crowd -> Arrays.stream(crowd.batches()))
                         .filter(batch -> batch == 64))
@@ -98,7 +98,7 @@ class LoadShapeTest {
         SplittableRandom random = new SplittableRandom(1);
         long batched = 0;
         long single = 0;
-        for (Crowd crowd : crowds) {
+        for (PublisherCrowd crowd : crowds) {
             Weighted publishers = new Weighted(crowd.frequencies());
             for (int i = 0; i < 2_000_000 * crowd.share() / crowd.meanBatch(); i++) {
                 int batch = crowd.batches()[publishers.draw(random)];
@@ -126,15 +126,15 @@ class LoadShapeTest {
     @Test
     void theSearchEndsJustBelowTheKnee() {
         IntFunction<Result> cluster = rate -> result(rate == 0 ? 100_000 : rate, rate > 60_000 ? 21 : 19, 0);
-        assertThat(Search.run(cluster, 0, 20, 8, trial -> {}).best().ackedPerS())
+        assertThat(RateSearch.run(cluster, 0, 20, 8, trial -> {}).best().ackedPerS())
                 .isBetween(58_000.0, 60_000.0);
-        assertThat(Search.run(cluster, 30_000, 20, 12, trial -> {}).best().ackedPerS())
+        assertThat(RateSearch.run(cluster, 30_000, 20, 12, trial -> {}).best().ackedPerS())
                 .isBetween(58_000.0, 60_000.0);
     }
 
     @Test
     void theSearchRefusesARunThatLeftABacklog() {
-        assertThat(Search.run(rate -> result(rate, 1, 1), 1000, 20, 4, trial -> {})
+        assertThat(RateSearch.run(rate -> result(rate, 1, 1), 1000, 20, 4, trial -> {})
                         .best())
                 .isNull();
     }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class LineSender implements LineTaker {
     private final Publisher publisher;
     private final Receipts receipts;
-    private final SendWindow window;
+    private final InputWindow window;
     private final Format format;
     private final @Nullable Progress progress;
     private final List<MessageBatch> finished = new ArrayList<>();
@@ -29,7 +29,7 @@ final class LineSender implements LineTaker {
     }
 
     /** With {@code progress}, which a name has, a refused line ends the input, so that a count says where to resume. */
-    LineSender(Publisher publisher, Receipts receipts, SendWindow window, Format format, @Nullable Progress progress) {
+    LineSender(Publisher publisher, Receipts receipts, InputWindow window, Format format, @Nullable Progress progress) {
         this.window = window;
         this.publisher = publisher;
         this.batch = publisher.newBatch().divisible();

@@ -147,7 +147,7 @@ public final class PublishCommand implements Callable<Integer> {
         LineSender sender = new LineSender(
                 publisher,
                 receipts,
-                new SendWindow(Duration.ofSeconds(timeoutSeconds)),
+                new InputWindow(Duration.ofSeconds(timeoutSeconds)),
                 format,
                 name == null ? null : new Progress(publisher, topic, before));
         if (resume && count > 0) {

@@ -39,7 +39,7 @@ public final class ReadCommand implements Callable<Integer> {
 
     @Option(
             names = "--from",
-            paramLabel = Place.LABEL,
+            paramLabel = LogPlace.LABEL,
             description = "Where to start, unless the group has a position. A time is like 2027-01-05T12:00:00Z.")
     private @Nullable String from;
 
@@ -83,7 +83,7 @@ public final class ReadCommand implements Callable<Integer> {
         UsageException.require(group != null || !shared, "--shared needs --group");
         UsageException.require(key == null || group == null, "--key cannot go with --group");
         UsageException.require(!last || (key != null && !follow), "--last needs --key, and cannot go with --follow");
-        Place start = Place.parse("--from", Objects.requireNonNullElse(from, "start"));
+        LogPlace start = LogPlace.parse("--from", Objects.requireNonNullElse(from, "start"));
         FileOutputStream out = new FileOutputStream(FileDescriptor.out);
         CompletableFuture<Boolean> left = new CompletableFuture<>();
         try (Weft weft = server.connect();
@@ -105,7 +105,7 @@ public final class ReadCommand implements Callable<Integer> {
         return 0;
     }
 
-    private Reader open(Weft weft, Place start) throws InterruptedException {
+    private Reader open(Weft weft, LogPlace start) throws InterruptedException {
         ReaderBuilder builder = UsageException.checked(() -> start.startHere(builder(weft)));
         GroupInfo known = group == null
                 ? null

@@ -1,6 +1,6 @@
 package io.weft.cli.setup;
 
-import io.weft.cli.common.Caller;
+import io.weft.cli.common.NodeCaller;
 import io.weft.cli.common.Output;
 import io.weft.cli.common.ServerOptions;
 import io.weft.cli.common.UsageException;
@@ -44,7 +44,7 @@ public final class TokensCommand {
         }
 
         Users users() throws IOException {
-            try (Caller caller = server.caller()) {
+            try (NodeCaller caller = server.caller()) {
                 return caller.askAny(server.servers(), new ListUsers(-1), TIMEOUT);
             }
         }

@@ -71,7 +71,7 @@ final class Batch {
     /** When its delivery timeout began: no earlier than its last message came, and no later than it was first sent. */
     final long createdNs;
 
-    final Receipt receipt;
+    final PublishReceipt receipt;
     private final int crcAfterHeader;
 
     State state = State.QUEUED;
@@ -95,7 +95,7 @@ final class Batch {
     int doubtfulOverlaps;
     /** Why it is to be split, once its shard has said that it has no copy. */
     @Nullable
-    Refusal splitFor;
+    BrokerRefusal splitFor;
 
     /** Whether it was cut from a batch. */
     boolean isPart;
@@ -141,7 +141,7 @@ final class Batch {
     /** All that was in that window when it was sent. */
     long onTheWayBytes;
 
-    Batch(BatchBuilder builder, Compression compression, int format, long createdNs, Receipt receipt) {
+    Batch(BatchBuilder builder, Compression compression, int format, long createdNs, PublishReceipt receipt) {
         this.bytes = builder.finish(compression, format);
         this.format = format;
         this.messages = builder.messages();

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>For a small batch, a neighbour to which this turn has sent something already, so that they share a packet.
- *   <li>The preferred brokers, in the order of the {@link Preference}. Each takes the part that its weight asks for.
+ *   <li>The preferred brokers, in the order of the {@link BrokerPreference}. Each takes the part that its weight asks for.
  *   <li>The broker of the same node, for a Kafka listener, since that saves a hop. It waits there unless another has room to spare.
  *   <li>The publisher's own few, and more as its unanswered batches grow. They are the first of its
  *       {@link Neighbourhood}. One is drawn, by its delay and by how many answers it owes.
@@ -77,14 +77,14 @@ final class BrokerChooser {
 
     /** One more broker to ask for credit: its own first, and then far ones. Null if there is none, or that is still being connected. */
     @Nullable
-    Link another(long publisher, InFlight inFlight, Waiting waiting, boolean mayGoFar, long nowNs) {
+    Link another(long publisher, InFlight inFlight, CreditRequests requests, boolean mayGoFar, long nowNs) {
         int count = links.count();
         int spread = spread(inFlight, count);
         Link local = local(nowNs);
-        boolean asksAny = local == null || !waiting.isAt(local);
+        boolean asksAny = local == null || !requests.isAt(local);
         for (int i = 0; i < Math.min(count, spread + (mayGoFar ? FAR_FOR_OVERFLOW : 0)); i++) {
             Link link = links.want(i < spread ? brokerAt(publisher, i) : farBrokerAt(publisher, i), nowNs);
-            if (!waiting.isAt(link)
+            if (!requests.isAt(link)
                     && (asksAny || link.hasSpare(nowNs))
                     && !link.isDown()
                     && link.health().state(nowNs).compareTo(State.LATE) < 0) {
@@ -125,9 +125,9 @@ final class BrokerChooser {
         if (newcomer >= 0 && newcomer < count && isGood(links.want(newcomer, nowNs), nowNs)) {
             return links.want(newcomer, nowNs);
         }
-        int ranks = Math.min(count - 1, ownConnections ? Preference.RANKS / 2 : Preference.RANKS);
+        int ranks = Math.min(count - 1, ownConnections ? BrokerPreference.RANKS / 2 : BrokerPreference.RANKS);
         for (int rank = 0; rank < ranks; rank++) {
-            int index = Preference.brokerAt(brokers.turn(nowNs), rank, brokerAt(publisher, 0), count);
+            int index = BrokerPreference.brokerAt(brokers.turn(nowNs), rank, brokerAt(publisher, 0), count);
             Link link = links.want(index, nowNs);
             if (!isGood(link, nowNs)) {
                 link.refreshDelay(nowNs);

@@ -56,7 +56,7 @@ final class Brokers {
     private final int lane;
     private final UploadWindow.Shared windows;
     /** Kept as long as the links that share them, also while a broker is away. */
-    private final Map<String, Broker> known = new LinkedHashMap<>();
+    private final Map<String, RemoteBroker> known = new LinkedHashMap<>();
 
     private List<String> addresses = List.of();
     private BrokerRing ring = BrokerRing.EMPTY;
@@ -93,7 +93,7 @@ final class Brokers {
         return ring;
     }
 
-    Broker at(String address) {
+    RemoteBroker at(String address) {
         return known.computeIfAbsent(address, unused -> {
             BrokerHealth health = new BrokerHealth(latency, (from, to) -> {
                 LOG.debug("Broker {} was {} and is {}", address, from, to);
@@ -101,7 +101,7 @@ final class Brokers {
                     counts.onBrokerLeft();
                 }
             });
-            return new Broker(
+            return new RemoteBroker(
                     loop,
                     timers,
                     latency,
@@ -111,16 +111,16 @@ final class Brokers {
         });
     }
 
-    /** The current turn of the {@link Preference}. */
+    /** The current turn of the {@link BrokerPreference}. */
     long turn(long nowNs) {
-        if (turnReadNs < nowNs - Preference.CLOCK_READ_NS) {
+        if (turnReadNs < nowNs - BrokerPreference.CLOCK_READ_NS) {
             turnReadNs = nowNs;
-            turn = Preference.turn(loop.wallMs());
+            turn = BrokerPreference.turn(loop.wallMs());
         }
         return turn;
     }
 
-    /** A broker that was just added has an even chance, whatever the {@link Preference}. Returns its index if it is drawn, or -1. */
+    /** A broker that was just added has an even chance, whatever the {@link BrokerPreference}. Returns its index if it is drawn, or -1. */
     int drawNewcomer(long nowNs) {
         if (newcomers.isEmpty() || addresses.isEmpty() || nowNs - newcomersNs > WELCOME_NS) {
             return -1;
@@ -198,6 +198,6 @@ final class Brokers {
 
     void close() {
         bandwidth.close();
-        known.values().forEach(Broker::close);
+        known.values().forEach(RemoteBroker::close);
     }
 }

@@ -109,7 +109,7 @@ final class Deadlines {
     void giveUpIfLate(int index, long nowNs) {
         Batch batch = inFlight.get(index);
         if (nowNs >= timeoutNs(batch) && !batch.isSettled() && batch.givenUpFor == null) {
-            inFlight.giveUp(index, Causes.timedOut(options.deliveryTimeoutNs(), brokers.trouble()), nowNs);
+            inFlight.giveUp(index, PublishErrors.timedOut(options.deliveryTimeoutNs(), brokers.trouble()), nowNs);
         }
     }
 

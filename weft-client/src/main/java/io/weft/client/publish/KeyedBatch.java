@@ -7,7 +7,7 @@ import io.weft.protocol.publish.KeyedBatches;
 /** One of the {@link KeyedBatches}, and what is known of the copies that have been sent of it. */
 public final class KeyedBatch {
     /** Hears what the shard has said of one copy, or why a broker has refused it. The batch has then left its sender. */
-    public interface Listener extends Receipt {
+    public interface Listener extends PublishReceipt {
         void onConflict(long lastPosition);
 
         /** The key has no message from the floor on, and the shard does not know what lies below. */

@@ -32,7 +32,7 @@ public final class KeyedSender implements Waiters.Waiter {
     private final Records checksums;
     private final LinkPool links;
     private final BrokerChooser chooser;
-    private final Waiting waiting = new Waiting(this);
+    private final CreditRequests requests = new CreditRequests(this);
     private final OncePerTurn pump;
 
     // To the chooser it is one publisher, with no batches that a new one could overtake.
@@ -93,7 +93,7 @@ public final class KeyedSender implements Waiters.Waiter {
     }
 
     public void close() {
-        waiting.leaveAll();
+        requests.leaveAll();
         links.close();
     }
 
@@ -135,11 +135,11 @@ public final class KeyedSender implements Waiters.Waiter {
             }
             sendFirst(link, nowNs);
         }
-        waiting.leaveAll();
+        requests.leaveAll();
     }
 
     private void waitAt(Link link) {
-        waiting.join(link, queued.size() > 1, (int) Math.min(queuedBytes, Submissions.MOST_WANTED_BYTES));
+        requests.join(link, queued.size() > 1, (int) Math.min(queuedBytes, Submissions.MOST_WANTED_BYTES));
     }
 
     private void sendFirst(Link link, long nowNs) {
@@ -187,7 +187,8 @@ public final class KeyedSender implements Waiters.Waiter {
             batch.moveTo(State.QUEUED);
         } else if (isCurrent) {
             withdraw(keyed);
-            keyed.listener.onFailed(Causes.keyedRefusal(code, value, batch), !keyed.mayBeOrdered(), batch.messages);
+            keyed.listener.onFailed(
+                    PublishErrors.keyedRefusal(code, value, batch), !keyed.mayBeOrdered(), batch.messages);
         }
     }
 

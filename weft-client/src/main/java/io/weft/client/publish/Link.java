@@ -63,7 +63,7 @@ final class Link implements Receiver, Batch.Carrier {
     }
 
     private final Brokers brokers;
-    private final Broker broker;
+    private final RemoteBroker broker;
     private final BrokerHealth health;
     private final Loop loop;
     private final Dispatcher dispatcher;
@@ -75,7 +75,7 @@ final class Link implements Receiver, Batch.Carrier {
 
     private final OncePerTurn flush;
     private final Unanswered unanswered = new Unanswered();
-    private final Turns turns;
+    private final CreditTurns turns;
     private final Waiters waiters;
     private final Upload upload = new Upload();
     private final Backoff reconnect = new Backoff(50 * MS, 2 * CONNECT_NS);
@@ -103,7 +103,7 @@ final class Link implements Receiver, Batch.Carrier {
         this.dispatcher = dispatcher;
         this.stranded = stranded;
         this.endpoint = endpoint;
-        this.turns = new Turns(brokers, unanswered, broker.window, this::serveWaiters);
+        this.turns = new CreditTurns(brokers, unanswered, broker.window, this::serveWaiters);
         this.waiters = turns.waiters;
         this.alarm = new DeadlineTimer(brokers.timers, this::onAlarm);
         this.idleAlarm = new DeadlineTimer(brokers.timers, this::onAlarm);
@@ -428,10 +428,10 @@ final class Link implements Receiver, Batch.Carrier {
         } else if (isUp()) {
             watch(nowNs);
         } else if (quietNs >= copies.patienceNs) {
-            onClose(Causes.SILENCE);
+            onClose(PublishErrors.SILENCE);
         } else {
             if (state == State.CONNECTING && quietNs >= CONNECT_NS) {
-                goDown(Causes.SILENCE);
+                goDown(PublishErrors.SILENCE);
             }
             alarm.ringBy(nowNs + CONNECT_NS);
         }
@@ -450,7 +450,7 @@ final class Link implements Receiver, Batch.Carrier {
             watchForCall(nowNs);
         } else if (quietNs >= patienceNs && pingedNs <= nowNs - pingNs) {
             broker.silentSinceNs = sinceNs;
-            goDown(Causes.SILENCE);
+            goDown(PublishErrors.SILENCE);
             alarm.ringBy(nowNs + CONNECT_NS / 2);
         } else if (quietNs >= brokers.latency.firstPingNs()) {
             if (pingedNs != DeadlineTimer.NEVER || quietNs >= 2 * pingNs) {

@@ -9,13 +9,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The batch that single messages go into, with a receipt for each. */
-final class OpenBatch implements Receipt {
+final class OpenBatch implements PublishReceipt {
     final BatchBuilder builder;
     final long sinceNs;
     long lastAddedNs;
 
     private final int keylessRouting;
-    private final ArrayList<Receipt> receipts = new ArrayList<>(1);
+    private final ArrayList<PublishReceipt> receipts = new ArrayList<>(1);
     private int told;
 
     OpenBatch(BatchBuilder builder, int keylessRouting, long sinceNs) {
@@ -33,7 +33,7 @@ final class OpenBatch implements Receipt {
             byte @Nullable [] key,
             List<Header> headers,
             byte @Nullable [] value,
-            Receipt receipt,
+            PublishReceipt receipt,
             long nowNs) {
         receipts.ensureCapacity(receipts.size() + 1);
         int chosenRouting = routing < 0 ? keylessRouting : routing;

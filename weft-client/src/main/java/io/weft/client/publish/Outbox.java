@@ -70,7 +70,7 @@ public final class Outbox {
             List<Header> headers,
             byte @Nullable [] value,
             int mostBytes,
-            Receipt receipt)
+            PublishReceipt receipt)
             throws InterruptedException {
         awaitRoom();
         long nowNs = loop.nowNs();
@@ -90,7 +90,8 @@ public final class Outbox {
     }
 
     /** Takes over a batch that the caller built, and returns true, unless there is no room and it is not to wait. */
-    public synchronized boolean offer(BatchBuilder builder, Receipt receipt, boolean wait) throws InterruptedException {
+    public synchronized boolean offer(BatchBuilder builder, PublishReceipt receipt, boolean wait)
+            throws InterruptedException {
         if (!wait && !closed && !hasRoom()) {
             return false;
         }
@@ -249,7 +250,7 @@ public final class Outbox {
         }
     }
 
-    private void accept(BatchBuilder builder, long createdNs, Receipt receipt) {
+    private void accept(BatchBuilder builder, long createdNs, PublishReceipt receipt) {
         expectedBytes = builder.bytes();
         Batch batch = new Batch(builder, options.compression(), format.getAsInt(), createdNs, receipt);
         if (lastFinished == null) {

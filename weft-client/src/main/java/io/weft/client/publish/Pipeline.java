@@ -40,14 +40,14 @@ public final class Pipeline implements Waiters.Waiter, Batch.Owner {
     private final LinkPool links;
     private final BrokerChooser chooser;
     private final InFlight inFlight;
-    private final Waiting waiting = new Waiting(this);
+    private final CreditRequests requests = new CreditRequests(this);
     private final Deadlines deadlines;
     private final Retries retries;
     private final DeadlineTimer deadline;
     private final DeadlineTimer resume;
     private final CompletableFuture<Void> retired = new CompletableFuture<>();
 
-    private volatile Identity identity;
+    private volatile PublisherIdentity identity;
     /** While set, the identity has been abandoned, and the window waits to be numbered afresh. */
     private boolean reopening;
 
@@ -61,7 +61,7 @@ public final class Pipeline implements Waiters.Waiter, Batch.Owner {
             Brokers brokers,
             BufferBudget budget,
             Options options,
-            Identity identity,
+            PublisherIdentity identity,
             LinkPool links) {
         this.home = home;
         this.brokers = brokers;
@@ -172,7 +172,7 @@ public final class Pipeline implements Waiters.Waiter, Batch.Owner {
             }
             case Outcomes.HELD, Outcomes.STILL_HELD -> onHeld(batch, current && code == Outcomes.HELD, value);
             case BrokerOutcomes.SHARD_BEHIND -> inFlight.narrowReach(index + 1);
-            default -> retries.onSentBack(index, link, new Refusal(code, value), nowNs);
+            default -> retries.onSentBack(index, link, new BrokerRefusal(code, value), nowNs);
         }
         wake();
     }
@@ -206,7 +206,7 @@ public final class Pipeline implements Waiters.Waiter, Batch.Owner {
                 inFlight.requeue(i);
             }
         } else {
-            end(Causes.ending(code, options.name()));
+            end(PublishErrors.ending(code, options.name()));
         }
     }
 
@@ -226,7 +226,7 @@ public final class Pipeline implements Waiters.Waiter, Batch.Owner {
             batch = nextBatch(nowNs);
         }
         if (batch == null) {
-            waiting.leaveAll();
+            requests.leaveAll();
         }
         if (inFlight.size() > 0 && !reopening) {
             deadline.ringBy(deadlines.nextNs(nowNs));
@@ -246,18 +246,18 @@ public final class Pipeline implements Waiters.Waiter, Batch.Owner {
             send(batch, link, nowNs);
             return true;
         }
-        boolean first = waiting.isEmpty();
-        if (first || nowNs >= waiting.nextAskNs(brokers.latency)) {
-            Link next = first ? link : chooser.another(id(), inFlight, waiting, true, nowNs);
+        boolean first = requests.isEmpty();
+        if (first || nowNs >= requests.nextAskNs(brokers.latency)) {
+            Link next = first ? link : chooser.another(id(), inFlight, requests, true, nowNs);
             while (next != null) {
                 waitAt(next);
                 // Where the connection waits for a call already, a quiet publisher can join at no cost.
-                next = isQuiet() ? chooser.another(id(), inFlight, waiting, false, nowNs) : null;
+                next = isQuiet() ? chooser.another(id(), inFlight, requests, false, nowNs) : null;
                 next = next == null || next.waiters().isEmpty() ? null : next;
             }
-            waiting.onAsked(nowNs);
+            requests.onAsked(nowNs);
         }
-        resume.ringBy(waiting.nextAskNs(brokers.latency));
+        resume.ringBy(requests.nextAskNs(brokers.latency));
         return false;
     }
 
@@ -268,7 +268,7 @@ public final class Pipeline implements Waiters.Waiter, Batch.Owner {
     private void waitAt(Link link) {
         Batch batch = inFlight.get(inFlight.firstQueued());
         long unsentBytes = Math.min(outbox.bufferedBytes() - inFlight.bytes(), Submissions.MOST_WANTED_BYTES);
-        waiting.join(link, batch.sends == 0 && !isQuiet(), batch.payloadBytes() + (int) Math.max(0, unsentBytes));
+        requests.join(link, batch.sends == 0 && !isQuiet(), batch.payloadBytes() + (int) Math.max(0, unsentBytes));
     }
 
     @Override
@@ -336,7 +336,7 @@ public final class Pipeline implements Waiters.Waiter, Batch.Owner {
         return batch;
     }
 
-    private void onReopened(Identity fresh) {
+    private void onReopened(PublisherIdentity fresh) {
         if (endedBy != null) {
             return;
         }
@@ -393,7 +393,7 @@ public final class Pipeline implements Waiters.Waiter, Batch.Owner {
         if (inFlight.size() > 0 && !reopening) {
             Batch oldest = inFlight.get(0);
             if (oldest.sends > 0 && deadlines.isHopeless(nowNs)) {
-                end(Causes.unanswered(brokers.trouble()));
+                end(PublishErrors.unanswered(brokers.trouble()));
             } else {
                 deadlines.act(nowNs, batch -> ask(batch, nowNs));
                 if (oldest.sends == 0 && oldest.givenUpFor != null) {
@@ -434,7 +434,7 @@ public final class Pipeline implements Waiters.Waiter, Batch.Owner {
                 identity.usedAt(batch.createdNs);
             }
             stopped = batch.state == State.LOST && options.stopAtLoss();
-            Failure cause = Objects.requireNonNullElse(batch.givenUpFor, Causes.STOPPED);
+            Failure cause = Objects.requireNonNullElse(batch.givenUpFor, PublishErrors.STOPPED);
             batch.tell(batch.state == State.ORDERED ? null : cause, true);
         }
         if (batches > 0) {
@@ -443,7 +443,7 @@ public final class Pipeline implements Waiters.Waiter, Batch.Owner {
             outbox.delivered(messages, bytes);
         }
         if (stopped) {
-            end(Causes.STOPPED);
+            end(PublishErrors.STOPPED);
         }
     }
 
@@ -452,11 +452,11 @@ public final class Pipeline implements Waiters.Waiter, Batch.Owner {
             return;
         }
         endedBy = cause;
-        waiting.leaveAll();
+        requests.leaveAll();
         links.stranded().remove(this);
         while (inFlight.size() > 0) {
             Batch batch = inFlight.removeOldest();
-            boolean lost = cause.equals(Causes.STOPPED) || batch.sends == 0 || batch.state == State.LOST;
+            boolean lost = cause.equals(PublishErrors.STOPPED) || batch.sends == 0 || batch.state == State.LOST;
             batch.moveTo(State.LOST);
             batch.tell(cause, lost);
             outbox.delivered(batch.messages, batch.bufferedBytes);
@@ -478,7 +478,7 @@ public final class Pipeline implements Waiters.Waiter, Batch.Owner {
      */
     private void retire() {
         boolean wasEnded = endedBy != null;
-        end(Causes.CLOSED);
+        end(PublishErrors.CLOSED);
         deadline.cancel();
         resume.cancel();
         if (options.ownConnections()) {

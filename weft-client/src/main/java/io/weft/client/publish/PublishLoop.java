@@ -27,7 +27,7 @@ public final class PublishLoop implements PipelineHome {
     private final LongObjectHashMap<Pipeline> pipelines = new LongObjectHashMap<>();
     private final ArrayDeque<Pipeline> woken = new ArrayDeque<>();
     private final OncePerTurn runWoken;
-    private final Prefetcher prefetcher = new Prefetcher();
+    private final PipelinePrefetcher prefetcher = new PipelinePrefetcher();
     /** The publishers that callers have given work since they last had none, so each is in it about once. */
     private final HandOff<Pipeline> called;
 
@@ -66,13 +66,13 @@ public final class PublishLoop implements PipelineHome {
     /** On the loop: opens a publisher. */
     public void open(Options options, Consumer<Pipeline> onOpened, Consumer<Failure> onFailure) {
         LinkPool sharedLinks = sharedLinks();
-        Identity.open(
+        PublisherIdentity.open(
                 context,
                 options,
                 loop.nowNs() + options.deliveryTimeoutNs(),
                 identity -> {
                     if (closed) {
-                        onFailure.accept(Causes.CLOSED);
+                        onFailure.accept(PublishErrors.CLOSED);
                         return;
                     }
                     LinkPool links = options.ownConnections()
@@ -148,7 +148,7 @@ public final class PublishLoop implements PipelineHome {
     }
 
     private void onReports(Link link, ByteBuf frame, int from, long nowNs) {
-        int runBytes = Prefetcher.RUN * BrokerOutcomes.BYTES;
+        int runBytes = PipelinePrefetcher.RUN * BrokerOutcomes.BYTES;
         for (int at = from; at < frame.writerIndex(); at += runBytes) {
             onReports(link, frame, at, Math.min(at + runBytes, frame.writerIndex()), nowNs);
         }

@@ -43,7 +43,7 @@ final class Retries {
     }
 
     /** A refusal counts only from the link that has the batch now. */
-    void onSentBack(int index, Link link, Refusal refusal, long nowNs) {
+    void onSentBack(int index, Link link, BrokerRefusal refusal, long nowNs) {
         Batch batch = inFlight.get(index);
         byte code = refusal.code();
         if (code == Outcomes.RESEND) {
@@ -84,7 +84,7 @@ final class Retries {
         }
     }
 
-    private void onRefused(int index, Link link, Refusal refusal, long nowNs) {
+    private void onRefused(int index, Link link, BrokerRefusal refusal, long nowNs) {
         Batch batch = inFlight.get(index);
         if (batch.doubtfulRefusals > 0) {
             batch.doubtfulRefusals--;
@@ -94,7 +94,7 @@ final class Retries {
             batch.splitFor = refusal;
             link.question(Submissions.ASK, owner, batch);
         } else {
-            inFlight.giveUp(index, Causes.refusal(refusal.code(), refusal.value(), batch), nowNs);
+            inFlight.giveUp(index, PublishErrors.refusal(refusal.code(), refusal.value(), batch), nowNs);
         }
     }
 

@@ -24,11 +24,11 @@ final class Splitter {
     private final ByteBufAllocator allocator;
     private final Compression compression;
     private final Batch whole;
-    private final Refusal refusal;
+    private final BrokerRefusal refusal;
     private final BatchReader reader;
     private final BitSet copiedTopics = new BitSet();
 
-    Splitter(ByteBufAllocator allocator, Compression compression, Batch whole, Refusal refusal) {
+    Splitter(ByteBufAllocator allocator, Compression compression, Batch whole, BrokerRefusal refusal) {
         this.allocator = allocator;
         this.compression = compression;
         this.whole = whole;
@@ -64,7 +64,7 @@ final class Splitter {
             part.isCutForTopic = whole.isCutForTopic || refusal.code() != BrokerOutcomes.TOO_LARGE;
             part.doubtfulOverlaps = MOST_OVERLAPS;
             if (refused) {
-                part.givenUpFor = Causes.refusal(refusal.code(), refusal.value(), whole);
+                part.givenUpFor = PublishErrors.refusal(refusal.code(), refusal.value(), whole);
                 part.givenUpNs = nowNs;
             }
             parts.add(part);

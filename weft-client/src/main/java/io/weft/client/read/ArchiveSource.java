@@ -91,7 +91,7 @@ public final class ArchiveSource implements ChunkSource {
     }
 
     /** Checks the answer to a read from a position, or throws {@link MalformedException}. */
-    public static Chunk decode(long from, Archived answer) {
+    public static ReadChunk decode(long from, Archived answer) {
         return new ChunkDecoder().decode(new Chunks.Header(0, from, answer.end(), answer.items()), answer.bytes());
     }
 
@@ -217,7 +217,7 @@ public final class ArchiveSource implements ChunkSource {
                 return;
             }
             int bytes = Chunks.cost(from, answer.end(), answer.bytes().readableBytes());
-            Chunk chunk = decode(from, answer);
+            ReadChunk chunk = decode(from, answer);
             heldBytes += bytes;
             chunk.afterRelease(() -> home.loop().execute(() -> {
                 heldBytes -= bytes;

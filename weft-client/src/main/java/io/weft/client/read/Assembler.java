@@ -287,7 +287,7 @@ public final class Assembler implements ChunkSource {
         private final int worker;
         private int loadBytes;
         private int chargedBytes;
-        private @Nullable Chunk chunk;
+        private @Nullable ReadChunk chunk;
         private @Nullable Failure failure;
 
         Pending(FetchWindow window, int worker) {
@@ -352,7 +352,7 @@ public final class Assembler implements ChunkSource {
             }
         }
 
-        private void finish(@Nullable Chunk fetched, @Nullable Failure cause) {
+        private void finish(@Nullable ReadChunk fetched, @Nullable Failure cause) {
             setLoad(0);
             charge(window.fetchedBytes() + WINDOW_OVERHEAD_BYTES);
             chunk = fetched;

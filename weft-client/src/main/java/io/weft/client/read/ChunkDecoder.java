@@ -17,9 +17,9 @@ final class ChunkDecoder {
     private final BatchReader batch = new BatchReader();
 
     /** Throws {@link MalformedException} if the frame is damaged. */
-    Chunk decode(Chunks.Header header, ByteBuf items) {
-        ByteBuf buffer = Chunk.keep(items);
-        Chunk chunk = new Chunk(header.first(), header.end(), header.items(), List.of(buffer));
+    ReadChunk decode(Chunks.Header header, ByteBuf items) {
+        ByteBuf buffer = ReadChunk.keep(items);
+        ReadChunk chunk = new ReadChunk(header.first(), header.end(), header.items(), List.of(buffer));
         try {
             fill(chunk, buffer);
         } catch (MalformedException e) {
@@ -29,7 +29,7 @@ final class ChunkDecoder {
         return chunk;
     }
 
-    private void fill(Chunk chunk, ByteBuf buffer) {
+    private void fill(ReadChunk chunk, ByteBuf buffer) {
         ByteBuffer view = Records.view(buffer);
         int item = 0;
         for (int i = 0; i < chunk.batches(); i++) {

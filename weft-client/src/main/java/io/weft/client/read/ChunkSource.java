@@ -19,7 +19,7 @@ public interface ChunkSource {
     /** Is called on the source's loop, and never from within its constructor. */
     interface Listener {
         /** Takes over a chunk. */
-        void onChunk(Chunk chunk);
+        void onChunk(ReadChunk chunk);
 
         /** A tick has brought no chunk, but bytes of one, or word that its turn will come. */
         default void onProgress() {}

@@ -66,7 +66,7 @@ final class Fanout {
         if (members.get(member.subscription) == member) {
             member.position = admittedPosition;
             table.add(member, member.subscription.wish().filter());
-            member.subscription.onPart(Chunk.empty(position, position));
+            member.subscription.onPart(ReadChunk.empty(position, position));
         }
     }
 
@@ -110,7 +110,7 @@ final class Fanout {
             if (member.subscription.oldestMark() < oldestKeptMark) {
                 member.subscription.onLeftBehind();
             } else if (member.position < position) {
-                give(member, Chunk.empty(member.position, position));
+                give(member, ReadChunk.empty(member.position, position));
             }
         }
     }
@@ -136,7 +136,7 @@ final class Fanout {
         member.batches[member.count++] = batch;
     }
 
-    private void give(Member member, Chunk part) {
+    private void give(Member member, ReadChunk part) {
         member.count = 0;
         member.position = position;
         member.subscription.onPart(part);

@@ -121,7 +121,7 @@ final class FeedSubscriber implements ChunkSource, ChunkSource.Listener {
     }
 
     @Override
-    public void onChunk(Chunk chunk) {
+    public void onChunk(ReadChunk chunk) {
         nextPosition = chunk.endPosition();
         failures = 0;
         stalledTicks = 0;

@@ -84,7 +84,7 @@ final class FetchWindow {
             @Nullable Filter filter,
             PushedRecords ahead,
             IntConsumer onProgress,
-            Consumer<Chunk> onChunk,
+            Consumer<ReadChunk> onChunk,
             Consumer<Failure> onFailure) {
         positions = dropHoles();
         order = sortedByPlace();
@@ -191,11 +191,11 @@ final class FetchWindow {
 
     /** The chunk while it is being filled. Its methods take the numbers of entries in their sorted order. */
     private final class Filling {
-        private final Chunk chunk = new Chunk(from, to, order.length, buffers);
+        private final ReadChunk chunk = new ReadChunk(from, to, order.length, buffers);
         private final ReadContext context;
         private final PushedRecords ahead;
         private final @Nullable Filter filter;
-        private final Consumer<Chunk> onChunk;
+        private final Consumer<ReadChunk> onChunk;
         private final Consumer<Failure> onFailure;
         private final IntConsumer onProgress;
         private int usedBytes;
@@ -206,7 +206,7 @@ final class FetchWindow {
                 @Nullable Filter filter,
                 PushedRecords ahead,
                 IntConsumer onProgress,
-                Consumer<Chunk> onChunk,
+                Consumer<ReadChunk> onChunk,
                 Consumer<Failure> onFailure) {
             this.onProgress = onProgress;
             this.context = context;
@@ -269,7 +269,7 @@ final class FetchWindow {
         private void fetch(int first, int end, int[] ranges) {
             Consumer<ByteBuf> onBytes = fetched -> {
                 fetchedBytes += fetched.readableBytes();
-                int placed = place(first, end, offset(first), Chunk.keep(fetched));
+                int placed = place(first, end, offset(first), ReadChunk.keep(fetched));
                 if (placed == first) {
                     failAsWrong(first);
                 } else if (placed < end && !over) {

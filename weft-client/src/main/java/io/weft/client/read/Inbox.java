@@ -10,11 +10,11 @@ import org.jspecify.annotations.Nullable;
  * assignment begins a new round, and whatever still arrives for an older round is dropped.
  */
 public final class Inbox {
-    private final ArrayDeque<Chunk> chunks = new ArrayDeque<>();
+    private final ArrayDeque<ReadChunk> chunks = new ArrayDeque<>();
     private final Runnable onSignal;
     private int round;
-    private @Nullable Ending failure;
-    private @Nullable Ending groupFailure;
+    private @Nullable ReadFailure failure;
+    private @Nullable ReadFailure groupFailure;
     private @Nullable Assignment assignment;
     /** The assignment whose revoked slots the application is giving up, until the group has answered. */
     private @Nullable Assignment releasing;
@@ -32,15 +32,15 @@ public final class Inbox {
     }
 
     /** The application hears of it at the next {@link #signal}, or its next poll. */
-    synchronized void put(int chunkRound, Chunk chunk) {
+    synchronized void put(int chunkRound, ReadChunk chunk) {
         if (chunkRound != round) {
             chunk.release();
             return;
         }
         if (chunk.batches() == 0 && !chunks.isEmpty() && chunks.getLast().batches() == 0) {
             // An application that does not poll would gather empty ranges without end.
-            Chunk last = chunks.removeLast();
-            chunks.add(Chunk.empty(last.firstPosition(), chunk.endPosition()));
+            ReadChunk last = chunks.removeLast();
+            chunks.add(ReadChunk.empty(last.firstPosition(), chunk.endPosition()));
             last.release();
             chunk.release();
         } else {
@@ -54,7 +54,7 @@ public final class Inbox {
     }
 
     synchronized long oldestMark() {
-        return Chunk.oldestMark(chunks);
+        return ReadChunk.oldestMark(chunks);
     }
 
     /** Drops a round's chunks, and returns where they began, or {@code ifNone}. */
@@ -68,7 +68,7 @@ public final class Inbox {
     }
 
     /** Ends a round, after the chunks that it has. */
-    synchronized void fail(int failedRound, Ending cause) {
+    synchronized void fail(int failedRound, ReadFailure cause) {
         if (failedRound == round) {
             failure = cause;
             signal();
@@ -76,7 +76,7 @@ public final class Inbox {
     }
 
     /** Ends this round and every later one. */
-    synchronized void failForGood(Ending cause) {
+    synchronized void failForGood(ReadFailure cause) {
         groupFailure = cause;
         signal();
     }
@@ -124,12 +124,12 @@ public final class Inbox {
         return latest;
     }
 
-    public synchronized @Nullable Chunk takeChunk() {
+    public synchronized @Nullable ReadChunk takeChunk() {
         return chunks.poll();
     }
 
     /** Why nothing more will come, once no chunk lies before that. */
-    public synchronized @Nullable Ending ending() {
+    public synchronized @Nullable ReadFailure failure() {
         if (groupFailure != null) {
             return groupFailure;
         }
@@ -162,7 +162,7 @@ public final class Inbox {
     }
 
     private void dropChunks() {
-        chunks.forEach(Chunk::release);
+        chunks.forEach(ReadChunk::release);
         chunks.clear();
     }
 }

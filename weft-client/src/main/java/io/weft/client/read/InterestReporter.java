@@ -48,7 +48,7 @@ final class InterestReporter {
         return advice == null ? "" : advice.server();
     }
 
-    void count(Chunk chunk) {
+    void count(ReadChunk chunk) {
         bytes += chunk.bytes();
         batches += chunk.batches();
     }

@@ -1,7 +1,7 @@
 package io.weft.client.read;
 
 import io.weft.client.context.Call;
-import io.weft.client.context.Change;
+import io.weft.client.context.GuardedChange;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages.Assignment;
 import io.weft.protocol.group.GroupMessages.CommitSlots;
@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a reader in its group, on the reader's loop. It sends heartbeats, leaves each new assignment in the inbox, and
- * joins again under a new identity if it was dropped. Commits, releases and the leave go out as {@link Steps}.
+ * joins again under a new identity if it was dropped. Commits, releases and the leave go out as {@link MemberSteps}.
  *
  * <p>Once the application has taken an assignment that revokes slots, it gets only assignments that were asked for after
  * the release was answered. An earlier one could give those slots back at positions from before their last commit.
@@ -50,7 +50,7 @@ public final class Membership {
     private final ReadOptions options;
     private final long timeoutNs;
     private final Inbox inbox;
-    private final Steps steps;
+    private final MemberSteps steps;
     private final long until;
     private long start;
     private long member;
@@ -88,7 +88,7 @@ public final class Membership {
         this.options = options;
         this.timeoutNs = options.sessionTimeoutMs() * 1_000_000L;
         this.inbox = inbox;
-        this.steps = new Steps(loop, ReadLoop.TIMEOUT_NS);
+        this.steps = new MemberSteps(loop, ReadLoop.TIMEOUT_NS);
     }
 
     /** Completes once the first assignment is in the inbox. {@code newGroupStart} counts only if the group is new. */
@@ -97,7 +97,7 @@ public final class Membership {
             start = newGroupStart;
             member = newIdentity();
             Runnable joined = () -> {
-                forgetClose = home.onClose(cause -> inbox.failForGood(new Ending.Failed(cause)));
+                forgetClose = home.onClose(cause -> inbox.failForGood(new ReadFailure.Failed(cause)));
                 onJoined.accept(new Done());
             };
             join(joined, onFailure);
@@ -132,7 +132,7 @@ public final class Membership {
     public Call<Done> commit(Assignment under, List<Progress> progress, boolean check) {
         Slots slots = progress.stream().map(Progress::slots).reduce(Slots.NONE, Slots::with);
         Subject subject = new Subject(under.member(), under.generation(), slots, check);
-        Steps.Action store = (leftNs, onDone, onFailure) -> Change.unguarded(
+        MemberSteps.Action store = (leftNs, onDone, onFailure) -> GuardedChange.unguarded(
                         home.client(),
                         new CommitSlots(options.group(), under.member(), ++sequence, under.generation(), progress),
                         leftNs)
@@ -142,7 +142,7 @@ public final class Membership {
 
     /** Says that the application has stopped reading an assignment's revoked slots. */
     public Call<Done> release(Assignment under) {
-        Steps.Action release = (leftNs, onDone, onFailure) ->
+        MemberSteps.Action release = (leftNs, onDone, onFailure) ->
                 release(new ReleaseSlots(options.group(), under.member(), ++sequence, under.revoked()), onDone);
         return (onDone, onFailure) -> steps.add(null, release, onDone, onFailure);
     }
@@ -156,7 +156,7 @@ public final class Membership {
     }
 
     public Call<Done> leave() {
-        Steps.Action leave = (leftNs, onDone, onFailure) ->
+        MemberSteps.Action leave = (leftNs, onDone, onFailure) ->
                 home.client().ask(new LeaveGroup(options.group(), member), LEAVE_TIMEOUT_NS, onDone, onFailure);
         return (onDone, onFailure) -> {
             leaving = true;
@@ -178,7 +178,7 @@ public final class Membership {
         }
         reporting = true;
         reportedFinish = null;
-        Steps.Action report = (leftNs, onDone, onFailure) -> home.client()
+        MemberSteps.Action report = (leftNs, onDone, onFailure) -> home.client()
                 .ask(
                         new FinishMember(options.group(), sender, ++sequence, generation),
                         beatTimeoutNs(),
@@ -196,10 +196,10 @@ public final class Membership {
         return Math.max(timeoutNs, LEAST_BEAT_TIMEOUT_NS);
     }
 
-    private Steps.Action ifInLog(List<Progress> progress, Steps.Action store) {
+    private MemberSteps.Action ifInLog(List<Progress> progress, MemberSteps.Action store) {
         return (leftNs, onDone, onFailure) -> {
             if (leftNs <= 0) {
-                loop.execute(() -> onFailure.accept(Steps.OVERDUE));
+                loop.execute(() -> onFailure.accept(MemberSteps.OVERDUE));
                 return;
             }
             long deadlineNs = loop.nowNs() + leftNs;
@@ -241,7 +241,7 @@ public final class Membership {
             hear(sentNs, new News(Objects.requireNonNull(joined.assignment())));
             onJoined.run();
         };
-        Change.of(home.client(), revision -> new JoinAt(join, revision), ReadLoop.TIMEOUT_NS)
+        GuardedChange.of(home.client(), revision -> new JoinAt(join, revision), ReadLoop.TIMEOUT_NS)
                 .start(onReply, onFailure);
     }
 
@@ -312,7 +312,7 @@ public final class Membership {
             reportedFinish = FinishMember.READING;
             inbox.assign(new Assignment(member, 0, Slots.NONE, Slots.NONE, lost.positions(), lost.since()));
         } else if (!failure.isPassing()) {
-            inbox.failForGood(new Ending.Failed(failure));
+            inbox.failForGood(new ReadFailure.Failed(failure));
             return;
         }
         beatLater();

@@ -7,13 +7,13 @@ import org.jspecify.annotations.Nullable;
 public final class Pass {
     public static final Pass NONE = new Pass(null, 0, Slots.NONE, new long[0]);
 
-    private final @Nullable Share owner;
+    private final @Nullable AssignedSlots owner;
     private final long number;
     private final Slots slots;
     private final long[] floors;
 
     /** {@code floors} has the position at which each slot begins. */
-    Pass(@Nullable Share owner, long number, Slots slots, long[] floors) {
+    Pass(@Nullable AssignedSlots owner, long number, Slots slots, long[] floors) {
         this.owner = owner;
         this.number = number;
         this.slots = slots;
@@ -29,8 +29,8 @@ public final class Pass {
         return slots;
     }
 
-    boolean isOf(Share share) {
-        return owner == share;
+    boolean isOf(AssignedSlots owned) {
+        return owner == owned;
     }
 
     long floor(int slot) {

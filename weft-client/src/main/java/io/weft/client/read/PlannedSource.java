@@ -116,7 +116,7 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
     }
 
     @Override
-    public void onChunk(Chunk chunk) {
+    public void onChunk(ReadChunk chunk) {
         if (nextPosition < tailPosition && chunk.endPosition() >= tailPosition) {
             home.loop().execute(this::choose);
         }

@@ -127,7 +127,7 @@ public final class Pull implements ChunkSource {
         if (cost == 0) {
             return;
         }
-        Chunk chunk = decoder.decode(header, items);
+        ReadChunk chunk = decoder.decode(header, items);
         hasDelivered |= chunk.batches() > 0;
         creditBytes -= cost;
         nextPosition = header.end();

@@ -148,7 +148,7 @@ final class Pushes {
             MalformedException.require(
                     selections == null ? span == body.readableBytes() : span > 0 && offset >= 0, "a damaged push");
             pushed.lazySet(true);
-            ahead.put(segment, offset, span, Chunk.keep(body));
+            ahead.put(segment, offset, span, ReadChunk.keep(body));
         }
     }
 }

@@ -2,8 +2,8 @@ package io.weft.client.read;
 
 import io.weft.client.context.Binding;
 import io.weft.client.context.Call;
-import io.weft.client.context.Change;
 import io.weft.client.context.ClientContext;
+import io.weft.client.context.GuardedChange;
 import io.weft.protocol.feed.FeedMessages.PlanSelectedRead;
 import io.weft.protocol.front.Describe;
 import io.weft.protocol.front.Describe.Topology;
@@ -155,7 +155,7 @@ public final class ReadLoop {
 
     /** Makes a change through any node's {@code FRONT} service. */
     public <A extends Guarded.Answer> Call<A> change(LongFunction<Request<A>> atRevision) {
-        return Change.of(client, atRevision, TIMEOUT_NS);
+        return GuardedChange.of(client, atRevision, TIMEOUT_NS);
     }
 
     /** Asks any node's {@code LAG} service. */

@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class SharedChunk {
     private static final int OVERHEAD_BYTES = 1024;
 
-    private final Chunk chunk;
+    private final ReadChunk chunk;
     private final long mark;
     private final Runnable returnCredit;
     private final AtomicInteger unspread;
@@ -25,7 +25,7 @@ final class SharedChunk {
     private int count;
 
     /** {@code mark} is how many bytes the tail had read before it. */
-    SharedChunk(Chunk chunk, BatchReader reader, long mark, int fanouts) {
+    SharedChunk(ReadChunk chunk, BatchReader reader, long mark, int fanouts) {
         this.chunk = chunk;
         this.mark = mark;
         this.returnCredit = chunk.takeReleaseTask();
@@ -63,7 +63,7 @@ final class SharedChunk {
     }
 
     /** Some of its batches as a chunk that begins at or before it. */
-    Chunk part(long firstPosition, int[] batches, int batchCount) {
+    ReadChunk part(long firstPosition, int[] batches, int batchCount) {
         holders.incrementAndGet();
         return chunk.part(firstPosition, batches, batchCount, mark, release);
     }

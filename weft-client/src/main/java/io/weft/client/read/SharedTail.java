@@ -132,7 +132,7 @@ final class SharedTail implements ChunkSource.Listener {
     }
 
     @Override
-    public void onChunk(Chunk chunk) {
+    public void onChunk(ReadChunk chunk) {
         position = chunk.endPosition();
         SharedChunk shared = new SharedChunk(chunk, batches, readBytes, fanouts.size());
         long bytes = shared.memoryBytes();

@@ -38,7 +38,7 @@ public final class Subscription implements ChunkSource.Listener {
     private final Backoff rejoin = new Backoff(2 * LOOK_NS, LONGEST_REJOIN_NS);
 
     /** Parts of the shared tail that wait until its own source has reached them. */
-    private final ArrayDeque<Chunk> early = new ArrayDeque<>();
+    private final ArrayDeque<ReadChunk> early = new ArrayDeque<>();
 
     private long nextPosition;
 
@@ -86,14 +86,14 @@ public final class Subscription implements ChunkSource.Listener {
     }
 
     /** The same for a reader's slots, some of which may begin further on. A trim that takes none of their messages does not end it. */
-    public void open(boolean check, Share share, Floors topicFloors) {
+    public void open(boolean check, AssignedSlots owned, Floors topicFloors) {
         hidden = topicFloors;
-        ahead = share.aheadOf(nextPosition);
+        ahead = owned.aheadOf(nextPosition);
         passed = topicFloors.passedMarks();
         // Files know where a key is, so they are used even where the brokers have the log.
         archiveEnd = options.key() != null && topicFloors.hasArchive() ? Long.MAX_VALUE : topicFloors.archiveEnd();
-        floors = share.copyFloors();
-        begin(check, Math.max(nextPosition, share.highest()));
+        floors = owned.copyFloors();
+        begin(check, Math.max(nextPosition, owned.highest()));
     }
 
     private void begin(boolean check, long highest) {
@@ -119,7 +119,7 @@ public final class Subscription implements ChunkSource.Listener {
     }
 
     @Override
-    public void onChunk(Chunk chunk) {
+    public void onChunk(ReadChunk chunk) {
         deliver(chunk);
         handOver();
         wake();
@@ -155,7 +155,7 @@ public final class Subscription implements ChunkSource.Listener {
                 passTrimmed(bounds, this::readAlone);
             } else if (wasArchived) {
                 stop();
-                inbox.fail(round, new Ending.Lost(nextPosition, failure.message()));
+                inbox.fail(round, new ReadFailure.Lost(nextPosition, failure.message()));
             } else if (nextPosition < archiveEnd) {
                 readAlone();
             } else if (!closed) {
@@ -169,7 +169,7 @@ public final class Subscription implements ChunkSource.Listener {
     }
 
     /** Takes over its next part of the shared tail. It does not wake the application. */
-    void onPart(Chunk part) {
+    void onPart(ReadChunk part) {
         if (source == null) {
             deliver(part);
         } else {
@@ -184,7 +184,7 @@ public final class Subscription implements ChunkSource.Listener {
 
     /** Where in the shared tail's bytes the oldest part lies that the application has not begun. */
     long oldestMark() {
-        return source == null ? inbox.oldestMark() : Chunk.oldestMark(early);
+        return source == null ? inbox.oldestMark() : ReadChunk.oldestMark(early);
     }
 
     /** Gives up the shared tail, and all its chunks that the application has not begun. */
@@ -198,7 +198,7 @@ public final class Subscription implements ChunkSource.Listener {
         }
     }
 
-    private void deliver(Chunk chunk) {
+    private void deliver(ReadChunk chunk) {
         if (chunk.endPosition() <= nextPosition) {
             chunk.release();
         } else {
@@ -212,7 +212,7 @@ public final class Subscription implements ChunkSource.Listener {
         if (source != null && !early.isEmpty() && early.element().firstPosition() <= nextPosition) {
             source.close();
             source = null;
-            for (Chunk part = early.poll(); part != null; part = early.poll()) {
+            for (ReadChunk part = early.poll(); part != null; part = early.poll()) {
                 onPart(part);
             }
             wake();
@@ -241,7 +241,7 @@ public final class Subscription implements ChunkSource.Listener {
                 endOutside(nextPosition, bounds);
                 return;
             }
-            onChunk(Chunk.empty(nextPosition, Math.min(position, to)));
+            onChunk(ReadChunk.empty(nextPosition, Math.min(position, to)));
             goOn.run();
         };
         List<GroupMessages.Offset> accepted = hidden == null ? List.of() : hidden.acceptedAbove(nextPosition);
@@ -328,7 +328,7 @@ public final class Subscription implements ChunkSource.Listener {
             tail.leave(home, this);
         }
         joined = false;
-        early.forEach(Chunk::release);
+        early.forEach(ReadChunk::release);
         early.clear();
     }
 
@@ -384,12 +384,12 @@ public final class Subscription implements ChunkSource.Listener {
 
     private void fail(Failure cause) {
         stop();
-        inbox.fail(round, new Ending.Failed(cause));
+        inbox.fail(round, new ReadFailure.Failed(cause));
     }
 
     private void endOutside(long position, ReadBounds bounds) {
         stop();
-        inbox.fail(round, new Ending.Outside(position, bounds.start(), bounds.end()));
+        inbox.fail(round, new ReadFailure.Outside(position, bounds.start(), bounds.end()));
     }
 
     private void stop() {

@@ -52,13 +52,14 @@ class BrokerChooserTest {
         for (int near = 0; near < brokers; near++) {
             int block = near;
             Map<Integer, Long> firsts = LongStream.range(0, 100)
-                    .mapToObj(turn -> Preference.brokerAt(turn, 0, block, brokers))
+                    .mapToObj(turn -> BrokerPreference.brokerAt(turn, 0, block, brokers))
                     .collect(groupingBy(broker -> broker, counting()));
 
             assertThat(firsts).containsKey(near).hasSizeLessThanOrEqualTo(15);
             assertThat(Collections.max(firsts.values()) - Collections.min(firsts.values()))
                     .isLessThanOrEqualTo(1);
-            assertThat(Preference.brokerAt(8, 1, near, brokers)).isEqualTo(Preference.brokerAt(7, 0, near, brokers));
+            assertThat(BrokerPreference.brokerAt(8, 1, near, brokers))
+                    .isEqualTo(BrokerPreference.brokerAt(7, 0, near, brokers));
         }
     }
 

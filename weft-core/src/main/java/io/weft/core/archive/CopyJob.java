@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.weft.client.read.Chunk;
+import io.weft.client.read.ReadChunk;
 import io.weft.core.archive.JobMessages.Copied;
 import io.weft.core.archive.JobMessages.JobInput;
 import io.weft.core.archive.JobMessages.JobResult;
@@ -168,7 +168,7 @@ final class CopyJob {
         return reached >= task.to() || storedBytes >= mostBytes || stored.size() + open.size() >= MOST_FILES;
     }
 
-    private CompletableFuture<Void> copy(Chunk chunk) {
+    private CompletableFuture<Void> copy(ReadChunk chunk) {
         nextBatch = 0;
         return completedFuture(chunk)
                 .thenCompose(this::countNewTopics)
@@ -177,7 +177,7 @@ final class CopyJob {
     }
 
     /** Copies batches until it has to wait for something, and gives whether any are left. */
-    private CompletableFuture<Boolean> copySome(Chunk chunk) {
+    private CompletableFuture<Boolean> copySome(ReadChunk chunk) {
         while (!isOver()) {
             if (heldBytes >= job.worker.fileBytes()) {
                 return Collections.max(open, Comparator.comparingLong(Output::bytes))
@@ -217,7 +217,7 @@ final class CopyJob {
         reached = Math.max(reached, Math.min(position, task.to()));
     }
 
-    private void wrap(Chunk chunk, int number) {
+    private void wrap(ReadChunk chunk, int number) {
         batch.wrapChecked(chunk.buffer(number), chunk.index(number), chunk.length(number));
     }
 
@@ -225,7 +225,7 @@ final class CopyJob {
         return wholeLog != null ? wholeLog : byTopic.get(topic);
     }
 
-    private CompletableFuture<Void> countNewTopics(Chunk chunk) {
+    private CompletableFuture<Void> countNewTopics(ReadChunk chunk) {
         Map<String, Output> uncounted = new LinkedHashMap<>();
         for (int number = 0; number < chunk.batches(); number++) {
             wrap(chunk, number);

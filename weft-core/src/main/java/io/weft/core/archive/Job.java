@@ -131,9 +131,9 @@ final class Job {
         return switch (input.task().kind()) {
             case COPY_LOG, COPY_LAZILY, COPY_EAGERLY -> new CopyJob(this, input, files).run();
             case TIDY -> TidyJob.run(this, input, files);
-            case EXPIRE -> new Chores(this, input).expire();
-            case FOLD -> new Chores(this, input).fold(files);
-            case SWEEP -> new Chores(this, input).sweep();
+            case EXPIRE -> new UpkeepJobs(this, input).expire();
+            case FOLD -> new UpkeepJobs(this, input).fold(files);
+            case SWEEP -> new UpkeepJobs(this, input).sweep();
         };
     }
 

@@ -5,8 +5,8 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.weft.client.read.ArchiveSource;
 import io.weft.client.read.Assembler;
-import io.weft.client.read.Chunk;
 import io.weft.client.read.ChunkSource;
+import io.weft.client.read.ReadChunk;
 import io.weft.core.archive.file.ArchiveFile;
 import io.weft.core.archive.file.FileWriter;
 import io.weft.core.archive.file.OrderTimes;
@@ -32,8 +32,8 @@ final class RangeReader implements ChunkSource.Listener {
     private static final int MOST_AHEAD_BYTES = FileWriter.SECTION_BYTES;
 
     private final Job job;
-    private final ArrayDeque<Chunk> chunks = new ArrayDeque<>();
-    private CompletableFuture<Chunk> wanted = failedFuture(new Steps.Stopped(STALLED));
+    private final ArrayDeque<ReadChunk> chunks = new ArrayDeque<>();
+    private CompletableFuture<ReadChunk> wanted = failedFuture(new Steps.Stopped(STALLED));
 
     private Filter filter = Filter.ALL;
     private @Nullable ChunkSource source;
@@ -58,12 +58,12 @@ final class RangeReader implements ChunkSource.Listener {
         });
         job.onEnd(() -> {
             requireNonNull(source).close();
-            chunks.forEach(Chunk::release);
+            chunks.forEach(ReadChunk::release);
         });
     }
 
     /** The caller releases it. */
-    CompletableFuture<Chunk> next() {
+    CompletableFuture<ReadChunk> next() {
         wanted = job.step();
         if (!chunks.isEmpty()) {
             wanted.complete(chunks.remove());
@@ -79,7 +79,7 @@ final class RangeReader implements ChunkSource.Listener {
     }
 
     @Override
-    public void onChunk(Chunk chunk) {
+    public void onChunk(ReadChunk chunk) {
         position = chunk.endPosition();
         if (!wanted.complete(chunk)) {
             chunks.add(chunk);

@@ -37,11 +37,11 @@ final class Admission {
     private final Ring ring;
     private final SegmentWriter writer;
     private final SizeLimit size;
-    private final BatchesInDoubt doubts;
+    private final AwaitingRoot awaitingRoot;
     private final LaneMetrics metrics;
-    private final BiConsumer<Client, ByteBuf> goOn;
+    private final BiConsumer<LaneClient, ByteBuf> goOn;
     /** The connections that have the rest of a frame waiting, oldest first. */
-    private final ArrayDeque<Client> stopped = new ArrayDeque<>();
+    private final ArrayDeque<LaneClient> stopped = new ArrayDeque<>();
 
     private final OncePerTurn resume;
     private final HedgeBudget resends;
@@ -55,7 +55,7 @@ final class Admission {
             Ring ring,
             SegmentWriter writer,
             LaneMetrics metrics,
-            BiConsumer<Client, ByteBuf> goOn,
+            BiConsumer<LaneClient, ByteBuf> goOn,
             KnownTopics.Listener onRegistered) {
         this.loop = cluster.loop();
         this.resends = new HedgeBudget(loop.nowNs());
@@ -68,7 +68,7 @@ final class Admission {
         this.resume = new OncePerTurn(cluster.loop(), this::resume);
         this.topics = new KnownTopics(cluster, onRegistered);
         this.size = new SizeLimit(cluster, this::onRootAsked);
-        this.doubts = new BatchesInDoubt(size, metrics);
+        this.awaitingRoot = new AwaitingRoot(size, metrics);
         metrics.watch(pool);
         SettingsInForce.follow(cluster, host.settings(), inForce -> {
             size.set(inForce.get(BrokerSettings.BATCH_MAX_BYTES));
@@ -77,7 +77,7 @@ final class Admission {
     }
 
     /** Whether a frame is read now, of which only the length is known. */
-    boolean mayBegin(Client client, int frameBytes, long nowNs) {
+    boolean mayBegin(LaneClient client, int frameBytes, long nowNs) {
         boolean small =
                 frameBytes <= (client.knowsCalls() && !pool.ignoresQuota(client.credit) ? SMALL_FRAME_BYTES : 0);
         if (client.rest == null && (small || pool.mayBegin(client.credit, units(frameBytes)))) {
@@ -88,7 +88,7 @@ final class Admission {
     }
 
     /** Returns whether its sender waits for a call. */
-    boolean onWant(Client client, ByteBuf frame, int at) {
+    boolean onWant(LaneClient client, ByteBuf frame, int at) {
         int first = Submissions.wantFirst(frame, at);
         int all = Submissions.wantAll(frame, at);
         require(first >= 0 && first <= all, "a client wants less than its first batch");
@@ -99,7 +99,7 @@ final class Admission {
     }
 
     /** Whether the batch at an index must wait for the ring. If so, it is kept with all that follows it in its frame. */
-    boolean stops(Client client, ByteBuf frame, int at, long nowNs) {
+    boolean stops(LaneClient client, ByteBuf frame, int at, long nowNs) {
         if (hasRoom() && (resuming || stopped.isEmpty())) {
             return false;
         }
@@ -112,19 +112,19 @@ final class Admission {
     }
 
     /** Whether a batch is to be stored. If not, its client is told why. */
-    boolean admits(Client client, BatchReader batch, int batchBytes) {
+    boolean admits(LaneClient client, BatchReader batch, int batchBytes) {
         pool.onBatch(client.credit, batchBytes);
         resends.onFirstSend(batchBytes, loop.nowNs());
         lastBatchBytes = batchBytes;
         if (size.awaitsRoot(batchBytes)) {
-            doubts.add(client, batch, batchBytes);
+            awaitingRoot.add(client, batch, batchBytes);
             return false;
         }
         return !refuses(client, batch, batchBytes);
     }
 
     /** Tells a client that a batch cannot be taken however long it waits. Returns true. */
-    boolean refuse(Client client, BatchReader batch, byte code, long value) {
+    boolean refuse(LaneClient client, BatchReader batch, byte code, long value) {
         metrics.refused++;
         client.report(code, batch.publisher(), batch.firstSequence(), value);
         return true;
@@ -134,7 +134,7 @@ final class Admission {
      * Whether a client may hear that its shard lacks a batch. One that knows no calls would upload it again at once, though it most
      * likely lies unread at another broker. It asks again, so under overload only a few are told each time.
      */
-    boolean invitesResend(Client client) {
+    boolean invitesResend(LaneClient client) {
         long nowNs = loop.nowNs();
         return client.knowsCalls() || !pool.isSaturated(nowNs) || resends.trySpend(lastBatchBytes, nowNs);
     }
@@ -146,7 +146,7 @@ final class Admission {
         pool.onRoom();
     }
 
-    void onClosed(Client client) {
+    void onClosed(LaneClient client) {
         client.onClosed();
         if (client.rest != null) {
             client.rest = null;
@@ -161,7 +161,7 @@ final class Admission {
         onRoom();
     }
 
-    private boolean refuses(Client client, BatchReader batch, int batchBytes) {
+    private boolean refuses(LaneClient client, BatchReader batch, int batchBytes) {
         if (batchBytes > size.bytes()) {
             return refuse(client, batch, BrokerOutcomes.TOO_LARGE, size.bytes());
         }
@@ -184,7 +184,7 @@ final class Admission {
     private void resume() {
         resuming = true;
         while (hasRoom() && !stopped.isEmpty()) {
-            Client client = stopped.remove();
+            LaneClient client = stopped.remove();
             ByteBuf rest = Objects.requireNonNull(client.rest);
             client.rest = null;
             goOn.accept(client, rest);
@@ -201,7 +201,7 @@ final class Admission {
     }
 
     private void onRootAsked() {
-        doubts.answerAll();
+        awaitingRoot.answerAll();
     }
 
     private int units(int bytes) {

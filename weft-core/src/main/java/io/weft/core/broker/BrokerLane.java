@@ -55,7 +55,7 @@ final class BrokerLane {
     private final Ring ring;
     private final Admission admission;
     private final LaneDelay delay = new LaneDelay();
-    private final Consolidation consolidation;
+    private final LaneWeight laneWeight;
     private final SegmentWriter writer;
     private final ShardLinks shards;
     private final BodyCheck bodies;
@@ -64,7 +64,7 @@ final class BrokerLane {
     private final BatchReader batch = new BatchReader();
     private final DigestWriter digests = new DigestWriter();
     private final Records checksums = new Records();
-    private final Function<Session, Client> newClient;
+    private final Function<Session, LaneClient> newClient;
     private final Runnable tick = this::onTick;
     private boolean digesting;
     private boolean ticking;
@@ -81,7 +81,7 @@ final class BrokerLane {
                 settings.get(BrokerSettings.RING_SLOTS),
                 settings.get(BrokerSettings.RING_BYTES),
                 settings.get(BrokerSettings.PARKED_SLOTS));
-        this.consolidation = new Consolidation(loop.nowNs());
+        this.laneWeight = new LaneWeight(loop.nowNs());
         this.writer = new SegmentWriter(host, cluster, SegmentInfo.Kind.BATCHES, number, new SegmentWriter.Listener() {
             @Override
             public void onStored(long token, long segment, int offset, int length) {
@@ -102,7 +102,7 @@ final class BrokerLane {
         this.metrics = new LaneMetrics(host.metrics(), number, ring);
         this.admission = new Admission(cluster, host, ring, writer, metrics, this::onRest, this::onRegistered);
         this.keys = new KeyCheck(admission);
-        this.newClient = session -> new Client(loop, session, this::writeReportsHeader, admission.pool);
+        this.newClient = session -> new LaneClient(loop, session, this::writeReportsHeader, admission.pool);
         cluster.onChange(this::onView);
         onView();
     }
@@ -121,7 +121,7 @@ final class BrokerLane {
     }
 
     void onBatches(Session session, ByteBuf frame) {
-        Client client = session.attachment(newClient);
+        LaneClient client = session.attachment(newClient);
         ByteBuf submissions = Submissions.withoutPadding(frame);
         // A padded ping asks whether a batch would get through sooner here.
         boolean ping = !frame.isReadable() || (!submissions.isReadable() && !admission.pool.isSaturated(loop.nowNs()));
@@ -130,7 +130,7 @@ final class BrokerLane {
     }
 
     /** The transport is not there to end the connection, if this is malformed. */
-    private void onRest(Client client, ByteBuf rest) {
+    private void onRest(LaneClient client, ByteBuf rest) {
         try {
             onSubmissions(client, rest);
         } catch (MalformedException e) {
@@ -138,7 +138,7 @@ final class BrokerLane {
         }
     }
 
-    private void onSubmissions(Client client, ByteBuf frame) {
+    private void onSubmissions(LaneClient client, ByteBuf frame) {
         long nowNs = loop.nowNs();
         keepTicking();
         ByteBuffer view = checksums.briefView(frame);
@@ -160,13 +160,13 @@ final class BrokerLane {
         topUp(client);
     }
 
-    private void topUp(Client client) {
+    private void topUp(LaneClient client) {
         if (admission.pool.runsLow(client.credit)) {
             client.tellCredit();
         }
     }
 
-    private void onBatch(Client client, ByteBuf frame, ByteBuffer view, int at, int batchBytes, long nowNs) {
+    private void onBatch(LaneClient client, ByteBuf frame, ByteBuffer view, int at, int batchBytes, long nowNs) {
         int index = at + Submissions.BATCH_PREFIX_BYTES;
         require(!batch.wrap(frame, index, batchBytes).isSelection(), "a selection cannot be published");
         long publisher = batch.publisher();
@@ -197,7 +197,7 @@ final class BrokerLane {
         slot.tag = Tags.of(batch);
         slot.admittedNs = nowNs;
         slot.awaitsRoot = admission.topics.holds(batch, slot);
-        consolidation.onBatch(batchBytes);
+        laneWeight.onBatch(batchBytes);
         if (nowNs >= nextSampleNs) {
             nextSampleNs = nowNs + SAMPLE_NS;
             slot.timed = true;
@@ -217,7 +217,7 @@ final class BrokerLane {
         writer.append(frame, index, batchBytes, crc, slot.token);
     }
 
-    private void onQuestion(Client client, ByteBuf frame, int at) {
+    private void onQuestion(LaneClient client, ByteBuf frame, int at) {
         long publisher = Submissions.questionPublisher(frame, at);
         long sequence = Submissions.questionSequence(frame, at);
         int messages = Submissions.questionMessages(frame, at);
@@ -244,7 +244,7 @@ final class BrokerLane {
             metrics.endStage(slot, Slot.State.WRITING, nowNs);
             delay.onStored(nowNs - slot.admittedNs, nowNs);
             admission.pool.onStored(nowNs - slot.admittedNs, slot.units);
-            consolidation.onStored(nowNs - slot.admittedNs);
+            laneWeight.onStored(nowNs - slot.admittedNs);
         }
         if (!slot.awaitsRoot) {
             order(slot);
@@ -310,7 +310,7 @@ final class BrokerLane {
     private void writeReportsHeader(ByteBuf frame, int residenceUs, long nowNs) {
         int delayUs = BrokerOutcomes.micros(delay.currentNs(nowNs));
         BrokerOutcomes.writeHeader(
-                frame, ring.unitBytes(), brokersDigest, delayUs, residenceUs, consolidation.weight(nowNs));
+                frame, ring.unitBytes(), brokersDigest, delayUs, residenceUs, laneWeight.weight(nowNs));
     }
 
     @SuppressWarnings("ReferenceEquality")

@@ -2,7 +2,7 @@ package io.weft.core.broker;
 
 /** One connection's account with its lane's {@link CreditPool}, which alone changes it. Amounts are in units, and count from what has arrived. */
 final class Credit {
-    final Client client;
+    final LaneClient client;
     final CallQueue.User user;
     final FairQueue.Place<Credit> place = new FairQueue.Place<>(this);
 
@@ -53,7 +53,7 @@ final class Credit {
     /** Whether it is in the pool's list of those that owe bytes. */
     boolean listed;
 
-    Credit(Client client, CallQueue.User user) {
+    Credit(LaneClient client, CallQueue.User user) {
         this.client = client;
         this.user = user;
     }

@@ -120,7 +120,7 @@ final class CreditPool {
         return owing.isEmpty() && waiting() == 0 && queue.held() == 0 && !isSaturated(loop.nowNs());
     }
 
-    Credit open(Client client) {
+    Credit open(LaneClient client) {
         return new Credit(client, queue.onOpened(client.principal()));
     }
 

@@ -24,7 +24,7 @@ final class KeyCheck {
 
     /** Returns null if it has refused the batch. A conflict tells of the topic's messages, so the sender must have the right to read them. */
     @Nullable
-    SentKey check(Client client, BatchReader batch) {
+    SentKey check(LaneClient client, BatchReader batch) {
         byte[] key = batch.compression() == Compression.NONE ? batch.body(0).key() : null;
         if (key == null || !isOnlyOf(key, batch)) {
             admission.refuse(client, batch, BrokerOutcomes.MALFORMED, 0);

@@ -91,7 +91,7 @@ final class Ring {
     }
 
     /** Takes a slot for a batch, or with no bytes for a question. The caller fills in the rest of the descriptor. */
-    Slot take(Client client, ShardLink shard, long principal, long publisher, int batchBytes) {
+    Slot take(LaneClient client, ShardLink shard, long principal, long publisher, int batchBytes) {
         Slot slot = nextFree();
         if (slot.state != State.FREE || usedSlots >= capacity) {
             throw new IllegalStateException("a ring slot would be reused while an unordered batch is in it");
@@ -201,7 +201,7 @@ final class Ring {
     }
 
     private void count(Slot slot, int sign) {
-        Client client = slot.client();
+        LaneClient client = slot.client();
         client.units += sign * slot.units;
         client.storedUnits += sign * slot.storedUnits;
         slot.shard().count(slot, sign);

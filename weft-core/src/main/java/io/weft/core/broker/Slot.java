@@ -61,7 +61,7 @@ final class Slot {
 
     boolean timed;
 
-    private @Nullable Client client;
+    private @Nullable LaneClient client;
     private @Nullable ShardLink shard;
 
     Slot(int index) {
@@ -89,7 +89,7 @@ final class Slot {
         return token + (shard == null ? 0 : 1);
     }
 
-    Client client() {
+    LaneClient client() {
         return Objects.requireNonNull(client);
     }
 
@@ -97,7 +97,7 @@ final class Slot {
         return Objects.requireNonNull(shard);
     }
 
-    void attach(@Nullable Client client, @Nullable ShardLink shard) {
+    void attach(@Nullable LaneClient client, @Nullable ShardLink shard) {
         this.client = client;
         this.shard = shard;
     }

@@ -66,7 +66,7 @@ public final class Catalog implements RootPart {
     private final UncountedCopies uncounted;
     private final Copies copies;
     private final Losses losses;
-    private final Rooms rooms;
+    private final FreeSpace freeSpace;
     /** Each guess at a segment's holders names other brokers. It is no part of the replicated state. */
     private int guesses;
 
@@ -79,7 +79,7 @@ public final class Catalog implements RootPart {
         this.retention = new Retention(root, closed);
         this.uncounted = new UncountedCopies(root, closed, retention);
         this.copies = new Copies(root, closed, unclosed, retention, uncounted);
-        this.rooms = new Rooms(root, closed, copies, retention);
+        this.freeSpace = new FreeSpace(root, closed, copies, retention);
         this.losses = new Losses(root, closed, unclosed, copies);
     }
 
@@ -163,7 +163,7 @@ public final class Catalog implements RootPart {
         });
         requests.query(Locate.class, this::locate);
         requests.query(AskFates.class, this::fates);
-        rooms.register(requests);
+        freeSpace.register(requests);
         copies.register(requests);
         uncounted.register(requests);
         retention.register(requests);
@@ -270,12 +270,12 @@ public final class Catalog implements RootPart {
     @Override
     public void lead(Leadership leadership) {
         leadership.onEnd(() -> memory.count(0));
-        rooms.forget();
+        freeSpace.forget();
         new RetentionClock(leadership, root, retention.clockMs()).start();
         Repairs repairs = new Repairs(leadership, settings, root, closed, copies, retention);
         repairs.start(this::lossMessage);
         CopyOrders moves = new CopyOrders(leadership.loop(), settings, repairs::storeOf);
-        new Rebalancer(leadership, root, closed, copies, rooms, moves).start(repairs::isSettled);
+        new Rebalancer(leadership, root, closed, copies, freeSpace, moves).start(repairs::isSettled);
     }
 
     @Override
@@ -309,7 +309,7 @@ public final class Catalog implements RootPart {
             IntList nodes = nodes(info);
             nodes.removeIf((int node) -> !root.view().members().containsKey(node));
             closed.add(segment, nodes);
-            nodes.forEach((int node) -> rooms.onClosed(node, segment.length()));
+            nodes.forEach((int node) -> freeSpace.onClosed(node, segment.length()));
             nodes.forEach(retention.legacy()::fit);
         }
     }

@@ -175,7 +175,7 @@ final class Copies {
         for (long segment : command.segments()) {
             strike(segment, node);
             // An entry of format 1 passes over an open segment.
-            if (root.view().upgraded()) {
+            if (root.view().hasFormat(2)) {
                 unclosed.strike(segment, node);
             }
         }

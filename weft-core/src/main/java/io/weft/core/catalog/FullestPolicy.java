@@ -1,6 +1,6 @@
 package io.weft.core.catalog;
 
-import io.weft.core.catalog.Rooms.Room;
+import io.weft.core.catalog.FreeSpace.Room;
 import io.weft.core.host.BackgroundBudget;
 import io.weft.core.view.Member;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;

@@ -2,7 +2,7 @@ package io.weft.core.catalog;
 
 import io.weft.core.catalog.CatalogMessages.Closed;
 import io.weft.core.catalog.CopyOrders.Order;
-import io.weft.core.catalog.Rooms.Room;
+import io.weft.core.catalog.FreeSpace.Room;
 import io.weft.core.cluster.ReplicaPlacement;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.RootState;
@@ -26,7 +26,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * The leader's work of evening out the brokers' {@link Rooms}. Writers place copies for speed, so without it the fullest broker would decide when
+ * The leader's work of evening out the brokers' {@link FreeSpace}. Writers place copies for speed, so without it the fullest broker would decide when
  * the log is trimmed, or refuses publishes.
  *
  * <p>It steers new segments as far as the load allows ({@link FullestPolicy}), and moves closed ones for what is left. A move is a repair order that
@@ -50,7 +50,7 @@ final class Rebalancer {
     private final RootState root;
     private final ClosedSegments closed;
     private final Copies copies;
-    private final Rooms rooms;
+    private final FreeSpace freeSpace;
     private final CopyOrders orders;
     private final FullestPolicy policy;
     private boolean declaring;
@@ -91,13 +91,13 @@ final class Rebalancer {
             RootState root,
             ClosedSegments closed,
             Copies copies,
-            Rooms rooms,
+            FreeSpace freeSpace,
             CopyOrders orders) {
         this.leadership = leadership;
         this.root = root;
         this.closed = closed;
         this.copies = copies;
-        this.rooms = rooms;
+        this.freeSpace = freeSpace;
         this.policy = new FullestPolicy(root.faults() + 1);
         this.orders = orders;
     }
@@ -105,8 +105,8 @@ final class Rebalancer {
     /** No broker reports its room before format 4, so nothing happens until then. */
     void start(BooleanSupplier mayMove) {
         leadership.every(TICK_NS, () -> {
-            List<Room> all = rooms.all();
-            policy.onTick(all, rooms.takeClosed());
+            List<Room> all = freeSpace.all();
+            policy.onTick(all, freeSpace.takeClosed());
             steer(all);
             planMoves(all, mayMove);
         });

@@ -23,7 +23,7 @@ final class ElectionTimeout {
     private static final int RETRY_TICKS = 8 * SETTLING_TICKS;
     private static final int MOST_DOUBLINGS = 4;
 
-    private final OwnStalls stalls;
+    private final PauseDetector pauses;
     private final Source present = new Source();
     private final Source previous = new Source();
     private long ticks;
@@ -43,12 +43,12 @@ final class ElectionTimeout {
     }
 
     ElectionTimeout(Loop loop, long tickNs) {
-        this.stalls = new OwnStalls(loop, tickNs);
+        this.pauses = new PauseDetector(loop, tickNs);
     }
 
     /** Ticks begin, or begin again. */
     void start() {
-        stalls.start();
+        pauses.start();
     }
 
     int allowedTicks() {
@@ -57,7 +57,7 @@ final class ElectionTimeout {
 
     /** How much longer than usual any peer may take, for want of processors. It is 0 where all run when they should. */
     int starvedTicks() {
-        return Math.max(stalls.allowedTicks(), isChurning() ? TIMEOUT_TICKS << (quickLeaders - 1) : 0);
+        return Math.max(pauses.allowedTicks(), isChurning() ? TIMEOUT_TICKS << (quickLeaders - 1) : 0);
     }
 
     boolean isChurning() {
@@ -68,7 +68,7 @@ final class ElectionTimeout {
         if (++ticks == forgetAtTick) {
             allowedTicks = LEAST_TICKS;
         }
-        long ownGap = stalls.tick();
+        long ownGap = pauses.tick();
         if (leads) {
             onLeadersGap(ownGap);
         }

@@ -21,15 +21,15 @@ final class Balancer {
      * @param members the oldest first
      */
     static void retarget(
-            long[] slots, Collection<Member> members, boolean shared, BiPredicate<Member, Integer> hasRead) {
+            long[] slots, Collection<GroupMember> members, boolean shared, BiPredicate<GroupMember, Integer> hasRead) {
         long[] all = members.stream().mapToLong(member -> member.id).toArray();
-        Map<Long, Member> finished = members.stream()
-                .filter(Member::isFinished)
+        Map<Long, GroupMember> finished = members.stream()
+                .filter(GroupMember::isFinished)
                 .collect(Collectors.toMap(member -> member.id, member -> member));
         long[] readers =
                 Arrays.stream(all).filter(id -> !finished.containsKey(id)).toArray();
         for (int slot = 0; slot < slots.length && readers.length > 0; slot++) {
-            Member target = finished.get(slots[slot]);
+            GroupMember target = finished.get(slots[slot]);
             if (target != null && !hasRead.test(target, slot)) {
                 slots[slot] = Group.NOBODY;
             }

@@ -400,9 +400,9 @@ public final class Coordinator implements Tenant<GroupTable> {
         bucket.record(record);
     }
 
-    private static Member heardFrom(Owned<GroupTable> bucket, String name, long id) {
+    private static GroupMember heardFrom(Owned<GroupTable> bucket, String name, long id) {
         Group group = bucket.state().get(name);
-        Member member = group == null ? null : group.member(id);
+        GroupMember member = group == null ? null : group.member(id);
         if (member == null) {
             throw new Refusal(
                     Failure.Code.FENCED,

@@ -50,7 +50,7 @@ final class Group {
     private static final int OFFSET_BYTES = 200;
     private static final int TOPIC_BYTES = 48;
 
-    private final Map<Long, Member> members = new LinkedHashMap<>();
+    private final Map<Long, GroupMember> members = new LinkedHashMap<>();
     private final SortedMap<String, Offset> offsets = new TreeMap<>();
     /** For each offset, the revision that stored it. */
     private final SortedMap<String, Long> storedAt = new TreeMap<>();
@@ -105,7 +105,7 @@ final class Group {
             setOffset(state.offsets().get(i), saved.storedAt[i]);
         }
         for (int i = 0; i < state.members().length; i++) {
-            Member member = new Member(state.members()[i], saved.timeoutsMs[i]);
+            GroupMember member = new GroupMember(state.members()[i], saved.timeoutsMs[i]);
             member.sequence = saved.sequences[i];
             members.put(member.id, member);
         }
@@ -226,12 +226,12 @@ final class Group {
         return !same && !(offset.offset() < 0 && KafkaGroups.hasDeletionMark(old.note()));
     }
 
-    Collection<Member> members() {
+    Collection<GroupMember> members() {
         return members.values();
     }
 
     @Nullable
-    Member member(long id) {
+    GroupMember member(long id) {
         return members.get(id);
     }
 
@@ -305,7 +305,7 @@ final class Group {
             reset(join.start(), List.of());
         }
         forgetPassedFloors(lowestPosition());
-        members.put(join.member(), new Member(join.member(), join.timeoutMs()));
+        members.put(join.member(), new GroupMember(join.member(), join.timeoutMs()));
         rebalance();
     }
 
@@ -324,7 +324,7 @@ final class Group {
     }
 
     void release(ReleaseSlots release) {
-        Member member = Objects.requireNonNull(members.get(release.member()));
+        GroupMember member = Objects.requireNonNull(members.get(release.member()));
         member.sequence = release.sequence();
         member.holdingTicks = 0;
         generation++;
@@ -332,7 +332,7 @@ final class Group {
     }
 
     void finish(FinishMember finish) {
-        Member member = Objects.requireNonNull(members.get(finish.member()));
+        GroupMember member = Objects.requireNonNull(members.get(finish.member()));
         member.sequence = finish.sequence();
         member.finishedIn = finish.generation();
         rebalance();
@@ -423,7 +423,7 @@ final class Group {
     }
 
     /** Whether a finished member has read a slot to its end. */
-    private boolean hasRead(Member member, int slot) {
+    private boolean hasRead(GroupMember member, int slot) {
         return owners[slot] == member.id && since[slot] <= member.finishedIn;
     }
 

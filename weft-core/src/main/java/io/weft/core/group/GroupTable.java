@@ -238,7 +238,7 @@ public final class GroupTable implements Tenant.State<GroupTable> {
     public void save(ByteBuf out) {
         List<FinishMember> finished = new ArrayList<>();
         withMembers.forEach((name, group) -> group.members().stream()
-                .filter(Member::isFinished)
+                .filter(GroupMember::isFinished)
                 .forEach(
                         member -> finished.add(new FinishMember(name, member.id, member.sequence, member.finishedIn))));
         boolean hasExtras = deleted.isShared() || !finished.isEmpty();
@@ -266,7 +266,7 @@ public final class GroupTable implements Tenant.State<GroupTable> {
             Extras extras = Wire.read(in, Extras.class);
             deleted.setShared(extras.sharesFences());
             for (FinishMember finish : extras.finished()) {
-                Member member = existingOrNew(finish.group()).member(finish.member());
+                GroupMember member = existingOrNew(finish.group()).member(finish.member());
                 if (member == null) {
                     throw new MalformedException("a finished member is not in its group");
                 }
@@ -281,7 +281,7 @@ public final class GroupTable implements Tenant.State<GroupTable> {
         List<Change> due = new ArrayList<>();
         withMembers.forEach((name, group) -> {
             boolean settled = group.isSettled();
-            for (Member member : group.members()) {
+            for (GroupMember member : group.members()) {
                 Slots revoked = settled ? Slots.NONE : group.revoked(member.id);
                 member.holdingTicks = revoked.isEmpty() ? 0 : member.holdingTicks + 1;
                 if (++member.silentTicks > member.timeoutMs / TICK_MS) {

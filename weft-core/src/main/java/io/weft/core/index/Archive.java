@@ -14,19 +14,19 @@ final class Archive {
     }
 
     /** Finds the first epoch that reaches a value. One of the spans must reach it. */
-    Lookup find(List<Span> spans, Key key, long value) {
+    EpochLookup find(List<Span> spans, Key key, long value) {
         Span span = spans.get(key.searchSpans(spans, value));
         if (span.isGap()) {
-            return new Lookup.Found(List.of(span.gapEpoch()));
+            return new EpochLookup.Found(List.of(span.gapEpoch()));
         }
         ArchiveRecord record = records.get(span.ref());
         if (record == null) {
-            return records.isTrimmed(span.ref()) ? Lookup.Missing.TRIMMED : Lookup.Missing.NOT_YET;
+            return records.isTrimmed(span.ref()) ? EpochLookup.Missing.TRIMMED : EpochLookup.Missing.NOT_YET;
         }
         if (span.level() > 0) {
             return find(record.spans(), key, value);
         }
         List<Epoch> epochs = record.epochs();
-        return new Lookup.Found(epochs.subList(key.searchEpochs(epochs, value), epochs.size()));
+        return new EpochLookup.Found(epochs.subList(key.searchEpochs(epochs, value), epochs.size()));
     }
 }

@@ -54,15 +54,15 @@ final class BoundsQueries {
     /** Completes a future on the caller's loop, unless the caller has ended it. */
     void timesFrom(Loop caller, long position, CompletableFuture<EpochTimes> answer) {
         times.ask(() -> {
-            Lookup lookup = epochs.find(Key.POSITION, position);
-            if (lookup instanceof Lookup.Found found) {
+            EpochLookup lookup = epochs.find(Key.POSITION, position);
+            if (lookup instanceof EpochLookup.Found found) {
                 EpochTimes known = EpochTimes.of(found.epochs());
                 caller.execute(() -> answer.complete(known));
-            } else if (lookup == Lookup.Missing.TRIMMED) {
+            } else if (lookup == EpochLookup.Missing.TRIMMED) {
                 caller.execute(() -> Steps.failing(answer)
                         .accept(new Failure(Failure.Code.TRIMMED, "position " + position + " has been trimmed")));
             }
-            return lookup != Lookup.Missing.NOT_YET || answer.isDone();
+            return lookup != EpochLookup.Missing.NOT_YET || answer.isDone();
         });
     }
 
@@ -82,11 +82,11 @@ final class BoundsQueries {
         if (!seek.reply.session().isOpen() || epochs.endEpoch() < progress.nextEpoch()) {
             return !seek.reply.session().isOpen();
         }
-        Lookup lookup = epochs.find(Key.TIME, seek.request.wallMs());
-        if (lookup instanceof Lookup.Found found) {
+        EpochLookup lookup = epochs.find(Key.TIME, seek.request.wallMs());
+        if (lookup instanceof EpochLookup.Found found) {
             seek.reply.send(
                     new Found(Math.max(progress.start(), found.epochs().get(0).firstPosition())));
-        } else if (lookup == Lookup.Missing.TRIMMED) {
+        } else if (lookup == EpochLookup.Missing.TRIMMED) {
             withProgress(seek.reply, fresh -> seek.reply.send(new Found(fresh.start())));
         } else if (epochs.isAfterAll(seek.request.wallMs())) {
             seek.reply.send(new Found(progress.end()));

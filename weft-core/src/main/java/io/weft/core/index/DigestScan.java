@@ -89,7 +89,7 @@ final class DigestScan {
             cancel();
             listener.onTrimmed();
         } else if (asked && (nextEpoch < dueEpoch || isHurried())) {
-            if (read(epochs) instanceof Lookup.Found found) {
+            if (read(epochs) instanceof EpochLookup.Found found) {
                 step(found.epochs(), epochs);
             }
         } else if (!resting && epochs.endEpoch() > dueEpoch) {
@@ -103,11 +103,11 @@ final class DigestScan {
     }
 
     /** Epochs without positions may be trimmed while the log's start stays. Looking by position then makes a marker for them. */
-    private Lookup read(Epochs epochs) {
-        Lookup byNumber = nextEpoch == NO_EPOCH
-                ? Lookup.Missing.TRIMMED
+    private EpochLookup read(Epochs epochs) {
+        EpochLookup byNumber = nextEpoch == NO_EPOCH
+                ? EpochLookup.Missing.TRIMMED
                 : epochs.read(Key.NUMBER, nextEpoch, each -> each.messages() > 0);
-        return byNumber == Lookup.Missing.TRIMMED ? epochs.readMessages(position) : byNumber;
+        return byNumber == EpochLookup.Missing.TRIMMED ? epochs.readMessages(position) : byNumber;
     }
 
     private void step(List<Epoch> run, Epochs epochs) {

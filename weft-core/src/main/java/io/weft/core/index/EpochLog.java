@@ -167,7 +167,7 @@ public final class EpochLog implements RootPart {
         leadership.every(HEARTBEAT_NS, followers::heartbeat);
         agent.onJoined(leadership.loop(), cluster -> {
             if (leadership.isActive()) {
-                new Archiver(host, cluster, leadership, this).start();
+                new EpochArchiver(host, cluster, leadership, this).start();
             }
         });
     }
@@ -222,7 +222,7 @@ public final class EpochLog implements RootPart {
                 ? Stream.empty()
                 : Stream.concat(
                         all.subList(Math.max(0, found - 1), found).stream(),
-                        unarchived.from(all.get(found).number(), Archiver.BLOCK_BYTES).stream());
+                        unarchived.from(all.get(found).number(), EpochArchiver.BLOCK_BYTES).stream());
         return new Unarchived(run.map(epoch -> {
                     ByteBuf bytes = Unpooled.buffer(epoch.encodedBytes());
                     epoch.write(bytes);

@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.GivenUp;
-import io.weft.core.catalog.Remains;
+import io.weft.core.catalog.SurvivingCopies;
 import io.weft.core.epoch.Epoch;
 import io.weft.core.epoch.Granted;
 import io.weft.core.host.Steps;
@@ -28,7 +28,7 @@ import java.util.stream.IntStream;
 /**
  * What is left of the epoch log after a loss. It finds the directory that does without the lost records, and walks the
  * epochs through that. A lost record's epochs are taken from the blocks that lay below it, or from an index server's
- * memory. Where neither has them, there is a gap. It changes nothing, and is used on the loop of its {@link Remains}.
+ * memory. Where neither has them, there is a gap. It changes nothing, and is used on the loop of its {@link SurvivingCopies}.
  */
 public final class EpochSalvage {
     private static final int BLOCK_BYTES = 512 << 10;
@@ -36,7 +36,7 @@ public final class EpochSalvage {
     /** In place of a segment: the block is in memory, and the offset is its number among those to be stored. */
     private static final long UNSTORED = -1;
 
-    private final Remains remains;
+    private final SurvivingCopies surviving;
     private final Loop loop;
     private final Taken log;
     private final List<Span> blocks = new ArrayList<>();
@@ -83,9 +83,9 @@ public final class EpochSalvage {
         void onGap(long endEpoch, long firstPosition, long endPosition, boolean news);
     }
 
-    public EpochSalvage(Remains remains, Taken log) {
-        this.remains = remains;
-        this.loop = remains.cluster().loop();
+    public EpochSalvage(SurvivingCopies surviving, Taken log) {
+        this.surviving = surviving;
+        this.loop = surviving.cluster().loop();
         this.log = log;
     }
 
@@ -96,10 +96,11 @@ public final class EpochSalvage {
 
     /** Reads the pages, and replaces what is lost. All else is for afterwards. */
     public CompletableFuture<Void> mend() {
-        CompletableFuture<Void> searched = remains.lastLostMark(Kind.EPOCHS) < 0
+        CompletableFuture<Void> searched = surviving.lastLostMark(Kind.EPOCHS) < 0
                 ? completedFuture(null)
-                : remains.scan(Kind.EPOCHS, this::onScanned)
-                        .thenCompose(scanned -> RememberedEpochs.collect(remains.cluster(), remembered));
+                : surviving
+                        .scan(Kind.EPOCHS, this::onScanned)
+                        .thenCompose(scanned -> RememberedEpochs.collect(surviving.cluster(), remembered));
         return searched.thenCompose(done -> Steps.forEach(
                 loop,
                 log.directory.spans(),
@@ -157,8 +158,8 @@ public final class EpochSalvage {
             slice.start(epoch);
             while (slice.next()) {
                 RecordRef stored = slice.stored();
-                if (stored != null && !remains.lacking().lacks(stored) && visitor.wants(epoch.number(), slice)) {
-                    bodies.put(stored, remains.read(stored));
+                if (stored != null && !surviving.lacking().lacks(stored) && visitor.wants(epoch.number(), slice)) {
+                    bodies.put(stored, surviving.read(stored));
                 }
             }
             return CompletableFuture.allOf(bodies.values().toArray(CompletableFuture<?>[]::new))
@@ -172,7 +173,7 @@ public final class EpochSalvage {
         slice.start(epoch);
         while (slice.next()) {
             RecordRef stored = slice.stored();
-            if (stored != null && remains.lacking().lacks(stored)) {
+            if (stored != null && surviving.lacking().lacks(stored)) {
                 visitor.onLostSlice(epoch.number(), slice, !earlier.lacks(stored));
             } else if (visitor.wants(epoch.number(), slice)) {
                 if (stored != null) {
@@ -189,7 +190,7 @@ public final class EpochSalvage {
             pass(span);
             return completedFuture(List.of(span));
         }
-        boolean lost = !span.isGap() && remains.lacking().lacks(span.ref());
+        boolean lost = !span.isGap() && surviving.lacking().lacks(span.ref());
         if (lost || span.level() == 0) {
             List<Span> spans = lost ? replace(span) : List.of(span);
             blocks.addAll(spans);
@@ -273,6 +274,6 @@ public final class EpochSalvage {
     private CompletableFuture<ArchiveRecord> read(Span span) {
         return span.ref().segment() == UNSTORED
                 ? completedFuture(unstored.get(span.ref().offset()))
-                : remains.read(span.ref()).thenApply(ArchiveRecord::decode);
+                : surviving.read(span.ref()).thenApply(ArchiveRecord::decode);
     }
 }

@@ -87,10 +87,10 @@ final class Epochs {
     }
 
     /** Finds the first epoch that reaches a value. Its slices may still be references. */
-    Lookup find(Key key, long value) {
+    EpochLookup find(Key key, long value) {
         List<Epoch> recent = window.epochs();
         if (recent.isEmpty()) {
-            return Lookup.Missing.NOT_YET;
+            return EpochLookup.Missing.NOT_YET;
         }
         if (!key.rulesOutEarlier(recent.get(0), value)) {
             if (key.searchSpans(directory.spans(), value) < directory.spans().size()) {
@@ -100,19 +100,19 @@ final class Epochs {
                 refreshDirectory();
                 return Shortage.isIn(cluster.view())
                         ? exact(unarchived.find(key, value, directory.endEpoch()), key, value)
-                        : Lookup.Missing.NOT_YET;
+                        : EpochLookup.Missing.NOT_YET;
             }
         }
         int first = key.searchEpochs(recent, value);
         return first == recent.size()
-                ? Lookup.Missing.NOT_YET
-                : exact(new Lookup.Found(recent.subList(first, recent.size())), key, value);
+                ? EpochLookup.Missing.NOT_YET
+                : exact(new EpochLookup.Found(recent.subList(first, recent.size())), key, value);
     }
 
     /** As {@link #find}, but gives a bounded run of epochs whose wanted slices can all be {@link #open}ed. */
-    Lookup read(Key key, long value, Predicate<Granted> wanted) {
-        Lookup lookup = find(key, value);
-        if (!(lookup instanceof Lookup.Found found)) {
+    EpochLookup read(Key key, long value, Predicate<Granted> wanted) {
+        EpochLookup lookup = find(key, value);
+        if (!(lookup instanceof EpochLookup.Found found)) {
             return lookup;
         }
         List<Epoch> run = found.epochs();
@@ -136,9 +136,9 @@ final class Epochs {
             bytes += EpochWindow.bytes(epoch) + epoch.storedBytes();
         }
         if (ready > 0) {
-            return ready == run.size() ? found : new Lookup.Found(run.subList(0, ready));
+            return ready == run.size() ? found : new EpochLookup.Found(run.subList(0, ready));
         }
-        return hasTrimmedSlice(run.get(0)) ? Lookup.Missing.TRIMMED : Lookup.Missing.NOT_YET;
+        return hasTrimmedSlice(run.get(0)) ? EpochLookup.Missing.TRIMMED : EpochLookup.Missing.NOT_YET;
     }
 
     /** Says at about how many places of the log followers stand. They share half of the cache for slices that are fetched ahead. */
@@ -152,7 +152,7 @@ final class Epochs {
     }
 
     /** The epochs from the one that holds a position, with all slices that have messages. */
-    Lookup readMessages(long position) {
+    EpochLookup readMessages(long position) {
         return read(Key.POSITION, position, slice -> slice.messages() > 0);
     }
 
@@ -172,11 +172,11 @@ final class Epochs {
     }
 
     /** An epoch that lies beyond the number or position that was looked for means that the right one is gone. */
-    private static Lookup exact(Lookup lookup, Key key, long value) {
+    private static EpochLookup exact(EpochLookup lookup, Key key, long value) {
         boolean beyond = key != Key.TIME
-                && lookup instanceof Lookup.Found found
+                && lookup instanceof EpochLookup.Found found
                 && !key.rulesOutEarlier(found.epochs().get(0), value);
-        return beyond ? Lookup.Missing.TRIMMED : lookup;
+        return beyond ? EpochLookup.Missing.TRIMMED : lookup;
     }
 
     /** Fetches the wanted slices that are not at hand, and returns whether there were none. */

@@ -12,7 +12,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stores blocks for the leader's {@link Archiver} from this voter's own copy of the epochs, which spares the leader's link.
+ * Stores blocks for the leader's {@link EpochArchiver} from this voter's own copy of the epochs, which spares the leader's link.
  * Those epochs are committed, and the leader commits the block's place itself, so it does not matter who asks or how late.
  */
 final class FollowerArchiver {
@@ -59,7 +59,7 @@ final class FollowerArchiver {
         StoreBlock block = asked.block;
         Reply<Span> reply = asked.reply;
         asked = null;
-        List<Epoch> epochs = unarchived.from(block.firstEpoch(), Archiver.BLOCK_BYTES);
+        List<Epoch> epochs = unarchived.from(block.firstEpoch(), EpochArchiver.BLOCK_BYTES);
         if ((writer != null && writer.isBusy())
                 || epochs.isEmpty()
                 || epochs.get(0).number() != block.firstEpoch()) {
@@ -70,7 +70,7 @@ final class FollowerArchiver {
         writer = used;
         // By then the leader has stored the block itself, and a second copy would take the room that a full disk
         // regains.
-        Loop.Timer giveUp = loop.schedule(Archiver.PERIOD_NS, () -> {
+        Loop.Timer giveUp = loop.schedule(EpochArchiver.PERIOD_NS, () -> {
             used.close();
             writer = null;
             reply.fail(NOT_NOW);

@@ -43,7 +43,7 @@ public final class IndexServer {
     private final Routes readerRoutes = new Routes().limitMessages(Filter.MAX_MESSAGE_BYTES);
     private final Routes nodeRoutes = new Routes();
     private final EpochFeed children;
-    private final Map<Session, EntryFollower> readers = new LinkedHashMap<>();
+    private final Map<Session, EntrySender> readers = new LinkedHashMap<>();
     private final List<ShardFollower> shards = new ArrayList<>();
     private final List<DigestScan> scans = new ArrayList<>();
     private final SegmentLocator places;
@@ -150,7 +150,7 @@ public final class IndexServer {
             epochs.setPlaces(countPlaces());
             children.heartbeat();
             pumpShards();
-            readers.values().forEach(EntryFollower::heartbeat);
+            readers.values().forEach(EntrySender::heartbeat);
             filteredReaders.onHeartbeat();
         } else {
             long end = epochs.endPosition();
@@ -199,8 +199,8 @@ public final class IndexServer {
                     new FollowFailed(filters.refusal(Failure.Code.UNAVAILABLE, "use another, or name fewer topics")));
             return;
         }
-        EntryFollower reader =
-                new EntryFollower(epochs, filteredReaders, this::firstKept, session, position, creditBytes, filter);
+        EntrySender reader =
+                new EntrySender(epochs, filteredReaders, this::firstKept, session, position, creditBytes, filter);
         readers.put(session, reader);
         if (filter != null) {
             filteredReaders.add(reader, filter);
@@ -214,7 +214,7 @@ public final class IndexServer {
     }
 
     private void onClose(Session session) {
-        EntryFollower reader = readers.remove(session);
+        EntrySender reader = readers.remove(session);
         if (reader != null && reader.filter() != null) {
             filteredReaders.remove(reader);
             filters.giveBack(reader.filter().memoryBytes());
@@ -222,7 +222,7 @@ public final class IndexServer {
     }
 
     private void addCredit(Session session, int bytes) {
-        EntryFollower reader = readers.get(session);
+        EntrySender reader = readers.get(session);
         if (reader != null) {
             reader.addCredit(bytes);
         }
@@ -251,15 +251,15 @@ public final class IndexServer {
     private int feedReaders() {
         int fed = 0;
         long front = -1;
-        for (EntryFollower reader : readers.values()) {
+        for (EntrySender reader : readers.values()) {
             if (reader.filter() != null && reader.position() <= epochs.endPosition()) {
                 front = Math.max(front, reader.position());
             }
         }
-        if (front >= firstKept() && epochs.readMessages(front) instanceof Lookup.Found found) {
+        if (front >= firstKept() && epochs.readMessages(front) instanceof EpochLookup.Found found) {
             fed = filteredReaders.pass(found.epochs(), front);
         }
-        readers.values().forEach(EntryFollower::pump);
+        readers.values().forEach(EntrySender::pump);
         // In a small cluster, readers would feel the wait.
         return cluster.view().members().size() > Tree.FANOUT ? fed : 0;
     }

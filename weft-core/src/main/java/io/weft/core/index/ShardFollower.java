@@ -49,9 +49,9 @@ final class ShardFollower implements EpochSource.Subscription {
         if (handing || cancelled) {
             return;
         }
-        Lookup lookup = epochs.read(Key.NUMBER, nextEpoch, wanted);
-        handing = lookup != Lookup.Missing.NOT_YET;
-        if (lookup instanceof Lookup.Found found) {
+        EpochLookup lookup = epochs.read(Key.NUMBER, nextEpoch, wanted);
+        handing = lookup != EpochLookup.Missing.NOT_YET;
+        if (lookup instanceof EpochLookup.Found found) {
             nextEpoch += found.epochs().size();
             run.clear();
             found.epochs().forEach(epoch -> copy(epoch, epochs));

@@ -24,12 +24,12 @@ final class TagScan {
 
     private final Loop loop;
     private final Epochs epochs;
-    private final TagTable<EntryFollower> table = new TagTable<>();
-    private final List<EntryFollower> taking = new ArrayList<>();
-    private final List<EntryFollower> matched = new ArrayList<>();
-    private final Consumer<EntryFollower> match = matched::add;
+    private final TagTable<EntrySender> table = new TagTable<>();
+    private final List<EntrySender> taking = new ArrayList<>();
+    private final List<EntrySender> matched = new ArrayList<>();
+    private final Consumer<EntrySender> match = matched::add;
     private final Granted slice = new Granted();
-    private final Set<EntryFollower> waiting = new LinkedHashSet<>();
+    private final Set<EntrySender> waiting = new LinkedHashSet<>();
     private final OncePerTurn nextTurn;
     private final Counter scanned;
     private int hungry;
@@ -41,19 +41,19 @@ final class TagScan {
         this.nextTurn = new OncePerTurn(loop::execute, this::giveTurn);
     }
 
-    void add(EntryFollower follower, Filter filter) {
-        table.add(follower, filter);
+    void add(EntrySender sender, Filter filter) {
+        table.add(sender, filter);
     }
 
-    void remove(EntryFollower follower) {
-        table.remove(follower);
-        waiting.remove(follower);
+    void remove(EntrySender sender) {
+        table.remove(sender);
+        waiting.remove(sender);
     }
 
     /** Has a pass begin at a follower's position soon, if it is behind. Call it again after each sign of progress. */
-    void await(EntryFollower follower) {
-        if (follower.isBehind()) {
-            waiting.add(follower);
+    void await(EntrySender sender) {
+        if (sender.isBehind()) {
+            waiting.add(sender);
             nextTurn.request();
         }
     }
@@ -69,9 +69,9 @@ final class TagScan {
     /** Gives the followers at or after a position their entries among some epochs, and returns how many got any. */
     int pass(List<Epoch> run, long from) {
         long to = run.get(run.size() - 1).endPosition();
-        for (EntryFollower follower : table.readers()) {
-            if (follower.beginPass(from, to)) {
-                taking.add(follower);
+        for (EntrySender sender : table.readers()) {
+            if (sender.beginPass(from, to)) {
+                taking.add(sender);
             }
         }
         hungry = taking.size();
@@ -86,8 +86,8 @@ final class TagScan {
             }
         }
         int fed = 0;
-        for (EntryFollower follower : taking) {
-            fed += follower.endPass(reached) ? 1 : 0;
+        for (EntrySender sender : taking) {
+            fed += sender.endPass(reached) ? 1 : 0;
         }
         taking.clear();
         return fed;
@@ -95,8 +95,8 @@ final class TagScan {
 
     /** Only the first few have their epochs fetched. More would push each other's out of the cache. */
     private void giveTurn() {
-        waiting.removeIf(follower -> !follower.isBehind());
-        for (EntryFollower due : waiting.stream().limit(epochs.runsAtOnce()).toList()) {
+        waiting.removeIf(sender -> !sender.isBehind());
+        for (EntrySender due : waiting.stream().limit(epochs.runsAtOnce()).toList()) {
             if ((loop.random().nextInt(KEPT_TURN) > 0 && tryPass(stragglerOf(due))) || tryPass(due)) {
                 waiting.remove(due);
                 due.onTurnEnded();
@@ -106,8 +106,8 @@ final class TagScan {
         }
     }
 
-    private boolean tryPass(EntryFollower first) {
-        if (epochs.readMessages(first.position()) instanceof Lookup.Found found) {
+    private boolean tryPass(EntrySender first) {
+        if (epochs.readMessages(first.position()) instanceof EpochLookup.Found found) {
             pass(found.epochs(), first.position());
             return true;
         }
@@ -118,10 +118,10 @@ final class TagScan {
      * To whom a follower gives most of its turns: the last of those that are nearer to it than it is to the end. That at most doubles its way,
      * and they then share their passes, where with equal turns they would never meet.
      */
-    private EntryFollower stragglerOf(EntryFollower follower) {
-        long lowest = follower.position() - (epochs.endPosition() - follower.position());
-        EntryFollower last = follower;
-        for (EntryFollower other : waiting) {
+    private EntrySender stragglerOf(EntrySender sender) {
+        long lowest = sender.position() - (epochs.endPosition() - sender.position());
+        EntrySender last = sender;
+        for (EntrySender other : waiting) {
             last = other.position() >= lowest && other.position() < last.position() ? other : last;
         }
         return last;

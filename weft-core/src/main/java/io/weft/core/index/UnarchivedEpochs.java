@@ -27,15 +27,15 @@ final class UnarchivedEpochs {
     }
 
     /** No epoch below {@code archivedEnd} may reach the value. */
-    Lookup find(Key key, long value, long archivedEnd) {
+    EpochLookup find(Key key, long value, long archivedEnd) {
         int first = key.searchEpochs(run, value);
         if (first < run.size() && (run.get(0).number() <= archivedEnd || key.rulesOutEarlier(run.get(0), value))) {
-            return new Lookup.Found(run.subList(first, run.size()));
+            return new EpochLookup.Found(run.subList(first, run.size()));
         }
         if (!asking) {
             ask(new AskUnarchived(key, value));
         }
-        return Lookup.Missing.NOT_YET;
+        return EpochLookup.Missing.NOT_YET;
     }
 
     void clear() {

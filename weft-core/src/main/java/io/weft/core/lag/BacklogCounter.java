@@ -41,7 +41,7 @@ final class BacklogCounter {
     /** With its lookups and their answers. */
     private static final int BOOKMARK_BYTES = 640;
 
-    private final Sources sources;
+    private final LagSources sources;
     private final long below;
     private final Set<Bookmark> bookmarks = new LinkedHashSet<>();
     private final Map<Bookmark, Found> found = new LinkedHashMap<>();
@@ -52,13 +52,13 @@ final class BacklogCounter {
     private long start;
 
     /** Only positions under {@code below} count as unread. */
-    BacklogCounter(Sources sources, long below) {
+    BacklogCounter(LagSources sources, long below) {
         this.sources = sources;
         this.below = below;
     }
 
     /** Counts what a trim at a position would cost, and so leaves out the topics whose readers go on in the archive. */
-    static BacklogCounter ofTrim(Sources sources, long position) {
+    static BacklogCounter ofTrim(LagSources sources, long position) {
         BacklogCounter counter = new BacklogCounter(sources, position);
         counter.isForTrim = true;
         return counter;
@@ -279,7 +279,7 @@ final class BacklogCounter {
             }
             then.run();
         };
-        sources.index().ask(AskPlaces.FRESH, questions, Sources.TIMEOUT_NS, take, onFailure);
+        sources.index().ask(AskPlaces.FRESH, questions, LagSources.TIMEOUT_NS, take, onFailure);
     }
 
     /** A deleted topic of which the root has no record may have had any message that is trimmed or hidden. */

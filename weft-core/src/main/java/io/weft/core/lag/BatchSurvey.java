@@ -18,7 +18,7 @@ import java.util.stream.LongStream;
 
 /** The step of a {@link TrimSurvey} that notes the offsets of some batches below {@code to}. */
 record BatchSurvey(
-        Sources sources, List<ProducerBatches> batches, long to, Runnable then, Consumer<Failure> onFailure) {
+        LagSources sources, List<ProducerBatches> batches, long to, Runnable then, Consumer<Failure> onFailure) {
     void start() {
         if (batches.isEmpty()) {
             then.run();
@@ -37,7 +37,7 @@ record BatchSurvey(
                                     .mapToObj(position -> Lookup.atPosition(partition.number(), position))
                                     .toList())));
         }
-        sources.index().ask(to, questions, Sources.TIMEOUT_NS, answers -> note(questions, answers), onFailure);
+        sources.index().ask(to, questions, LagSources.TIMEOUT_NS, answers -> note(questions, answers), onFailure);
     }
 
     private void note(List<Question> questions, List<Answer> answers) {

@@ -16,7 +16,7 @@ final class GroupCounter {
     /** A description waits for a commit, and can take a MiB. */
     static final int GROUPS_AT_ONCE = 32;
 
-    private final Sources sources;
+    private final LagSources sources;
     private final BacklogCounter counter;
     private final ArrayDeque<String> undescribed;
     private final boolean withShares;
@@ -27,7 +27,7 @@ final class GroupCounter {
     private boolean failed;
 
     GroupCounter(
-            Sources sources,
+            LagSources sources,
             BacklogCounter counter,
             List<String> names,
             boolean withShares,

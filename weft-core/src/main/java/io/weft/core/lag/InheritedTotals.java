@@ -127,7 +127,7 @@ public final class InheritedTotals implements RootPart {
         index.ask(
                 AskPlaces.FRESH,
                 questions,
-                Sources.TIMEOUT_NS,
+                LagSources.TIMEOUT_NS,
                 answers ->
                         leadership.submit(new Inherit(subtract(totals, ranges, questions, answers)), done -> {}, later),
                 later);

@@ -54,7 +54,7 @@ public final class LagService {
     private final Routes routes = new Routes();
 
     /** They exist once the node has joined, and so before any request. */
-    private final CompletableFuture<Sources> joined = new CompletableFuture<>();
+    private final CompletableFuture<LagSources> joined = new CompletableFuture<>();
 
     public LagService(Host host, Agent agent) {
         loop = host.newLoop("lag");
@@ -67,7 +67,7 @@ public final class LagService {
         OldQuestions.refuseAtNode(routes);
         agent.onJoined(
                 loop,
-                cluster -> joined.complete(new Sources(
+                cluster -> joined.complete(new LagSources(
                         cluster,
                         new ShardRouter(cluster),
                         new TopicFollower(cluster::askRoot),
@@ -187,7 +187,7 @@ public final class LagService {
         return reply.session().connection().principal();
     }
 
-    private Sources sources() {
+    private LagSources sources() {
         return Objects.requireNonNull(joined.getNow(null));
     }
 }

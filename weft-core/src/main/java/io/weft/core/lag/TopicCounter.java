@@ -27,7 +27,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Answers questions about whole topics. While an upgraded log is being counted they fail as unavailable. */
-record TopicCounter(Sources sources) {
+record TopicCounter(LagSources sources) {
     /** How many messages each topic has had. */
     void count(Predicate<String> isShown, Reply<TopicCounts> reply) {
         Consumer<Trimmed> count = earlier -> {
@@ -71,7 +71,7 @@ record TopicCounter(Sources sources) {
                         topics.stream()
                                 .map(topic -> new Question(topic, lookups))
                                 .toList(),
-                        Sources.TIMEOUT_NS,
+                        LagSources.TIMEOUT_NS,
                         onAnswers,
                         failure -> reply.fail(Failure.Code.UNAVAILABLE, failure.message()));
     }

@@ -21,7 +21,7 @@ import java.util.function.Consumer;
  *
  * @param isWanted false once the trim no longer waits
  */
-record TrimSurvey(Sources sources, long from, long to, BooleanSupplier isWanted) {
+record TrimSurvey(LagSources sources, long from, long to, BooleanSupplier isWanted) {
     /** The result fails if a note may be missing. */
     CompletableFuture<Void> noteBatches() {
         return inEachShard((shard, done) -> listBatches(shard.firstBucket(), shard.endBucket(), done));

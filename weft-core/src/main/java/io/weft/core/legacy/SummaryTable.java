@@ -159,7 +159,7 @@ public final class SummaryTable implements RootPart {
 
     /** From a command: a topic is about to be listed. */
     public void onListing(String name) {
-        if (root.view().upgraded()) {
+        if (root.view().hasFormat(2)) {
             noteEarlierLosses();
             topic(name);
         }

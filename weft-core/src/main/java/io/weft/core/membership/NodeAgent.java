@@ -166,7 +166,7 @@ public final class NodeAgent implements Agent {
     public void depart(Runnable onDone) {
         loop.execute(() -> {
             joiner.stop();
-            new Departure(own, onDone).start();
+            new GracefulShutdown(own, onDone).start();
         });
     }
 

@@ -49,7 +49,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The way on after segments have lost all their copies. The leader makes an {@link Inquiry}, and if the operator accepts
+ * The way on after segments have lost all their copies. The leader makes an {@link RecoveryPlanner}, and if the operator accepts
  * its plan, one command gives up what is lost and begins a new history.
  *
  * <p>It keeps true that nothing is given up which the plan did not name: the command is refused if a broker has come
@@ -209,7 +209,7 @@ public final class Recovery implements RootPart {
             throw new Refusal(Failure.Code.INVALID, "the cluster waits for " + rollback.waitingFor());
         }
         if (job != null && job.isWorking() && nowNs - job.askedNs < ABANDONED_NS) {
-            return "another inquiry to end";
+            return "another planner to end";
         }
         Member self = state.view().members().get(state.view().leader());
         return self == null || !self.up()
@@ -264,13 +264,13 @@ public final class Recovery implements RootPart {
         long askedNs;
         private final Loop loop;
         private final ClusterView studied = state.view();
-        private final CompletableFuture<Inquiry> inquiry;
+        private final CompletableFuture<RecoveryPlanner> planner;
         private final CompletableFuture<RecoveryPlan> plan;
         private @Nullable CompletableFuture<Done> applied;
 
         Job(long ticket) {
             this.ticket = ticket;
-            Inquiry.Taken taken = new Inquiry.Taken(
+            RecoveryPlanner.Taken taken = new RecoveryPlanner.Taken(
                     state.view(),
                     state.end(),
                     state.nextEpoch(),
@@ -282,9 +282,9 @@ public final class Recovery implements RootPart {
             }
             Loop on = worker;
             this.loop = on;
-            this.inquiry = new CompletableFuture<>();
-            agent.onJoined(on, cluster -> inquiry.complete(new Inquiry(host, cluster, tenant, taken)));
-            this.plan = inquiry.thenComposeAsync(Inquiry::plan, on);
+            this.planner = new CompletableFuture<>();
+            agent.onJoined(on, cluster -> planner.complete(new RecoveryPlanner(host, cluster, tenant, taken)));
+            this.plan = planner.thenComposeAsync(RecoveryPlanner::plan, on);
         }
 
         boolean isWorking() {
@@ -305,7 +305,7 @@ public final class Recovery implements RootPart {
             RecoveryPlan made = outcome(plan);
             if (consent == Consent.NONE
                     || (consent == Consent.ALL ? made.givesUpNothing() : made.lostSegments() == 0)) {
-                return new RecoveryState("", made, inquiry.join().lostArchiveSegments());
+                return new RecoveryState("", made, planner.join().lostArchiveSegments());
             }
             if (applied == null && made.lostSegments() == 0) {
                 applied = submit(new ConfirmLoss(historyIn(studied)));
@@ -315,18 +315,18 @@ public final class Recovery implements RootPart {
                         : UnconfirmedLoss.in(studied)
                                 .plus(made.setBackBuckets())
                                 .plus(made.emptiedBuckets());
-                applied = inquiry.thenComposeAsync(planned -> planned.prepare(left), loop)
+                applied = planner.thenComposeAsync(planned -> planned.prepare(left), loop)
                         .thenComposeAsync(command -> submit(command, made), root.loop());
             }
             if (!applied.isDone()) {
                 return new RecoveryState("storing what was rebuilt, which needs f+1 brokers with room");
             }
             outcome(applied);
-            return new RecoveryState("", made, inquiry.join().lostArchiveSegments());
+            return new RecoveryState("", made, planner.join().lostArchiveSegments());
         }
 
         void close() {
-            inquiry.thenAcceptAsync(Inquiry::close, loop);
+            planner.thenAcceptAsync(RecoveryPlanner::close, loop);
         }
 
         private CompletableFuture<Done> submit(Request<Done> command, RecoveryPlan made) {

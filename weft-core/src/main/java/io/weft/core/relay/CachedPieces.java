@@ -6,24 +6,24 @@ import java.util.function.Consumer;
 /** One pull's way to the caches, which may live on other loops. They keep a demand until they answer it. */
 final class CachedPieces implements PieceSource {
     private final Loop loop;
-    private final Consumer<Demand> caches;
+    private final Consumer<PieceRequest> caches;
     private Runnable afterAnswer = () -> {};
     private boolean demanding;
 
-    CachedPieces(Loop loop, Consumer<Demand> caches) {
+    CachedPieces(Loop loop, Consumer<PieceRequest> caches) {
         this.loop = loop;
         this.caches = caches;
     }
 
     @Override
-    public void read(Demand demand) {
+    public void read(PieceRequest request) {
         demanding = true;
-        caches.accept(new Demand(
-                demand.from(),
-                demand.to(),
-                here(demand.onPieces()),
-                here(demand.onFailure()),
-                () -> loop.execute(demand.onProgress())));
+        caches.accept(new PieceRequest(
+                request.from(),
+                request.to(),
+                here(request.onPieces()),
+                here(request.onFailure()),
+                () -> loop.execute(request.onProgress())));
     }
 
     @Override

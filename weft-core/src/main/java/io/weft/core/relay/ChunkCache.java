@@ -1,9 +1,9 @@
 package io.weft.core.relay;
 
 import io.micrometer.core.instrument.Counter;
-import io.weft.client.read.Chunk;
 import io.weft.client.read.ChunkSource;
 import io.weft.client.read.Pull;
+import io.weft.client.read.ReadChunk;
 import io.weft.protocol.feed.FeedMessages;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.net.Loop;
@@ -51,7 +51,7 @@ final class ChunkCache {
     /** By the first position that they have not built. */
     private final TreeMap<Long, Fill> fills = new TreeMap<>();
 
-    private final List<Demand> putOff = new ArrayList<>();
+    private final List<PieceRequest> putOff = new ArrayList<>();
     private long cachedBytes;
     private long beats;
     private boolean beating;
@@ -72,17 +72,17 @@ final class ChunkCache {
         this.pulledBytes = pulledBytes;
     }
 
-    void read(Demand demand) {
-        if (answer(demand)) {
+    void read(PieceRequest request) {
+        if (answer(request)) {
             return;
         }
         keepBeating();
-        Fill fill = fillFor(demand.from(), demand.to());
+        Fill fill = fillFor(request.from(), request.to());
         if (fill == null) {
-            putOff.add(demand);
+            putOff.add(request);
         } else {
             fill.askedBeat = beats;
-            fill.waiting.add(demand);
+            fill.waiting.add(request);
             fill.serve();
         }
     }
@@ -95,22 +95,22 @@ final class ChunkCache {
         cachedBytes = 0;
     }
 
-    private boolean answer(Demand demand) {
+    private boolean answer(PieceRequest request) {
         List<Piece> found = new ArrayList<>();
-        long position = demand.from();
-        for (int bytes = 0; bytes < ANSWER_BYTES && position < demand.to(); ) {
+        long position = request.from();
+        for (int bytes = 0; bytes < ANSWER_BYTES && position < request.to(); ) {
             Map.Entry<Long, Piece> floor = pieces.floorEntry(position);
             if (floor == null || floor.getValue().end() <= position) {
                 break;
             }
             uses.put(floor.getKey(), beats);
-            Piece part = floor.getValue().retainedPart(position, demand.to());
+            Piece part = floor.getValue().retainedPart(position, request.to());
             found.add(part);
             bytes += part.memoryBytes();
             position = part.end();
         }
         if (!found.isEmpty()) {
-            demand.onPieces().accept(found);
+            request.onPieces().accept(found);
         }
         return !found.isEmpty();
     }
@@ -175,23 +175,23 @@ final class ChunkCache {
         beating = false;
         beats++;
         List.copyOf(fills.values()).forEach(Fill::beat);
-        drain(putOff).forEach(demand -> demand.onPieces().accept(List.of()));
+        drain(putOff).forEach(request -> request.onPieces().accept(List.of()));
         evict();
         if (!fills.isEmpty() || !pieces.isEmpty()) {
             keepBeating();
         }
     }
 
-    private static List<Demand> drain(List<Demand> demands) {
-        List<Demand> all = List.copyOf(demands);
+    private static List<PieceRequest> drain(List<PieceRequest> demands) {
+        List<PieceRequest> all = List.copyOf(demands);
         demands.clear();
         return all;
     }
 
     /** Builds the pieces from {@code position} up to {@code limit}. */
     private final class Fill implements ChunkSource.Listener {
-        private final ArrayDeque<Chunk> fetched = new ArrayDeque<>();
-        private final List<Demand> waiting = new ArrayList<>();
+        private final ArrayDeque<ReadChunk> fetched = new ArrayDeque<>();
+        private final List<PieceRequest> waiting = new ArrayList<>();
         private ChunkSource source;
         private long position;
         private long fetchedPosition;
@@ -208,7 +208,7 @@ final class ChunkCache {
         }
 
         @Override
-        public void onChunk(Chunk chunk) {
+        public void onChunk(ReadChunk chunk) {
             pulledBytes.increment(chunk.bytes());
             boolean fits = !(source instanceof Pull) || count(chunk);
             fetched.add(chunk);
@@ -224,7 +224,7 @@ final class ChunkCache {
         }
 
         /** A pull cannot know a batch's size beforehand. So it is counted once it is here, and kept unasked only if it fits. */
-        private boolean count(Chunk chunk) {
+        private boolean count(ReadChunk chunk) {
             int bytes = chunk.bytes();
             chunk.afterRelease(() -> reads.giveBack(bytes));
             return reads.take(bytes);
@@ -240,14 +240,14 @@ final class ChunkCache {
             if (failure.isPassing()) {
                 source = openSource();
             } else {
-                close().forEach(demand -> demand.onFailure().accept(failure));
+                close().forEach(request -> request.onFailure().accept(failure));
             }
         }
 
         void serve() {
             while (!waiting.isEmpty() && !fetched.isEmpty() && position < limit) {
                 build();
-                waiting.removeIf(demand -> demand.from() < position && answer(demand));
+                waiting.removeIf(request -> request.from() < position && answer(request));
             }
             if (position >= limit) {
                 putOff.addAll(close());
@@ -256,38 +256,38 @@ final class ChunkCache {
         }
 
         void beat() {
-            if (progressed && beats - builtBeat >= Demand.SLOW_BEATS) {
-                waiting.forEach(demand -> demand.onProgress().run());
+            if (progressed && beats - builtBeat >= PieceRequest.SLOW_BEATS) {
+                waiting.forEach(request -> request.onProgress().run());
             }
             progressed = false;
             if (source.stalledTicks() > STALLED_TICKS) {
                 Failure failure = new Failure(Failure.Code.UNAVAILABLE, "this node cannot read the log just now");
-                drain(waiting).forEach(demand -> demand.onFailure().accept(failure));
+                drain(waiting).forEach(request -> request.onFailure().accept(failure));
             }
             if (reads.isAwaited() && !fetched.isEmpty()) {
                 putOff.addAll(close());
-            } else if (beats % Demand.MOST_BEATS == 0) {
+            } else if (beats % PieceRequest.MOST_BEATS == 0) {
                 putOff.addAll(beats - askedBeat > IDLE_FILL_BEATS ? close() : drain(waiting));
             }
         }
 
         /** Returns the demands that it leaves unanswered. */
-        List<Demand> close() {
+        List<PieceRequest> close() {
             fills.remove(position, this);
             source.close();
-            fetched.forEach(Chunk::release);
+            fetched.forEach(ReadChunk::release);
             fetched.clear();
             return drain(waiting);
         }
 
         private void build() {
-            List<Chunk> chunks = new ArrayList<>();
+            List<ReadChunk> chunks = new ArrayList<>();
             for (int bytes = 0; !fetched.isEmpty() && bytes < ANSWER_BYTES / 2; ) {
                 chunks.add(fetched.element());
                 bytes += fetched.remove().bytes();
             }
             Piece piece = Piece.of(chunks, limit, loop.allocator());
-            chunks.forEach(Chunk::release);
+            chunks.forEach(ReadChunk::release);
             pieces.put(piece.first(), piece);
             uses.put(piece.first(), beats);
             cachedBytes += piece.memoryBytes();

@@ -158,12 +158,12 @@ public final class Feed {
         host.serve(Service.FEED, lanes);
     }
 
-    private void route(Demand demand) {
+    private void route(PieceRequest demand) {
         Feed owner = feeds.get((int) (FeedServers.blockOf(demand.from()) % feeds.size()));
         owner.cluster.loop().execute(() -> owner.read(demand));
     }
 
-    private void read(Demand demand) {
+    private void read(PieceRequest demand) {
         long start = cluster.view().start();
         if (demand.from() < start) {
             demand.onFailure().accept(new Failure(Failure.Code.TRIMMED, "the first position kept is " + start));

@@ -44,7 +44,7 @@ import java.util.function.Consumer;
 final class FeedLane {
     private final Loop loop;
 
-    private final Consumer<Demand> caches;
+    private final Consumer<PieceRequest> caches;
     private final Subscriptions subscriptions;
     private final MemoryShare filters;
     private final Throttle quotas;
@@ -55,7 +55,7 @@ final class FeedLane {
     /** {@code caches} passes a demand to the loop that caches its first position. */
     FeedLane(
             Cluster cluster,
-            Consumer<Demand> caches,
+            Consumer<PieceRequest> caches,
             Subscriptions subscriptions,
             MemoryShare filters,
             Throttle quotas,
@@ -221,7 +221,7 @@ final class FeedLane {
                 return;
             }
             demanding = true;
-            source.read(new Demand(position, open.to(), this::onPieces, this::fail, this::onProgress));
+            source.read(new PieceRequest(position, open.to(), this::onPieces, this::fail, this::onProgress));
         }
 
         void fail(Failure failure) {

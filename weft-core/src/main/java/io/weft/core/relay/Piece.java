@@ -2,7 +2,7 @@ package io.weft.core.relay;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.weft.client.read.Chunk;
+import io.weft.client.read.ReadChunk;
 import io.weft.protocol.feed.Chunks;
 import java.util.List;
 
@@ -16,12 +16,12 @@ record Piece(long first, long end, int count, ByteBuf items) {
     private static final int OVERHEAD_BYTES = 256;
 
     /** Copies chunks that follow one another, up to a position. */
-    static Piece of(List<Chunk> chunks, long limit, ByteBufAllocator allocator) {
+    static Piece of(List<ReadChunk> chunks, long limit, ByteBufAllocator allocator) {
         int bytes = bytesOf(chunks);
         ByteBuf items = allocator.buffer(bytes, bytes);
         int count = 0;
         long lastPosition = -1;
-        for (Chunk chunk : chunks) {
+        for (ReadChunk chunk : chunks) {
             for (int batch = 0; batch < chunk.batches() && chunk.position(batch) < limit; batch++) {
                 // A source that took over in the middle of a batch has sent that batch again.
                 if (chunk.position(batch) > lastPosition) {
@@ -37,9 +37,9 @@ record Piece(long first, long end, int count, ByteBuf items) {
     }
 
     /** The size of their copy. */
-    static int bytesOf(List<Chunk> chunks) {
+    static int bytesOf(List<ReadChunk> chunks) {
         int bytes = 0;
-        for (Chunk chunk : chunks) {
+        for (ReadChunk chunk : chunks) {
             bytes += chunk.bytes() + chunk.batches() * Chunks.ITEM_HEADER_BYTES;
         }
         return bytes;

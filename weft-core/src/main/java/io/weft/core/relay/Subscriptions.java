@@ -1,8 +1,8 @@
 package io.weft.core.relay;
 
-import io.weft.client.read.Chunk;
-import io.weft.client.read.Ending;
 import io.weft.client.read.Inbox;
+import io.weft.client.read.ReadChunk;
+import io.weft.client.read.ReadFailure;
 import io.weft.client.read.ReadLoop;
 import io.weft.client.read.ReadOptions;
 import io.weft.client.read.RelayUse;
@@ -121,9 +121,9 @@ final class Subscriptions {
         private @Nullable Subscription subscription;
 
         /** What it last took from the inbox, of which the pull may have used only a part. */
-        private final List<Chunk> taken = new ArrayList<>(2);
+        private final List<ReadChunk> taken = new ArrayList<>(2);
 
-        private @Nullable Demand waiting;
+        private @Nullable PieceRequest waiting;
 
         /** Whether the inbox may have something. */
         private boolean signalled;
@@ -143,10 +143,10 @@ final class Subscriptions {
         }
 
         @Override
-        public void read(Demand demand) {
-            waiting = demand;
+        public void read(PieceRequest request) {
+            waiting = request;
             beats = 0;
-            while (!taken.isEmpty() && taken.get(0).endPosition() <= demand.from()) {
+            while (!taken.isEmpty() && taken.get(0).endPosition() <= request.from()) {
                 taken.remove(0).release();
             }
             if (settled && (subscription == null || !taken.isEmpty())) {
@@ -180,7 +180,7 @@ final class Subscriptions {
                 subscription = null;
             }
             inbox.newRound();
-            taken.forEach(Chunk::release);
+            taken.forEach(ReadChunk::release);
             taken.clear();
             reading.remove(this);
             due.remove(this);
@@ -214,14 +214,14 @@ final class Subscriptions {
                 stop();
             }
             onSignal();
-            Demand unanswered = waiting;
+            PieceRequest unanswered = waiting;
             if (unanswered != null
-                    && beats >= Demand.SLOW_BEATS
+                    && beats >= PieceRequest.SLOW_BEATS
                     && subscription != null
                     && subscription.takeProgress()) {
                 unanswered.onProgress().run();
             }
-            if (unanswered != null && beats >= Demand.MOST_BEATS) {
+            if (unanswered != null && beats >= PieceRequest.MOST_BEATS) {
                 waiting = null;
                 beats = 0;
                 unanswered.onPieces().accept(List.of());
@@ -243,31 +243,31 @@ final class Subscriptions {
         }
 
         private void answer() {
-            Demand demand = waiting;
-            if (demand == null) {
+            PieceRequest request = waiting;
+            if (request == null) {
                 return;
             } else if (subscription == null) {
-                subscribe(demand.from(), demand.to());
+                subscribe(request.from(), request.to());
             } else if (taken.isEmpty() && signalled) {
                 takeChunks();
             }
-            Ending ending = taken.isEmpty() ? inbox.ending() : null;
-            if (ending != null) {
+            ReadFailure readFailure = taken.isEmpty() ? inbox.failure() : null;
+            if (readFailure != null) {
                 stop();
-                demand.onFailure().accept(failureOf(ending));
+                request.onFailure().accept(failureOf(readFailure));
             } else if (!taken.isEmpty()) {
                 waiting = null;
                 beats = 0;
-                Piece copy = Piece.of(taken, demand.to(), loop.allocator());
-                Piece part = copy.retainedPart(demand.from(), demand.to());
+                Piece copy = Piece.of(taken, request.to(), loop.allocator());
+                Piece part = copy.retainedPart(request.from(), request.to());
                 copy.release();
-                demand.onPieces().accept(List.of(part));
+                request.onPieces().accept(List.of(part));
             }
         }
 
         private void takeChunks() {
             int bytes = 0;
-            for (Chunk chunk = inbox.takeChunk();
+            for (ReadChunk chunk = inbox.takeChunk();
                     chunk != null;
                     chunk = bytes < PIECE_BYTES ? inbox.takeChunk() : null) {
                 taken.add(chunk);
@@ -278,9 +278,9 @@ final class Subscriptions {
         }
     }
 
-    private static Failure failureOf(Ending ending) {
-        return ending instanceof Ending.Outside outside
+    private static Failure failureOf(ReadFailure readFailure) {
+        return readFailure instanceof ReadFailure.Outside outside
                 ? new Failure(Failure.Code.TRIMMED, "the first position kept is " + outside.start())
-                : ((Ending.Failed) ending).cause();
+                : ((ReadFailure.Failed) readFailure).cause();
     }
 }

@@ -57,7 +57,7 @@ public final class CopyManager {
     private final DiskLoops disk;
     private final KeptCheckpoints kept;
     private final long retentionBytes;
-    private final Holdings listed = new Holdings();
+    private final HeldSegments listed = new HeldSegments();
     /** Copies whose fate has not been asked, or was not decided. */
     private final LongLinkedOpenHashSet unsettled = new LongLinkedOpenHashSet();
 
@@ -112,7 +112,7 @@ public final class CopyManager {
     }
 
     /** The copies that the catalog lists, as far as this node knows. */
-    Holdings listed() {
+    HeldSegments listed() {
         return listed;
     }
 

@@ -143,7 +143,7 @@ public final class Repairer {
 
         /** A copy that replaces a damaged one here takes no more room in the end, so it may use the reserve meanwhile. */
         private SegmentStore.Import create(long heldBytes, long comingBytes) throws IOException {
-            if (!store.has(segment.id()) && !store.hasSpare(comingBytes + heldBytes / PublishersRoom.SHARE)) {
+            if (!store.has(segment.id()) && !store.hasSpare(comingBytes + heldBytes / RepairHeadroom.SHARE)) {
                 throw new SegmentStore.FullException();
             }
             return store.beginImport(segment.id(), use);

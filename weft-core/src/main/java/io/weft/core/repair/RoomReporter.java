@@ -32,7 +32,7 @@ public final class RoomReporter {
 
     /** It looks as often as a gigabyte a second could fill a step. Random waits keep a new leader from hearing all brokers at once. */
     public void start() {
-        long periodNs = Math.max(PublishersRoom.TICK_NS, Math.min(stepBytes, 100 * PublishersRoom.TICK_NS));
+        long periodNs = Math.max(RepairHeadroom.TICK_NS, Math.min(stepBytes, 100 * RepairHeadroom.TICK_NS));
         cluster.loop().schedule(periodNs / 2 + cluster.loop().random().nextLong(periodNs), () -> {
             if (cluster.view().hasFormat(4) && manager.isInventoried()) {
                 disk.submit(store::spareBytes, this::onMeasured, failure -> start());

@@ -145,7 +145,7 @@ final class Histories implements RootPart {
     private Done begin(BeginHistory command) {
         Lineage known = machine.view().fact(Lineage.class);
         History history = new History(command.log, 0);
-        if (!machine.view().upgraded()) {
+        if (!machine.view().hasFormat(2)) {
             return new Done();
         } else if (known == null && isNew()) {
             Lineage first =
@@ -178,7 +178,7 @@ final class Histories implements RootPart {
 
     /** From a command: the present history. In an old log this may end format 1, which cannot store one. */
     Lineage named() {
-        if (!machine.view().upgraded()) {
+        if (!machine.view().hasFormat(2)) {
             machine.change(ViewChange.FactSet.of(new Upgrade.Finished(2)));
         }
         if (machine.view().fact(Lineage.class) == null) {

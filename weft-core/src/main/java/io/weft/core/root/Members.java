@@ -45,7 +45,7 @@ final class Members implements RootPart {
 
     /**
      * Begins another leader term of the same leader, above one that the log has forgotten. Like {@link Rollback.Report}, it waits
-     * for no upgrade, which the rollback may have undone. See {@link Announcer}.
+     * for no upgrade, which the rollback may have undone. See {@link TermAnnouncer}.
      */
     @Tag(0x3C97E5A1)
     record PassLeaderTerm(int node, long leaderTerm) implements Request<Led> {}
@@ -170,12 +170,13 @@ final class Members implements RootPart {
     }
 
     private boolean hasOurMark(Join join) {
-        return !machine.view().upgraded()
+        return !machine.view().hasFormat(2)
                 || Upgrade.hasMark(join.process(), machine.view().format());
     }
 
     private Done finishUpgrade(FinishUpgrade command) {
-        if (!machine.view().upgraded() && notes.values().stream().allMatch(note -> Upgrade.hasMark(note.process, 2))) {
+        if (!machine.view().hasFormat(2)
+                && notes.values().stream().allMatch(note -> Upgrade.hasMark(note.process, 2))) {
             machine.change(ViewChange.FactSet.of(new Upgrade.Finished(2)));
         }
         return new Done();

@@ -68,8 +68,8 @@ public final class Root implements Requests, LocalRoot {
     private List<Voter> voters = List.of();
     private @Nullable LeaderTerm leaderTerm;
     private @Nullable FailureDetector failureDetector;
-    private @Nullable Announcer announcer;
-    private @Nullable AdminLine adminLine;
+    private @Nullable TermAnnouncer announcer;
+    private @Nullable AdminQueue adminQueue;
 
     public Root(Host host, NodeAgent agent) {
         this(host, agent, host.newLoop("root"));
@@ -245,7 +245,7 @@ public final class Root implements Requests, LocalRoot {
         onLeader(
                 ChangeCluster.class,
                 (LeaderTerm leading, ChangeCluster change, Reply<Verdict> reply) ->
-                        Objects.requireNonNull(adminLine).add(change, reply));
+                        Objects.requireNonNull(adminQueue).add(change, reply));
         onLeader(LeaderTerms.Show.class, (LeaderTerm leading, LeaderTerms.Show shown, Reply<Done> reply) -> {
             Objects.requireNonNull(announcer).onShown(shown);
             reply.send(new Done());
@@ -326,9 +326,9 @@ public final class Root implements Requests, LocalRoot {
         LeaderTerm leading =
                 new LeaderTerm(loop, consensus, machine, host.metrics().timer("weft.root.commit"));
         leaderTerm = leading;
-        adminLine = new AdminLine(leading, ledger);
+        adminQueue = new AdminQueue(leading, ledger);
         histories.onElected(consensus);
-        announcer = new Announcer(leading, machine, consensus, agent, host.settings());
+        announcer = new TermAnnouncer(leading, machine, consensus, agent, host.settings());
         announcer.start();
         if (machine.view().hasFormat(Upgrade.OLDEST_SERVED_FORMAT)) {
             beginWork(consensus, leading);

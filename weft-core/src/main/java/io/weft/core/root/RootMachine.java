@@ -247,7 +247,7 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
         out.writeByte(view.format());
         Wire.write(
                 out, Saved.class, new Saved(WholeView.of(view), nextEpoch, end, wallMs, faults, ledger.save(), names));
-        if (view.upgraded()) {
+        if (view.hasFormat(2)) {
             Wire.write(
                     out,
                     SavedFacts.class,

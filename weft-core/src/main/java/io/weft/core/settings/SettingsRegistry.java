@@ -130,7 +130,7 @@ public final class SettingsRegistry implements RootPart {
 
     @Override
     public void onMemberRemoved(int node) {
-        if (root.view().upgraded()) {
+        if (root.view().hasFormat(2)) {
             forgetFile(node);
             values.remove(StoreSettings.retentionBytesKey(node));
             followFiles(Set.of());

@@ -6,7 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.core.catalog.GivenUp;
-import io.weft.core.catalog.Remains;
+import io.weft.core.catalog.SurvivingCopies;
 import io.weft.core.cluster.ShardRequests.BucketCopy;
 import io.weft.core.epoch.Granted;
 import io.weft.core.host.Steps;
@@ -37,14 +37,14 @@ import org.jspecify.annotations.Nullable;
  * Rebuilds the buckets whose checkpoints, or slices since, are lost. Each starts from the latest state that is left: the
  * memory of its standby or its owner, its checkpoint, an older one, or the empty state at epoch 0. It then takes slices up to the first
  * that is lost. If there is one, the bucket is set back to that point, unless its checkpoint is lost and
- * there is one of the {@link ForgottenCheckpoints}. It is used on the loop of its {@link Remains}.
+ * there is one of the {@link ForgottenCheckpoints}. It is used on the loop of its {@link SurvivingCopies}.
  */
 public final class BucketSalvage {
-    private final Remains remains;
+    private final SurvivingCopies surviving;
     private final Loop loop;
     private final Tenant<?> tenant;
     private final BucketRange buckets;
-    private final Prefetcher prefetcher;
+    private final RowPrefetcher prefetcher;
     private final Checkpoints.Latest latest;
     private final ForgottenCheckpoints forgotten;
     private final Checkpoint[] bases = new Checkpoint[Buckets.COUNT];
@@ -71,22 +71,22 @@ public final class BucketSalvage {
     /** A bucket's new checkpoint. Unless it is set back, it is the state before {@code epoch}. */
     public record Rebuilt(int bucket, boolean setBack, long epoch, byte[] payload) {}
 
-    public BucketSalvage(Remains remains, Tenant<?> tenant, Checkpoints.Latest latest) {
-        this.remains = remains;
-        this.loop = remains.cluster().loop();
+    public BucketSalvage(SurvivingCopies surviving, Tenant<?> tenant, Checkpoints.Latest latest) {
+        this.surviving = surviving;
+        this.loop = surviving.cluster().loop();
         this.tenant = tenant;
         this.buckets = new BucketRange(0, Buckets.COUNT, tenant);
-        this.prefetcher = new Prefetcher(buckets);
+        this.prefetcher = new RowPrefetcher(buckets);
         this.latest = latest;
-        this.forgotten = new ForgottenCheckpoints(remains, latest);
+        this.forgotten = new ForgottenCheckpoints(surviving, latest);
         Arrays.fill(countedEnds, Long.MAX_VALUE);
         Arrays.setAll(bases, bucket -> Checkpoint.before(bucket, 0, NOWHERE));
         for (Checkpoints.Run run : latest.runs()) {
-            if (remains.lacking().lacks(run.checkpoint().ref())) {
+            if (surviving.lacking().lacks(run.checkpoint().ref())) {
                 damaged.set(run.firstBucket(), run.endBucket());
             } else {
                 Arrays.fill(bases, run.firstBucket(), run.endBucket(), run.checkpoint());
-                if (!remains.cuts().isEmpty()) {
+                if (!surviving.cuts().isEmpty()) {
                     // Shards that still run will soon have these replaced and deleted.
                     read(run.checkpoint().ref());
                 }
@@ -122,7 +122,7 @@ public final class BucketSalvage {
     private boolean isStranded(int bucket, EpochSalvage log) {
         RecordRef last = latest.of(bucket).ref();
         return damaged.get(bucket)
-                && (last.equals(NOWHERE) || remains.lacking().lacks(last))
+                && (last.equals(NOWHERE) || surviving.lacking().lacks(last))
                 && bases[bucket].epoch() < Math.max(log.firstEpoch(), unbrokenFrom[bucket])
                 && bases[bucket].epoch() <= latest.epochOf(bucket);
     }
@@ -207,8 +207,9 @@ public final class BucketSalvage {
         if (damaged.isEmpty()) {
             return completedFuture(null);
         }
-        RunningCopies running = new RunningCopies(loop, remains.cluster().view());
-        return remains.scan(Kind.CHECKPOINTS, this::onScanned)
+        RunningCopies running = new RunningCopies(loop, surviving.cluster().view());
+        return surviving
+                .scan(Kind.CHECKPOINTS, this::onScanned)
                 .thenCompose(scanned -> Steps.forEach(
                         loop,
                         damaged.stream().boxed().toList(),
@@ -231,10 +232,10 @@ public final class BucketSalvage {
 
     /** A running node's copy may count messages that were ordered after the log was taken. */
     private CompletableFuture<Void> recount(EpochSalvage log, long nextEpoch, long end) {
-        ClusterView view = remains.cluster().view();
-        NameSalvage salvage = new NameSalvage(buckets, countedEnds, remains.lacking(), view);
+        ClusterView view = surviving.cluster().view();
+        NameSalvage salvage = new NameSalvage(buckets, countedEnds, surviving.lacking(), view);
         CompletableFuture<Status.Report> now = new CompletableFuture<>();
-        remains.cluster().askRoot(new AskHealth(), now::complete, Steps.failing(now));
+        surviving.cluster().askRoot(new AskHealth(), now::complete, Steps.failing(now));
         return log.walk(0, GivenUp.of(view), salvage).thenAcceptBoth(now, (walked, report) -> {
             damaged.stream()
                     .filter(bucket -> bases[bucket].epoch() > nextEpoch)
@@ -277,7 +278,7 @@ public final class BucketSalvage {
     }
 
     private CompletableFuture<ByteBuf> read(RecordRef checkpoint) {
-        return checkpoints.computeIfAbsent(checkpoint, remains::read);
+        return checkpoints.computeIfAbsent(checkpoint, surviving::read);
     }
 
     private void list(int number) {

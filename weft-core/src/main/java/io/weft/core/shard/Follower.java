@@ -71,7 +71,7 @@ final class Follower {
     private final class Attempt implements EpochSource.Listener {
         final BucketRange buckets = new BucketRange(firstBucket, endBucket, context.tenant());
         final Checkpoints.@Nullable Checkpoint[] loaded = new Checkpoints.Checkpoint[buckets.size()];
-        final Prefetcher prefetcher = new Prefetcher(buckets);
+        final RowPrefetcher prefetcher = new RowPrefetcher(buckets);
         final Granted slice = new Granted();
         final IntPredicate lacks = this::lacks;
         final Queue<Checkpoints.Run> unfetched = new ArrayDeque<>();

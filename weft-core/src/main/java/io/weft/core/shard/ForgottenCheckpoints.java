@@ -2,7 +2,7 @@ package io.weft.core.shard;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.GivenUp;
-import io.weft.core.catalog.Remains;
+import io.weft.core.catalog.SurvivingCopies;
 import io.weft.core.epoch.Granted;
 import io.weft.core.index.EpochSalvage;
 import io.weft.core.shard.CheckpointRecord.Place;
@@ -31,7 +31,7 @@ final class ForgottenCheckpoints {
     private static final Comparator<Found> BY_AGE = Comparator.<Found>comparingInt(found -> found.place.history())
             .thenComparingLong(found -> found.checkpoint.epoch());
 
-    private final Remains remains;
+    private final SurvivingCopies surviving;
     private final ClusterView view;
     private final Checkpoints.Latest latest;
 
@@ -45,9 +45,9 @@ final class ForgottenCheckpoints {
 
     private record Found(Checkpoint checkpoint, Place place, long sharedEnd, ByteBuf payload) {}
 
-    ForgottenCheckpoints(Remains remains, Checkpoints.Latest latest) {
-        this.remains = remains;
-        this.view = remains.cluster().view();
+    ForgottenCheckpoints(SurvivingCopies surviving, Checkpoints.Latest latest) {
+        this.surviving = surviving;
+        this.view = surviving.cluster().view();
         this.latest = latest;
     }
 
@@ -60,7 +60,8 @@ final class ForgottenCheckpoints {
         }
         long fromEpoch =
                 lost.values().stream().mapToLong(Checkpoint::epoch).min().orElseThrow();
-        return remains.scanOldCheckpoints(latest.oldestSegment(), (ref, payload) -> offer(lineage, ref, payload))
+        return surviving
+                .scanOldCheckpoints(latest.oldestSegment(), (ref, payload) -> offer(lineage, ref, payload))
                 .thenCompose(scanned -> best.isEmpty()
                         ? CompletableFuture.completedFuture(null)
                         : log.walk(fromEpoch, GivenUp.NOTHING, new GenerationEnds()));

@@ -39,7 +39,7 @@ final class Orderer {
     private final Holds holds;
     private final ShardOutcomeFrames hints;
     private final Descriptor descriptor = new Descriptor();
-    private final Prefetcher prefetcher;
+    private final RowPrefetcher prefetcher;
     private final Conditions conditions;
     private final LongPredicate keepHolding = this::keepHolding;
     private final long startNs;
@@ -72,7 +72,7 @@ final class Orderer {
         this.identities = identities;
         this.holds = new Holds(context.brokers());
         this.hints = new ShardOutcomeFrames(context.brokers());
-        this.prefetcher = new Prefetcher(buckets);
+        this.prefetcher = new RowPrefetcher(buckets);
         this.conditions = new Conditions(context, buckets, memory, slices, segments, hints);
         this.startNs = startNs;
         this.firstId = context.firstIdentity();

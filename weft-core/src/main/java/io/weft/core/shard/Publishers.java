@@ -10,7 +10,7 @@ import java.util.function.IntConsumer;
  * One shard's publishers and their unconfirmed outcomes.
  *
  * <p>An identity contains the numbers of its bucket and its slot, so finding a publisher takes no hashing. Methods name a
- * publisher by its place in the {@link Rows}.
+ * publisher by its place in the {@link PublisherRows}.
  *
  * <p>A publisher's outcomes cover its sequences without a gap, up to the next expected one. The newest is in its row, so a
  * quiet publisher costs one cache miss. The others are a ring of (sequence, position) pairs, oldest first, which it has
@@ -44,7 +44,7 @@ final class Publishers {
     private static final long FLAGS = (1 << FLAG_BITS) - 1;
     private static final long LOW_HALF = 0xFFFF_FFFFL;
 
-    private final Rows rows;
+    private final PublisherRows rows;
     private final int firstBucket;
     /** Where each bucket has its rings, or will have once it has been tidied. */
     private Rings newestRings = new Rings();
@@ -58,7 +58,7 @@ final class Publishers {
 
     Publishers(int firstBucket, int endBucket) {
         int buckets = endBucket - firstBucket;
-        this.rows = new Rows(firstBucket, endBucket);
+        this.rows = new PublisherRows(firstBucket, endBucket);
         this.firstBucket = firstBucket;
         this.usedSlots = new BitSet[buckets];
         this.rings = new Rings[buckets];
@@ -137,7 +137,7 @@ final class Publishers {
         keepNewest(row, 0);
         usedSlots[part].clear(Buckets.slot(id(row)));
         sizes[part]--;
-        for (int word = 0; word < Rows.WORDS; word++) {
+        for (int word = 0; word < PublisherRows.WORDS; word++) {
             rows.set(row, word, 0);
         }
     }

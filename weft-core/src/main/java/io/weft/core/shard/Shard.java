@@ -27,7 +27,7 @@ final class Shard {
     private final SequencerContext context;
     private final OpenSegments segments;
     private final Slices slices;
-    private final Tenure tenure;
+    private final OwnershipCheck ownership;
     private final ShardMemory memory;
     private final Checkpointer checkpointer;
     private final Loop.Timer ticks;
@@ -42,7 +42,7 @@ final class Shard {
         this.memory = new ShardMemory(context, buckets);
         this.segments = new OpenSegments(context.cluster().view());
         this.slices = new Slices(context, info, segments);
-        this.tenure = new Tenure(context.cluster(), info.generation());
+        this.ownership = new OwnershipCheck(context.cluster(), info.generation());
         this.identities = new Identities(context, buckets, memory, slices, startNs);
         this.orderer = new Orderer(context, buckets, memory, slices, segments, identities, startNs);
         this.checkpointer = new Checkpointer(context, info, buckets, slices, identities, follower.stalestBucket());
@@ -99,8 +99,8 @@ final class Shard {
     private void onTick() {
         slices.onTick();
         memory.count(orderer.holds());
-        tenure.onTick();
-        if (tenure.isInDoubt()) {
+        ownership.onTick();
+        if (ownership.isInDoubt()) {
             return; // Whoever waits for an answer is silent through no fault of its own.
         }
         for (int bucket = buckets.first(); bucket < buckets.end() && !isFull(); bucket++) {
@@ -158,7 +158,7 @@ final class Shard {
 
         @Override
         public <R> void replyIfOwner(Reply<R> reply, R value) {
-            tenure.reply(reply, value);
+            ownership.reply(reply, value);
         }
 
         @Override

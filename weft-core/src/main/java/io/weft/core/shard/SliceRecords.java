@@ -79,7 +79,11 @@ final class SliceRecords {
 
     /** Applies a granted slice to the buckets that are wanted and do not have it already. {@code onSkipped} gets the others' changes. */
     static void replay(
-            Granted slice, BucketRange buckets, Prefetcher prefetcher, IntPredicate lacks, Consumer<Change> onSkipped) {
+            Granted slice,
+            BucketRange buckets,
+            RowPrefetcher prefetcher,
+            IntPredicate lacks,
+            Consumer<Change> onSkipped) {
         SliceEntries entries = slice.entries();
         ByteBuf in = entries.records();
         Publishers table = buckets.publishers;
@@ -154,7 +158,7 @@ final class SliceRecords {
     }
 
     /** Prefetches for the run of orders that comes next, and returns where the run ends. */
-    private static int prefetch(ByteBuf in, Prefetcher prefetcher) {
+    private static int prefetch(ByteBuf in, RowPrefetcher prefetcher) {
         int start = in.readerIndex();
         prefetcher.clear();
         while (in.isReadable() && isOrder(in.getUnsignedByte(in.readerIndex())) && prefetcher.hasRoom()) {

@@ -25,7 +25,7 @@ final class ConditionalNames {
     }
 
     static void checkChange(Topic topic, TopicSettings changed) {
-        Objection.unless(
+        TopicChangeRefused.unless(
                 changed.conditional() == isConditional(topic),
                 Reason.SETTING,
                 "the name " + topic.name() + " was first used with conditional=" + isConditional(topic)
@@ -37,7 +37,7 @@ final class ConditionalNames {
         if (deleted != null) {
             checkChange(deleted, settings);
         } else {
-            Objection.unless(
+            TopicChangeRefused.unless(
                     !settings.conditional() || !store.mayHaveBeenUsed(name),
                     Reason.SETTING,
                     "the name " + name + " may have been in use, so it cannot be conditional: use a new name");

@@ -80,7 +80,7 @@ public final class OldTopicList implements SummaryTable.TopicList {
             }
         }
         TopicCount count = new TopicCount(Math.max(TopicCount.LEAST.atMost, 2 * Integer.highestOneBit(topics.size())));
-        if (root.view().upgraded()
+        if (root.view().hasFormat(2)
                 && !count.equals(Objects.requireNonNullElse(root.view().fact(TopicCount.class), TopicCount.LEAST))) {
             root.change(ViewChange.FactSet.of(count));
         }

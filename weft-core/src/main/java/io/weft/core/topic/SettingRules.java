@@ -40,7 +40,7 @@ final class SettingRules {
 
     private SettingRules() {}
 
-    /** The settings after some changes, or an {@link Objection}. */
+    /** The settings after some changes, or an {@link TopicChangeRefused}. */
     static TopicSettings apply(TopicSettings before, List<SettingText> changes) {
         Map<String, String> values = before.toMap();
         for (SettingText change : changes) {
@@ -51,12 +51,12 @@ final class SettingRules {
                 values.compute(
                         change.key(), (key, old) -> stored(key, change.value().strip()));
             } catch (IllegalArgumentException e) {
-                throw new Objection(
+                throw new TopicChangeRefused(
                         Reason.SETTING,
                         "cannot set " + quoted(change.key()) + "=" + quoted(change.value()) + ": " + e.getMessage());
             }
         }
-        Objection.unless(
+        TopicChangeRefused.unless(
                 values.size() <= MOST_SETTINGS, Reason.SETTING, "a topic has " + MOST_SETTINGS + " settings at most");
         return TopicSettings.of(values);
     }

@@ -1,6 +1,6 @@
 package io.weft.core.topic;
 
-import static io.weft.core.topic.Objection.unless;
+import static io.weft.core.topic.TopicChangeRefused.unless;
 
 import io.weft.client.KafkaGroups;
 import io.weft.core.broker.BrokerSettings;
@@ -61,8 +61,8 @@ final class TopicEditor {
                     put(changed);
                     deletes |= changed.isDeleted();
                 }
-            } catch (Objection objection) {
-                refused.add(new Refused(i, objection.reason, String.valueOf(objection.getMessage())));
+            } catch (TopicChangeRefused refusal) {
+                refused.add(new Refused(i, refusal.reason, String.valueOf(refusal.getMessage())));
             }
         }
         if (deletes) {
@@ -125,7 +125,7 @@ final class TopicEditor {
         }
         Topic topic = store.find(change.topic());
         if (topic == null || topic.isDeleted()) {
-            throw new Objection(Reason.NOT_FOUND, "there is no topic " + change.topic());
+            throw new TopicChangeRefused(Reason.NOT_FOUND, "there is no topic " + change.topic());
         } else if (change instanceof TopicChange.AddPartitions add) {
             return fitted(addPartitions(topic, add.partitions()));
         } else if (change instanceof TopicChange.Configure configure) {

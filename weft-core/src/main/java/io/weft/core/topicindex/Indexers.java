@@ -61,7 +61,7 @@ public final class Indexers {
     private final ArchivedCounts archive;
     private final MemoryShare memory;
     private final long memoryBytes;
-    private final Questions questions;
+    private final PendingLookups pendingLookups;
     private TopicFollower topics;
     private BitSet owned = new BitSet();
     private @Nullable Lineage lineage;
@@ -79,7 +79,7 @@ public final class Indexers {
         this.epochs = epochs;
         this.memory = host.memory().share(MemoryUse.TOPIC_INDEX);
         this.memoryBytes = Math.min(MOST_MEMORY_BYTES, memory.limitBytes());
-        this.questions = new Questions(cluster.loop(), memoryBytes / 8);
+        this.pendingLookups = new PendingLookups(cluster.loop(), memoryBytes / 8);
         this.topics = new TopicFollower(cluster::askRoot);
     }
 
@@ -105,7 +105,7 @@ public final class Indexers {
         Gauge.builder("weft.indexer.position", () -> position < 0 ? Double.NaN : position)
                 .register(host.metrics());
         Routes routes = new Routes()
-                .limitRequests(Questions.MAX_REQUEST_BYTES, host.memory().share(MemoryUse.REQUESTS))
+                .limitRequests(PendingLookups.MAX_REQUEST_BYTES, host.memory().share(MemoryUse.REQUESTS))
                 .onRequest(AskPlaces.class, this::onAsked)
                 .onRequest(CheckStoring.class, this::onChecked);
         host.serve(Service.TOPIC_INDEX, List.of(new Host.Lane(cluster.loop(), routes)));
@@ -119,7 +119,7 @@ public final class Indexers {
         if (root == null || !isOwner) {
             reply.fail(ELSEWHERE);
         } else {
-            questions.add(request, reply, root);
+            pendingLookups.add(request, reply, root);
         }
     }
 
@@ -164,7 +164,7 @@ public final class Indexers {
         if (ticks != null) {
             ticks.cancel();
         }
-        questions.setIndexer(null);
+        pendingLookups.setIndexer(null);
         position = -1;
         memory.count(0);
         root = owned.isEmpty() ? null : new RootSync(cluster, topics, owned, this::onState);
@@ -192,7 +192,7 @@ public final class Indexers {
                     source,
                     memoryBytes,
                     this::restart);
-            questions.setIndexer(indexer);
+            pendingLookups.setIndexer(indexer);
         } else {
             indexer.update(state);
         }
@@ -201,7 +201,7 @@ public final class Indexers {
 
     private void onTick() {
         followRoot();
-        questions.onTick();
+        pendingLookups.onTick();
         if (indexer != null) {
             position = indexer.position();
             memory.count(indexer.memoryBytes());

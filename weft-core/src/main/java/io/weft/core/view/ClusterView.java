@@ -21,7 +21,7 @@ import org.pcollections.TreePMap;
  * @param start the trim point: the first position that is kept
  * @param leader term that of the leader under which this version was committed
  * @param leader that leader's node, which may have lost the lead since
- * @param facts by their tags. There are none until the cluster is {@link #upgraded}
+ * @param facts by their tags. There are none until the cluster has format 2
  */
 public record ClusterView(
         long version,
@@ -35,11 +35,6 @@ public record ClusterView(
         SortedMap<Integer, ViewChange.FactSet> facts) {
     public static final ClusterView EMPTY =
             new ClusterView(0, TreePMap.empty(), List.of(), TreePMap.empty(), 1, 0, 0, 0, TreePMap.empty());
-
-    /** Whether every member runs a release that knows format 2. It never turns false again. See {@link Upgrade}. */
-    public boolean upgraded() {
-        return !facts.isEmpty();
-    }
 
     /** Whether every member runs a release that knows a format. It never turns false again. */
     public boolean hasFormat(int format) {

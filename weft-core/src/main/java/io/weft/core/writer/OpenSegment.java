@@ -52,7 +52,7 @@ final class OpenSegment {
         return info.id();
     }
 
-    void append(Chunk chunk, long nowNs) {
+    void append(AppendChunk chunk, long nowNs) {
         chunk.place(this, length, nowNs);
         length += chunk.length();
         lastAppendNs = nowNs;

@@ -67,7 +67,7 @@ public final class SegmentWriter {
     private final SegmentLifetime lifetime;
     private final Peers peers;
     private final WriterSegments segments;
-    private final Lateness lateness;
+    private final SyncLatency syncLatency;
     private final HedgeBudget hedgeBudget;
     private final Runnable check;
     private final OncePerTurn flush;
@@ -84,12 +84,12 @@ public final class SegmentWriter {
     private int chunkBytes;
 
     /** Every chunk that has not been reported, oldest first. */
-    private final ArrayDeque<Chunk> backlog = new ArrayDeque<>();
+    private final ArrayDeque<AppendChunk> backlog = new ArrayDeque<>();
 
-    private final ArrayDeque<Chunk> unsent = new ArrayDeque<>();
-    private final ArrayDeque<Chunk> idleChunks = new ArrayDeque<>();
+    private final ArrayDeque<AppendChunk> unsent = new ArrayDeque<>();
+    private final ArrayDeque<AppendChunk> idleChunks = new ArrayDeque<>();
 
-    private @Nullable Chunk filling;
+    private @Nullable AppendChunk filling;
     private long backlogBytes;
     private long gatheredBytes;
     private int usualBytes;
@@ -146,7 +146,7 @@ public final class SegmentWriter {
             lifetime.follow(segmentBytes, inForce.get(StoreSettings.RETENTION_TIME));
         });
         retention.onView(cluster.view());
-        this.lateness = new Lateness(segments.all, peers);
+        this.syncLatency = new SyncLatency(segments.all, peers);
         this.check = () -> {
             checking = false;
             flush.request();
@@ -167,7 +167,7 @@ public final class SegmentWriter {
         if (closed || length > Records.MAX_BYTES - Records.HEADER_BYTES) {
             throw new IllegalStateException(closed ? "the writer is closed" : "a record of " + length + " bytes");
         }
-        Chunk chunk = chunkWithRoom(recordBytes);
+        AppendChunk chunk = chunkWithRoom(recordBytes);
         pacer.onWork(backlog.getFirst().segment != null);
         chunk.add(payload, index, length, payloadCrc, token);
         backlogBytes += recordBytes;
@@ -208,12 +208,12 @@ public final class SegmentWriter {
 
     /** What an append takes now, leaving out the queues of links: a ping, and a sync on the quickest replica. */
     public long unqueuedNs() {
-        return lateness.unqueuedNs();
+        return syncLatency.unqueuedNs();
     }
 
     /** Says whether its owner has long had more work waiting than it can take, and other writers presumably too. */
     public void setSaturated(boolean saturated) {
-        lateness.setSaturated(saturated);
+        syncLatency.setSaturated(saturated);
     }
 
     /** Whether nothing can be stored because too many disks are full. The backlog waits until there is room. */
@@ -231,7 +231,7 @@ public final class SegmentWriter {
         if (!closed) {
             closed = true;
             reviews.cancel();
-            backlog.forEach(Chunk::clear);
+            backlog.forEach(AppendChunk::clear);
             backlog.clear();
             unsent.clear();
             abandon(open -> true);
@@ -240,11 +240,11 @@ public final class SegmentWriter {
         }
     }
 
-    private Chunk chunkWithRoom(int recordBytes) {
+    private AppendChunk chunkWithRoom(int recordBytes) {
         if (filling != null && filling.bytes.writableBytes() >= recordBytes) {
             return filling;
         }
-        Chunk chunk = idleChunks.isEmpty() ? new Chunk() : idleChunks.removeLast();
+        AppendChunk chunk = idleChunks.isEmpty() ? new AppendChunk() : idleChunks.removeLast();
         int expectedBytes = (int) Math.min(chunkBytes, 2 * Math.max(usualBytes, gatheredBytes));
         chunk.bytes = loop.allocator().directBuffer(Math.max(recordBytes, expectedBytes));
         backlog.add(chunk);
@@ -260,19 +260,19 @@ public final class SegmentWriter {
         long nowNs = loop.nowNs();
         followView();
         leaveFailing(nowNs);
-        spreading = batches && lateness.spreads(nowNs);
+        spreading = batches && syncLatency.spreads(nowNs);
         segments.setSpreading(spreading);
         if (peers.refresh()) {
             segments.onPeersChange();
         }
-        Chunk oldest = backlog.peekFirst();
+        AppendChunk oldest = backlog.peekFirst();
         OpenSegment awaited = oldest == null ? null : oldest.segment;
         boolean late = oldest != null && awaited != null && awaited.hasLateReplica();
         if (late) {
             hedge(backlog.getFirst(), nowNs);
         }
         // Smaller chunks keep a thin link busy, and divide more evenly among copy sets.
-        boolean many = gatheredBytes >= (lateness.isCongested(nowNs) ? MAX_CHUNK_BYTES / 4 : MAX_CHUNK_BYTES);
+        boolean many = gatheredBytes >= (syncLatency.isCongested(nowNs) ? MAX_CHUNK_BYTES / 4 : MAX_CHUNK_BYTES);
         if (!unsent.isEmpty() && (late || many || slices || ((awaited == null || spreading) && pacer.tryStart()))) {
             send(nowNs);
         }
@@ -289,7 +289,7 @@ public final class SegmentWriter {
             if (segment == null) {
                 break;
             }
-            Chunk chunk = unsent.removeFirst();
+            AppendChunk chunk = unsent.removeFirst();
             hedgeBudget.onFirstSend(chunk.length(), nowNs);
             send(chunk, segment, nowNs);
         }
@@ -298,15 +298,15 @@ public final class SegmentWriter {
         }
     }
 
-    private void send(Chunk chunk, OpenSegment segment, long nowNs) {
+    private void send(AppendChunk chunk, OpenSegment segment, long nowNs) {
         segment.append(chunk, nowNs);
         listener.onSent(segment.id(), chunk.offset, chunk.bytes);
     }
 
     /** Writes all that late replicas hold up to other segments as well. Part of it would not help, as reports keep order. */
-    private void hedge(Chunk oldest, long nowNs) {
-        boolean overdue = lateness.isOverdue(oldest, nowNs);
-        if ((oldest.hedges > 0 || lateness.isSaturated()) && !overdue) {
+    private void hedge(AppendChunk oldest, long nowNs) {
+        boolean overdue = syncLatency.isOverdue(oldest, nowNs);
+        if ((oldest.hedges > 0 || syncLatency.isSaturated()) && !overdue) {
             return;
         }
         boolean anyRacks = overdue && nowNs - oldest.sentNs > DelayEstimator.overdueNs(0);
@@ -316,14 +316,14 @@ public final class SegmentWriter {
             }
             return;
         }
-        List<Chunk> held = backlog.stream()
+        List<AppendChunk> held = backlog.stream()
                 .filter(chunk -> chunk.segment != null && chunk.segment.hasLateReplica() && chunk.storedIn() == null)
                 .toList();
-        int heldBytes = held.stream().mapToInt(Chunk::length).sum();
-        if (!hedgeBudget.trySpend(heldBytes, nowNs) && !(overdue && lateness.isStalled(oldest, heldBytes, nowNs))) {
+        int heldBytes = held.stream().mapToInt(AppendChunk::length).sum();
+        if (!hedgeBudget.trySpend(heldBytes, nowNs) && !(overdue && syncLatency.isStalled(oldest, heldBytes, nowNs))) {
             return;
         }
-        for (Chunk chunk : held) {
+        for (AppendChunk chunk : held) {
             OpenSegment detour = segments.detourFor(chunk, anyRacks);
             if (detour != null) {
                 chunk.hedge(Objects.requireNonNull(chunk.segment), loop.allocator());
@@ -343,7 +343,7 @@ public final class SegmentWriter {
     }
 
     private void leaveFailing(long nowNs) {
-        for (Peer peer = lateness.judge(nowNs); peer != null; peer = lateness.judge(nowNs)) {
+        for (Peer peer = syncLatency.judge(nowNs); peer != null; peer = syncLatency.judge(nowNs)) {
             leave(peer, nowNs);
         }
     }
@@ -357,7 +357,7 @@ public final class SegmentWriter {
         if (segments.finish(segment -> segment.has(peer))) {
             noteMove(peer, "it is slow or silent");
         }
-        if (lateness.isOverdue(peer, nowNs)) {
+        if (syncLatency.isOverdue(peer, nowNs)) {
             peer.disconnect();
             abandon(segment -> segment.has(peer));
         }
@@ -380,14 +380,14 @@ public final class SegmentWriter {
         int replica = segment == null ? -1 : segment.indexOf(session);
         if (segment != null && replica >= 0) {
             long nowNs = loop.nowNs();
-            lateness.onSynced(segment, replica, body.readInt(), segments.isDetour(segment), nowNs);
+            syncLatency.onSynced(segment, replica, body.readInt(), segments.isDetour(segment), nowNs);
             report(nowNs);
             flush.request();
         }
     }
 
     private void report(long nowNs) {
-        for (Chunk chunk = takeStored(); chunk != null; chunk = takeStored()) {
+        for (AppendChunk chunk = takeStored(); chunk != null; chunk = takeStored()) {
             OpenSegment segment = Objects.requireNonNull(chunk.storedIn());
             backlogBytes -= chunk.length();
             if (batches) {
@@ -414,11 +414,11 @@ public final class SegmentWriter {
         }
     }
 
-    private @Nullable Chunk takeStored() {
+    private @Nullable AppendChunk takeStored() {
         if (!spreading) {
             return backlog.isEmpty() || backlog.getFirst().storedIn() == null ? null : backlog.removeFirst();
         }
-        for (Chunk chunk : backlog) {
+        for (AppendChunk chunk : backlog) {
             if (chunk.storedIn() != null) {
                 backlog.remove(chunk);
                 return chunk;
@@ -470,7 +470,7 @@ public final class SegmentWriter {
             }
             segments.retire(segment);
             unsent.clear();
-            for (Chunk chunk : backlog) {
+            for (AppendChunk chunk : backlog) {
                 chunk.leave(segment, loop.allocator());
                 if (chunk.segment == null) {
                     unsent.add(chunk);
@@ -482,7 +482,7 @@ public final class SegmentWriter {
 
     /** The judging itself comes after the loop's turn, so that answers that waited in the sockets are seen first. */
     private void keepChecking(long nowNs) {
-        long delayNs = checking ? 0 : lateness.nextCheckNs(nowNs);
+        long delayNs = checking ? 0 : syncLatency.nextCheckNs(nowNs);
         if (delayNs > 0) {
             checking = true;
             loop.schedule(delayNs, check);

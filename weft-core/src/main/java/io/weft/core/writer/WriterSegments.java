@@ -89,7 +89,7 @@ final class WriterSegments {
 
     /** The place for a chunk that has none, or null if it must wait. */
     @Nullable
-    OpenSegment placeFor(Chunk chunk, long nowNs) {
+    OpenSegment placeFor(AppendChunk chunk, long nowNs) {
         if (spreading && peers.window.isFull(all)) {
             return null;
         }
@@ -100,7 +100,7 @@ final class WriterSegments {
         return next != null ? next : currentFor(chunk);
     }
 
-    private @Nullable OpenSegment currentFor(Chunk chunk) {
+    private @Nullable OpenSegment currentFor(AppendChunk chunk) {
         if (current == null || !takes(current, chunk)) {
             current = open(spares.take(spares::isBest));
             current = current != null ? current : detourFor(chunk, false);
@@ -116,7 +116,7 @@ final class WriterSegments {
 
     /** A segment with no late replica that does not have the chunk yet, or null. Only a stall justifies fewer racks. */
     @Nullable
-    OpenSegment detourFor(Chunk chunk, boolean stalled) {
+    OpenSegment detourFor(AppendChunk chunk, boolean stalled) {
         if (spreading && peers.window.isDraining(all, loop.nowNs())) {
             return null;
         }
@@ -213,7 +213,7 @@ final class WriterSegments {
                 && (stalled || peers.keepsRacks(segment.replicas()));
     }
 
-    private boolean takes(OpenSegment segment, Chunk chunk) {
+    private boolean takes(OpenSegment segment, AppendChunk chunk) {
         long segmentBytes = spreading ? spreadBytes : usualBytes;
         if (segment.writable && segment.length > 0 && chunk.length() > segmentBytes - segment.length) {
             finish(segment);

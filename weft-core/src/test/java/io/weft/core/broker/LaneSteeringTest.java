@@ -63,12 +63,12 @@ class LaneSteeringTest {
     })
     void theWeightTakesWhatTheLaneHasRoomFor(
             int clusterMbPerS, int fixedMs, int laneMbPerS, double least, double most) {
-        Consolidation consolidation = new Consolidation(0);
+        LaneWeight laneWeight = new LaneWeight(0);
         for (int ms = 0; ms < 30_000; ms++) {
-            double weight = (double) consolidation.weight(ms * MS) / BrokerOutcomes.FULL_WEIGHT;
+            double weight = (double) laneWeight.weight(ms * MS) / BrokerOutcomes.FULL_WEIGHT;
             double mbPerS = clusterMbPerS * (weight + (1 - weight) / 12);
-            consolidation.onBatch((int) (mbPerS * 1000));
-            consolidation.onStored((long) (fixedMs * MS / Math.max(0.01, 1 - mbPerS / laneMbPerS)));
+            laneWeight.onBatch((int) (mbPerS * 1000));
+            laneWeight.onStored((long) (fixedMs * MS / Math.max(0.01, 1 - mbPerS / laneMbPerS)));
 
             assertThat(ms < 20_000 ? least : weight).isBetween(least, most);
         }

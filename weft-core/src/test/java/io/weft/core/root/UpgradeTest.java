@@ -36,7 +36,7 @@ class UpgradeTest {
         root.apply(new DeclareDead(3, 3));
         restartUpgraded(1, 2);
 
-        assertThat(root.machine.view().upgraded()).isFalse();
+        assertThat(root.machine.view().hasFormat(2)).isFalse();
         assertThat(snapshot().readByte()).isEqualTo((byte) 1);
     }
 
@@ -46,7 +46,7 @@ class UpgradeTest {
         LoneRoot copy = new LoneRoot();
         copy.machine.load(snapshot());
 
-        assertThat(copy.machine.view().upgraded()).isTrue();
+        assertThat(copy.machine.view().hasFormat(2)).isTrue();
         assertThat(((Failure) copy.apply(LoneRoot.join(3, "machine3", 33))).message())
                 .contains("upgrade this node");
     }

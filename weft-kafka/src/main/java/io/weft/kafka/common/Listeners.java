@@ -33,7 +33,7 @@ public final class Listeners {
     private final Loop loop;
     private final Weft weft;
     private final int selfId;
-    private final FirstVisits firstVisits = new FirstVisits();
+    private final DisconnectedOnce disconnectedOnce = new DisconnectedOnce();
     private volatile List<Node> nodes = List.of();
     private volatile OptionalLong tookOverNs = OptionalLong.empty();
     private long version;
@@ -89,8 +89,8 @@ public final class Listeners {
         return isHome() && tookOverNs.isPresent() && loop.nowNs() - tookOverNs.getAsLong() < STALE_METADATA_NS;
     }
 
-    public FirstVisits firstVisits() {
-        return firstVisits;
+    public DisconnectedOnce disconnectedOnce() {
+        return disconnectedOnce;
     }
 
     /** Not node 1 if there is another, since kafkajs may still know a stand-in by that id, and would look for no other. */
@@ -142,7 +142,7 @@ public final class Listeners {
                     nodes = now;
                 }
                 if (!isHome()) {
-                    firstVisits.clear();
+                    disconnectedOnce.clear();
                 }
             }
         });

@@ -1,5 +1,6 @@
 package io.weft.kafka.common;
 
+import io.weft.protocol.memory.LruMap;
 import io.weft.protocol.memory.MemoryShare;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;

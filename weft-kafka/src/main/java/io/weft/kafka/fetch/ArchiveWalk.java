@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.weft.client.KafkaArchive;
 import io.weft.client.WeftException;
 import io.weft.kafka.common.Futures;
-import io.weft.kafka.offset.Extents.Query;
+import io.weft.kafka.offset.PartitionExtents.Query;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
@@ -43,7 +43,7 @@ final class ArchiveWalk<P extends Partition> {
 
     private static final int MOST_TICKS = 20;
 
-    private final Fetcher.Context context;
+    private final FetchHandler.Context context;
     private final Principal principal;
     private final Owner<P> owner;
     private final Set<P> inFiles = new LinkedHashSet<>();
@@ -63,7 +63,7 @@ final class ArchiveWalk<P extends Partition> {
         void onFailed(P partition, Errors error);
     }
 
-    ArchiveWalk(Fetcher.Context context, Principal principal, Owner<P> owner) {
+    ArchiveWalk(FetchHandler.Context context, Principal principal, Owner<P> owner) {
         this.context = context;
         this.principal = principal;
         this.owner = owner;

@@ -156,13 +156,13 @@ final class Block {
         if (count > 0 && begun == null && mostBytes > bytes.writableBytes()) {
             return false;
         }
-        Varints.writeSized(bytes, key);
-        Varints.writeSized(bytes, message.value());
+        ZigzagVarints.writeSized(bytes, key);
+        ZigzagVarints.writeSized(bytes, message.value());
         headerIndexes[count] = bytes.writerIndex();
-        Varints.write(bytes, headers.size());
+        ZigzagVarints.write(bytes, headers.size());
         for (int i = 0; i < headers.size(); i++) {
             Header header = headers.get(i);
-            Varints.writeHeader(bytes, header.name(), header.value());
+            ZigzagVarints.writeHeader(bytes, header.name(), header.value());
         }
         return true;
     }

@@ -33,7 +33,7 @@ public final class BlockCache {
     private static final long IDLE_NS = 5_000_000_000L;
 
     final Interests interests;
-    final Searched searched;
+    final SearchCache searchCache;
 
     private final ProducedBatches produced;
     private final Weft weft;
@@ -48,7 +48,7 @@ public final class BlockCache {
 
     private final TreeMap<Long, Block> blocks = new TreeMap<>();
     private final Set<Block> byAge = new LinkedHashSet<>();
-    private final Set<Want> wants = new LinkedHashSet<>();
+    private final Set<PendingRead> pendingReads = new LinkedHashSet<>();
     /** The one that was used longest ago comes first. */
     private final List<Scan> scans = new ArrayList<>();
 
@@ -66,7 +66,7 @@ public final class BlockCache {
         this.produced = produced;
         this.scanLoops = scanLoops;
         this.interests = new Interests(memory.share(MemoryUse.KAFKA_NOTES), 8, this::nowNs);
-        this.searched = new Searched(memory.share(MemoryUse.KAFKA_NOTES), 8);
+        this.searchCache = new SearchCache(memory.share(MemoryUse.KAFKA_NOTES), 8);
         this.reads = memory.share(MemoryUse.KAFKA_READS);
         this.weft = Weft.inNode(loops, nodeAddress, reads);
         long fitting = memory.share(MemoryUse.KAFKA_SCANS).limitBytes() / Batches.MAX_BYTES;
@@ -97,12 +97,12 @@ public final class BlockCache {
         return block;
     }
 
-    synchronized void want(Want want) {
-        if (find(want.position, want.since) != null) {
-            want.wake.run();
+    synchronized void want(PendingRead pending) {
+        if (find(pending.position, pending.since) != null) {
+            pending.wake.run();
         } else {
-            wants.add(want);
-            read(want.position);
+            pendingReads.add(pending);
+            read(pending.position);
         }
     }
 
@@ -146,8 +146,8 @@ public final class BlockCache {
     }
 
     /** Takes a want back. Its fields are then the caller's to read. */
-    synchronized void withdraw(Want want) {
-        wants.remove(want);
+    synchronized void withdraw(PendingRead pending) {
+        pendingReads.remove(pending);
     }
 
     /** Ends a scan's turn, with the block that it read if the log had one. */
@@ -155,33 +155,35 @@ public final class BlockCache {
         if (block != null) {
             scan.position = block.to();
             add(block);
-            for (Iterator<Want> each = wants.iterator(); each.hasNext(); ) {
-                Want want = each.next();
-                if (want.position >= block.from && want.position < block.to() && block.version() >= want.since) {
-                    if (!want.cares.test(block)) {
-                        want.position = block.to();
+            for (Iterator<PendingRead> each = pendingReads.iterator(); each.hasNext(); ) {
+                PendingRead pending = each.next();
+                if (pending.position >= block.from
+                        && pending.position < block.to()
+                        && block.version() >= pending.since) {
+                    if (!pending.cares.test(block)) {
+                        pending.position = block.to();
                     }
-                    if (find(want.position, want.since) != null) {
+                    if (find(pending.position, pending.since) != null) {
                         each.remove();
-                        want.wake.run();
+                        pending.wake.run();
                     }
                 }
             }
         }
         scan.busy = false;
         scan.aheadBytes = block == null ? 0 : scan.aheadBytes - block.memoryBytes();
-        wants.forEach(want -> read(want.position));
+        pendingReads.forEach(pending -> read(pending.position));
         if (!scan.busy && scan.aheadBytes > 0 && find(scan.position, 0) == null) {
             read(scan.position);
         }
     }
 
     synchronized void onFailed(Scan scan) {
-        for (Want want : List.copyOf(wants)) {
-            if (want.position == scan.position) {
-                wants.remove(want);
-                want.failed = true;
-                want.wake.run();
+        for (PendingRead pending : List.copyOf(pendingReads)) {
+            if (pending.position == scan.position) {
+                pendingReads.remove(pending);
+                pending.failed = true;
+                pending.wake.run();
             }
         }
         onRead(scan, null);
@@ -189,7 +191,7 @@ public final class BlockCache {
 
     /** Looks for work for a scan that has had none for a moment, and returns whether it should end instead. */
     synchronized boolean onIdle(Scan scan) {
-        wants.forEach(want -> read(want.position));
+        pendingReads.forEach(pending -> read(pending.position));
         boolean ends = !scan.busy && nowNs() - scan.usedNs > IDLE_NS && scans.remove(scan);
         if (scans.isEmpty()) {
             List.copyOf(byAge).forEach(this::drop);

@@ -1,7 +1,7 @@
 package io.weft.kafka.fetch;
 
 import io.weft.kafka.common.Budget;
-import io.weft.kafka.offset.Extent;
+import io.weft.kafka.offset.PartitionExtent;
 import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +25,7 @@ final class Bookmarks {
             long position,
             long counted,
             int leaderEpoch,
-            Extent.Scheme scheme,
+            PartitionExtent.Scheme scheme,
             boolean isInFiles,
             long gapFrom) {}
 

@@ -1,7 +1,7 @@
 package io.weft.kafka.fetch;
 
 import io.weft.kafka.common.LeaderEpochs;
-import io.weft.kafka.offset.Extents.Fork;
+import io.weft.kafka.offset.PartitionExtents.Fork;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Principal.Right;
 import java.util.ArrayList;
@@ -25,7 +25,7 @@ public final class EpochEnds {
     private EpochEnds() {}
 
     public static CompletableFuture<OffsetForLeaderEpochResponseData> find(
-            Fetcher.Context context, Principal principal, OffsetForLeaderEpochRequestData request) {
+            FetchHandler.Context context, Principal principal, OffsetForLeaderEpochRequestData request) {
         int partitions = request.topics().stream()
                 .mapToInt(topic -> topic.partitions().size())
                 .sum();
@@ -33,7 +33,7 @@ public final class EpochEnds {
     }
 
     private static CompletableFuture<OffsetForLeaderEpochResponseData> findNow(
-            Fetcher.Context context, Principal principal, OffsetForLeaderEpochRequestData request) {
+            FetchHandler.Context context, Principal principal, OffsetForLeaderEpochRequestData request) {
         LeaderEpochs epochs = context.epochs().get();
         OffsetForLeaderEpochResponseData response = new OffsetForLeaderEpochResponseData();
         List<Fork> forks = new ArrayList<>();

@@ -7,9 +7,9 @@ import io.weft.client.WeftException;
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.Futures;
 import io.weft.kafka.fetch.Bookmarks.Bookmark;
-import io.weft.kafka.fetch.Gathering.Wanted;
-import io.weft.kafka.offset.Extent;
-import io.weft.kafka.offset.Extents.Query;
+import io.weft.kafka.fetch.PartitionResponse.Wanted;
+import io.weft.kafka.offset.PartitionExtent;
+import io.weft.kafka.offset.PartitionExtents.Query;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topicindex.Lookup;
@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * One fetch. It asks the index what its partitions hold, and reads those records, counting their offsets. If they are too few it
  * waits for more. Those lie beyond what the index has said, and the topic may have changed in between, so it asks again before it answers.
  */
-final class Fetch implements ArchiveWalk.Owner<Gathering> {
+final class Fetch implements ArchiveWalk.Owner<PartitionResponse> {
     static final int MAX_FETCH_BYTES = 16 << 20;
     private static final int MAX_WAIT_MS = 30_000;
 
@@ -57,26 +57,26 @@ final class Fetch implements ArchiveWalk.Owner<Gathering> {
 
     private static final int LONG_BUSY_GAP = 1 << 19;
 
-    private final Fetcher.Context context;
+    private final FetchHandler.Context context;
     private final Principal principal;
     private final FetchRequestData request;
     private final Bookmarks bookmarks;
-    private final Gathering.Room room;
+    private final PartitionResponse.Room room;
     private final long startNs;
     private final List<Wanted> admitted = new ArrayList<>();
     private final Set<TopicPartition> named = new HashSet<>();
-    private final List<Gathering> partitions = new ArrayList<>();
+    private final List<PartitionResponse> partitions = new ArrayList<>();
 
     /** For the partitions that took records beyond their first extent. */
-    private final Map<Gathering, Extent> later = new HashMap<>();
+    private final Map<PartitionResponse, PartitionExtent> later = new HashMap<>();
 
     private @Nullable Walk walk;
-    private Set<Gathering> inFiles = Set.of();
+    private Set<PartitionResponse> inFiles = Set.of();
     private boolean hasErrors;
     private boolean isCutShort;
 
     Fetch(
-            Fetcher.Context context,
+            FetchHandler.Context context,
             Caller caller,
             FetchRequestData request,
             int leaderEpoch,
@@ -87,7 +87,7 @@ final class Fetch implements ArchiveWalk.Owner<Gathering> {
         this.request = request;
         this.bookmarks = bookmarks;
         this.startNs = context.loop().nowNs();
-        this.room = new Gathering.Room(
+        this.room = new PartitionResponse.Room(
                 context.loop().allocator(),
                 Math.max(0, Math.min(MAX_FETCH_BYTES, request.maxBytes())),
                 quickBytes,
@@ -100,7 +100,7 @@ final class Fetch implements ArchiveWalk.Owner<Gathering> {
     PartitionData add(String topic, FetchPartition wanted, Errors error) {
         PartitionData answer = new PartitionData()
                 .setPartitionIndex(wanted.partition())
-                .setHighWatermark(Extent.UNKNOWN)
+                .setHighWatermark(PartitionExtent.UNKNOWN)
                 .setRecords(MemoryRecords.EMPTY);
         TopicPartition name = new TopicPartition(topic, wanted.partition());
         if (error == Errors.NONE && named.add(name)) {
@@ -137,12 +137,12 @@ final class Fetch implements ArchiveWalk.Owner<Gathering> {
     }
 
     void release() {
-        partitions.forEach(Gathering::release);
+        partitions.forEach(PartitionResponse::release);
         context.unsent().giveBack(room.takenBytes);
     }
 
     @Override
-    public int roomBytes(Gathering partition) {
+    public int roomBytes(PartitionResponse partition) {
         return isCutShort || room.starved || (hasSome() && room.isFull(0))
                 ? 0
                 : Math.max(1, Math.min(partition.maxBytes, room.maxBytes));
@@ -154,7 +154,7 @@ final class Fetch implements ArchiveWalk.Owner<Gathering> {
     }
 
     @Override
-    public void onFailed(Gathering partition, Errors error) {
+    public void onFailed(PartitionResponse partition, Errors error) {
         refuse(partition.response, error);
     }
 
@@ -188,9 +188,9 @@ final class Fetch implements ArchiveWalk.Owner<Gathering> {
     }
 
     /** Whether its offset may have been trimmed, for all that the extent says. */
-    private boolean needsStart(Wanted wanted, Extent extent) {
+    private boolean needsStart(Wanted wanted, PartitionExtent extent) {
         Topic topic = extent.topic();
-        if (topic == null || extent.earliest() != Extent.UNKNOWN) {
+        if (topic == null || extent.earliest() != PartitionExtent.UNKNOWN) {
             return false;
         }
         Bookmark mark = bookmark(wanted);
@@ -204,7 +204,7 @@ final class Fetch implements ArchiveWalk.Owner<Gathering> {
         return bookmarks.at(wanted.name(), wanted.request().fetchOffset(), room.leaderEpoch);
     }
 
-    private void begin(Wanted wanted, Extent extent) {
+    private void begin(Wanted wanted, PartitionExtent extent) {
         long offset = wanted.request().fetchOffset();
         Bookmark mark = bookmark(wanted);
         setBounds(wanted.response(), extent, extent.latest());
@@ -212,22 +212,23 @@ final class Fetch implements ArchiveWalk.Owner<Gathering> {
         if (offset < extent.earliest() || offset > extent.highest()) {
             refuse(wanted.response(), Errors.OFFSET_OUT_OF_RANGE);
         } else if (mark != null && mark.position() >= extent.start().position()) {
-            Gathering resumed = new Gathering(principal, wanted, extent, mark.position(), mark.counted(), room);
+            PartitionResponse resumed =
+                    new PartitionResponse(principal, wanted, extent, mark.position(), mark.counted(), room);
             resumed.gapFrom = mark.gapFrom();
             partitions.add(resumed);
         } else {
             // Where offsets are positions, an offset is its own place. Elsewhere it is never beyond that.
             Place from = extent.from(offset);
-            partitions.add(new Gathering(principal, wanted, extent, from.position(), from.offset(), room));
+            partitions.add(new PartitionResponse(principal, wanted, extent, from.position(), from.offset(), room));
         }
     }
 
     private CompletableFuture<Void> readArchived() {
-        List<Gathering> archived =
+        List<PartitionResponse> archived =
                 partitions.stream().filter(this::mayBeInFiles).toList();
         return new ArchiveWalk<>(context, principal, this).start(archived).thenAccept(left -> {
             inFiles = left;
-            for (Gathering partition : archived) {
+            for (PartitionResponse partition : archived) {
                 if (inFiles.contains(partition) && (hasSome() || hasErrors || partition.isBelowLog())) {
                     partition.stop();
                 } else if (isCaughtUp(partition) && partition.nextOffset() < partition.extent.latest()) {
@@ -238,7 +239,7 @@ final class Fetch implements ArchiveWalk.Owner<Gathering> {
     }
 
     /** A consumer that has left a compacted topic's files stays in the log for as long as that has its records. */
-    private boolean mayBeInFiles(Gathering partition) {
+    private boolean mayBeInFiles(PartitionResponse partition) {
         Bookmark mark = bookmarks.at(partition.name, partition.nextOffset(), room.leaderEpoch);
         Topic topic = partition.extent.topic();
         return partition.isBelowLog()
@@ -263,7 +264,8 @@ final class Fetch implements ArchiveWalk.Owner<Gathering> {
     }
 
     private CompletableFuture<Void> awaitNew() {
-        List<Gathering> open = partitions.stream().filter(Fetch::isCaughtUp).toList();
+        List<PartitionResponse> open =
+                partitions.stream().filter(Fetch::isCaughtUp).toList();
         open.forEach(partition -> partition.cursor = context.cache()
                 .meetingPoint(
                         partition.cursor,
@@ -279,7 +281,7 @@ final class Fetch implements ArchiveWalk.Owner<Gathering> {
     }
 
     private CompletableFuture<Void> confirm() {
-        List<Gathering> beyond = partitions.stream()
+        List<PartitionResponse> beyond = partitions.stream()
                 .filter(partition ->
                         partition.takenEnd() > partition.extent.end().position())
                 .toList();
@@ -315,14 +317,14 @@ final class Fetch implements ArchiveWalk.Owner<Gathering> {
     private void finish() {
         Map<TopicPartition, Bookmark> marks = new HashMap<>();
         boolean sameHistory = context.epochs().get().current() == room.leaderEpoch;
-        for (Gathering partition : partitions) {
-            Extent extent = later.getOrDefault(partition, partition.extent);
+        for (PartitionResponse partition : partitions) {
+            PartitionExtent extent = later.getOrDefault(partition, partition.extent);
             if (!sameHistory || !extent.scheme().equals(partition.extent.scheme()) || !agrees(partition, extent)) {
                 refuse(partition.response, Errors.NOT_LEADER_OR_FOLLOWER);
                 continue;
             }
             // A client knows that it is at a partition's end when its offset is the watermark.
-            boolean isAtEnd = extent.latest() == Extent.UNKNOWN && isCaughtUp(partition);
+            boolean isAtEnd = extent.latest() == PartitionExtent.UNKNOWN && isCaughtUp(partition);
             setBounds(
                     partition.response.setRecords(partition.records()),
                     extent,
@@ -345,8 +347,8 @@ final class Fetch implements ArchiveWalk.Owner<Gathering> {
     }
 
     /** The log and the index can differ for a moment, while one has heard of a recovery and the other has not. */
-    private static boolean agrees(Gathering partition, Extent extent) {
-        return extent.latest() == Extent.UNKNOWN
+    private static boolean agrees(PartitionResponse partition, PartitionExtent extent) {
+        return extent.latest() == PartitionExtent.UNKNOWN
                 || partition.takenEnd() != extent.end().lastEnd()
                 || partition.nextOffset() == extent.latest();
     }
@@ -357,9 +359,9 @@ final class Fetch implements ArchiveWalk.Owner<Gathering> {
     }
 
     /** Whether the index should find its next record. That replays a part of the log, and the next fetch waits for it. */
-    private boolean isAdrift(Gathering partition) {
-        Extent extent = partition.extent;
-        if (extent.latest() == Extent.UNKNOWN
+    private boolean isAdrift(PartitionResponse partition) {
+        PartitionExtent extent = partition.extent;
+        if (extent.latest() == PartitionExtent.UNKNOWN
                 || partition.isWholeLog()
                 || partition.isStopped()
                 || isCaughtUp(partition)) {
@@ -376,7 +378,7 @@ final class Fetch implements ArchiveWalk.Owner<Gathering> {
                 - TimeUnit.NANOSECONDS.toMillis(context.loop().nowNs() - startNs);
     }
 
-    private static void setBounds(PartitionData answer, Extent extent, long watermark) {
+    private static void setBounds(PartitionData answer, PartitionExtent extent, long watermark) {
         answer.setLogStartOffset(extent.earliest()).setHighWatermark(watermark).setLastStableOffset(watermark);
     }
 

@@ -2,8 +2,8 @@ package io.weft.kafka.fetch;
 
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.LeaderEpochs;
-import io.weft.kafka.offset.Extent;
-import io.weft.kafka.offset.Extents.Query;
+import io.weft.kafka.offset.PartitionExtent;
+import io.weft.kafka.offset.PartitionExtents.Query;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Principal.Right;
 import java.util.ArrayList;
@@ -30,11 +30,11 @@ import org.apache.kafka.common.requests.ListOffsetsRequest;
 public final class OffsetFinder {
     private static final int FIRST_WITH_EPOCH = 4;
 
-    private final Fetcher.Context context;
+    private final FetchHandler.Context context;
     private final Caller caller;
     private final Principal principal;
 
-    public OffsetFinder(Fetcher.Context context, Caller caller) {
+    public OffsetFinder(FetchHandler.Context context, Caller caller) {
         this.caller = caller;
         this.principal = caller.principal();
         this.context = context;
@@ -87,25 +87,26 @@ public final class OffsetFinder {
         return rows;
     }
 
-    private CompletableFuture<Void> answer(List<Row> rows, List<Extent> extents) {
-        Searched searched = context.cache().searched;
-        List<Search> searches = new ArrayList<>();
+    private CompletableFuture<Void> answer(List<Row> rows, List<PartitionExtent> extents) {
+        SearchCache searchCache = context.cache().searchCache;
+        List<OffsetSearch> searches = new ArrayList<>();
         for (int i = 0; i < rows.size(); i++) {
             Row row = rows.get(i);
-            Extent extent = extents.get(i);
+            PartitionExtent extent = extents.get(i);
             if (row.timestamp >= 0) {
-                searches.add(new Search.ByTime(principal, row.name, extent, row.answer, searched, row.timestamp));
+                searches.add(
+                        new OffsetSearch.ByTime(principal, row.name, extent, row.answer, searchCache, row.timestamp));
             } else if (row.timestamp == ListOffsetsRequest.MAX_TIMESTAMP) {
-                searches.add(new Search.LatestTime(principal, row.name, extent, row.answer, searched));
+                searches.add(new OffsetSearch.LatestTime(principal, row.name, extent, row.answer, searchCache));
             } else if (row.timestamp == ListOffsetsRequest.EARLIEST_TIMESTAMP) {
                 row.answer.setOffset(extent.earliest());
-            } else if (extent.latest() == Extent.UNKNOWN) {
-                searches.add(new Search.LastRecord(principal, row.name, extent, row.answer, searched));
+            } else if (extent.latest() == PartitionExtent.UNKNOWN) {
+                searches.add(new OffsetSearch.LastRecord(principal, row.name, extent, row.answer, searchCache));
             } else {
                 row.answer.setOffset(extent.latest());
             }
         }
-        return new Searches(context, principal, searches).run();
+        return new OffsetSearches(context, principal, searches).run();
     }
 
     private ListOffsetsResponseData withEpochs(ListOffsetsResponseData response, LeaderEpochs epochs) {

@@ -1,6 +1,6 @@
 package io.weft.kafka.fetch;
 
-import io.weft.kafka.offset.Extent;
+import io.weft.kafka.offset.PartitionExtent;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Principal.Right;
 import io.weft.protocol.topic.Topic;
@@ -11,7 +11,7 @@ import org.apache.kafka.common.TopicPartition;
 abstract class Partition {
     final String topic;
     final TopicPartition name;
-    final Extent extent;
+    final PartitionExtent extent;
 
     /** Every record of the partition below this position has been taken. */
     long cursor;
@@ -27,7 +27,7 @@ abstract class Partition {
     private boolean stopped;
 
     /** It reads on from a position where the count is known, to the extent's last record. */
-    Partition(Principal principal, TopicPartition name, Extent extent, long position, long counted) {
+    Partition(Principal principal, TopicPartition name, PartitionExtent extent, long position, long counted) {
         this.principal = principal;
         this.topic = name.topic();
         this.name = name;

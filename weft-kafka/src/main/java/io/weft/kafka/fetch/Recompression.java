@@ -26,7 +26,7 @@ final class Recompression {
         ByteBuf plain = Unpooled.buffer(bodyBytes + count * RECORD_PREFIX_BYTES);
         for (int row = firstRow; row < firstRow + count; row++) {
             int length = block.end(row) - block.start(row);
-            Varints.writeRecordPrefix(plain, block.timestamp(row) - baseTimestamp, row - firstRow, length);
+            ZigzagVarints.writeRecordPrefix(plain, block.timestamp(row) - baseTimestamp, row - firstRow, length);
             plain.writeBytes(block.bytes, block.start(row), length);
         }
         // At its default level, gzip would make a replay three times as slow.

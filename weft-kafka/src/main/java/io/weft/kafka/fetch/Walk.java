@@ -27,14 +27,14 @@ final class Walk {
     private final BooleanSupplier hasEnough;
     private final long nearestEnd;
     private final Set<String> topics;
-    private final List<Want> wants = new ArrayList<>(2);
+    private final List<PendingRead> wants = new ArrayList<>(2);
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
     private final long since;
     private long passedBytes;
     private boolean failed;
 
     /** The owner is asked whether it has enough after each block that has one of the topics. */
-    Walk(Fetcher.Context context, List<? extends Partition> partitions, BooleanSupplier hasEnough) {
+    Walk(FetchHandler.Context context, List<? extends Partition> partitions, BooleanSupplier hasEnough) {
         this.loop = context.loop();
         this.cache = context.cache();
         this.partitions = partitions;
@@ -113,18 +113,18 @@ final class Walk {
     }
 
     private void want(long position) {
-        Want want = new Want(position, since, this::cares, () -> loop.execute(() -> step(false)));
-        wants.add(want);
-        cache.want(want);
+        PendingRead pending = new PendingRead(position, since, this::cares, () -> loop.execute(() -> step(false)));
+        wants.add(pending);
+        cache.want(pending);
     }
 
     private void withdrawWants() {
-        for (Want want : wants) {
-            cache.withdraw(want);
-            failed |= want.failed;
+        for (PendingRead pending : wants) {
+            cache.withdraw(pending);
+            failed |= pending.failed;
             for (Partition partition : partitions) {
-                if (!partition.isDone() && partition.cursor >= want.from && partition.cursor < want.position) {
-                    partition.cursor = Math.min(partition.until, want.position);
+                if (!partition.isDone() && partition.cursor >= pending.from && partition.cursor < pending.position) {
+                    partition.cursor = Math.min(partition.until, pending.position);
                 }
             }
         }

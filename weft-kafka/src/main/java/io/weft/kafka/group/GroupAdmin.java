@@ -35,9 +35,9 @@ public final class GroupAdmin {
     private static final int FIRST_LIST_WITH_STATES = 4;
 
     private final Groups store;
-    private final Coordinator coordinator;
+    private final KafkaCoordinator coordinator;
 
-    public GroupAdmin(Groups store, Coordinator coordinator) {
+    public GroupAdmin(Groups store, KafkaCoordinator coordinator) {
         this.store = store;
         this.coordinator = coordinator;
     }
@@ -62,10 +62,10 @@ public final class GroupAdmin {
         return each(
                         request.groups(),
                         name -> describe(caller, name)
-                                .exceptionally(thrown -> Coordinator.error(thrown) == Errors.UNKNOWN_MEMBER_ID
+                                .exceptionally(thrown -> KafkaCoordinator.error(thrown) == Errors.UNKNOWN_MEMBER_ID
                                         ? new DescribedGroup().setGroupState("Dead")
                                         : new DescribedGroup()
-                                                .setErrorCode(Coordinator.error(thrown)
+                                                .setErrorCode(KafkaCoordinator.error(thrown)
                                                         .code()))
                                 .thenApply(described -> described.setGroupId(name))
                                 .thenApply(described -> request.includeAuthorizedOperations()
@@ -79,7 +79,7 @@ public final class GroupAdmin {
         return each(
                         request.groupsNames(),
                         name -> delete(caller, name)
-                                .handle((done, thrown) -> thrown == null ? Errors.NONE : Coordinator.error(thrown))
+                                .handle((done, thrown) -> thrown == null ? Errors.NONE : KafkaCoordinator.error(thrown))
                                 .thenApply(error -> new DeletableGroupResult()
                                         .setGroupId(name)
                                         .setErrorCode(
@@ -91,10 +91,10 @@ public final class GroupAdmin {
 
     /** A group that never had Kafka's members is only read. Taking it would fence a program that commits by itself. */
     private CompletableFuture<DescribedGroup> describe(Caller caller, String name) {
-        return Coordinator.read(store, caller, name).thenCompose(seen -> {
-            boolean onlyRead = seen.filter(info -> Coordinator.isWeftsOwn(info)
+        return KafkaCoordinator.read(store, caller, name).thenCompose(seen -> {
+            boolean onlyRead = seen.filter(info -> KafkaCoordinator.isWeftsOwn(info)
                             || (coordinator.held(name) == null
-                                    && !info.offsets().containsKey(Roster.NAME)))
+                                    && !info.offsets().containsKey(GroupRoster.NAME)))
                     .isPresent();
             return onlyRead
                     ? completedFuture(asStored(seen.orElseThrow().members()))
@@ -104,8 +104,8 @@ public final class GroupAdmin {
 
     /** One of Weft's own groups has no coordinator, and is deleted as Weft's tools do it. */
     private CompletableFuture<Void> delete(Caller caller, String name) {
-        return Coordinator.read(store, caller, name)
-                .thenCompose(seen -> seen.filter(Coordinator::isWeftsOwn).isPresent()
+        return KafkaCoordinator.read(store, caller, name)
+                .thenCompose(seen -> seen.filter(KafkaCoordinator::isWeftsOwn).isPresent()
                         ? store.deleteAsync(name)
                         : coordinator.with(caller, name, false, group -> group.delete(caller)))
                 .exceptionallyCompose(thrown -> failedFuture(
@@ -126,17 +126,17 @@ public final class GroupAdmin {
     }
 
     private CompletableFuture<DescribedGroup> glance(Caller caller, String name) {
-        Group group = coordinator.held(name);
+        ClassicGroup group = coordinator.held(name);
         DescribedGroup held = group == null ? new DescribedGroup() : group.describe();
         if (!held.members().isEmpty() || caller.version() < FIRST_LIST_WITH_STATES) {
             return completedFuture(held);
         }
         // An empty group that is held here may have been deleted, and its name taken by Weft's readers.
-        return Coordinator.read(store, caller, name)
-                .thenApply(seen ->
-                        group == null || seen.filter(Coordinator::isWeftsOwn).isPresent()
-                                ? asStored(seen.map(GroupInfo::members).orElse(List.of()))
-                                : held);
+        return KafkaCoordinator.read(store, caller, name)
+                .thenApply(seen -> group == null
+                                || seen.filter(KafkaCoordinator::isWeftsOwn).isPresent()
+                        ? asStored(seen.map(GroupInfo::members).orElse(List.of()))
+                        : held);
     }
 
     /** It names no protocol, as for consumers that assign themselves. Java's tools would not describe one of another. */

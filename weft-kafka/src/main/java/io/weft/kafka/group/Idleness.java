@@ -47,7 +47,7 @@ final class Idleness {
         Offset idle = group.offsets().get(NAME);
         return group.position().isEmpty()
                 && (idle == null
-                        ? group.offsets().containsKey(Roster.NAME)
+                        ? group.offsets().containsKey(GroupRoster.NAME)
                         : idle.note().isEmpty() || idle.note().replace(UNIT, "").equals(sum(group.offsets())));
     }
 

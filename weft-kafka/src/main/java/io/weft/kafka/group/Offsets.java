@@ -8,10 +8,10 @@ import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.Futures;
 import io.weft.kafka.common.LeaderEpochs;
 import io.weft.kafka.common.Software;
-import io.weft.kafka.offset.Extent;
-import io.weft.kafka.offset.Extents;
-import io.weft.kafka.offset.Extents.Fork;
-import io.weft.kafka.offset.Extents.Query;
+import io.weft.kafka.offset.PartitionExtent;
+import io.weft.kafka.offset.PartitionExtents;
+import io.weft.kafka.offset.PartitionExtents.Fork;
+import io.weft.kafka.offset.PartitionExtents.Query;
 import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.net.Principal.Right;
@@ -58,13 +58,17 @@ public final class Offsets {
     private static final Committed ASK_AGAIN = new Committed(-1000, "");
 
     private final Groups store;
-    private final Coordinator coordinator;
+    private final KafkaCoordinator coordinator;
     private final TopicTable topics;
-    private final Extents extents;
+    private final PartitionExtents extents;
     private final Supplier<LeaderEpochs> epochs;
 
     public Offsets(
-            Groups store, Coordinator coordinator, TopicTable topics, Extents extents, Supplier<LeaderEpochs> epochs) {
+            Groups store,
+            KafkaCoordinator coordinator,
+            TopicTable topics,
+            PartitionExtents extents,
+            Supplier<LeaderEpochs> epochs) {
         this.extents = extents;
         this.epochs = epochs;
         this.store = store;
@@ -149,7 +153,7 @@ public final class Offsets {
     public CompletableFuture<OffsetFetchResponseData> fetch(Caller caller, OffsetFetchRequestData request) {
         // Taken before the read, since a newer epoch would vouch for an offset of the history before it.
         int epoch = epochs.get().current();
-        return Coordinator.read(store, caller, request.groupId())
+        return KafkaCoordinator.read(store, caller, request.groupId())
                 .handle((group, thrown) -> thrown == null
                         ? answer(caller, request, group.map(GroupInfo::offsets).orElse(Map.of()), epoch, Errors.NONE)
                         : answer(caller, request, Map.of(), epoch, fetchError(thrown)))
@@ -178,9 +182,11 @@ public final class Offsets {
         }
         return extents.find(caller.principal(), queries).handle((found, thrown) -> {
             for (int i = 0; thrown == null && i < found.size(); i++) {
-                Extent extent = found.get(i);
+                PartitionExtent extent = found.get(i);
                 long offset = commits.get(i).committedOffset();
-                if (extent.latest() != Extent.UNKNOWN && extent.latest() < offset && offset <= extent.highest()) {
+                if (extent.latest() != PartitionExtent.UNKNOWN
+                        && extent.latest() < offset
+                        && offset <= extent.highest()) {
                     commits.get(i).setCommittedOffset(extent.latest());
                 }
             }
@@ -193,13 +199,13 @@ public final class Offsets {
         return coordinator
                 .with(caller, request.groupId(), false, group -> delete(caller, request, group))
                 .exceptionally(thrown -> {
-                    Errors error = Coordinator.error(thrown);
+                    Errors error = KafkaCoordinator.error(thrown);
                     throw (error == Errors.UNKNOWN_MEMBER_ID ? Errors.GROUP_ID_NOT_FOUND : error).exception();
                 });
     }
 
     private CompletableFuture<OffsetDeleteResponseData> delete(
-            Caller caller, OffsetDeleteRequestData request, Group group) {
+            Caller caller, OffsetDeleteRequestData request, ClassicGroup group) {
         Set<String> subscribed = group.subscribedTopics();
         OffsetDeleteResponseData response = new OffsetDeleteResponseData();
         Map<String, Offset> removals = new HashMap<>();
@@ -225,7 +231,7 @@ public final class Offsets {
 
     /** librdkafka retries a commit under the id that it had then, and a fence for that would end it. A heartbeat tells of a real one. */
     private static Errors commitError(Caller caller, Throwable thrown) {
-        Errors error = Coordinator.error(thrown);
+        Errors error = KafkaCoordinator.error(thrown);
         return error == Errors.FENCED_INSTANCE_ID && caller.software() == Software.PERHAPS_LIBRDKAFKA
                 ? Errors.REBALANCE_IN_PROGRESS
                 : error;
@@ -234,7 +240,7 @@ public final class Offsets {
     private static Errors fetchError(Throwable thrown) {
         return Futures.cause(thrown) instanceof WeftException
                 ? Errors.COORDINATOR_LOAD_IN_PROGRESS
-                : Coordinator.error(thrown);
+                : KafkaCoordinator.error(thrown);
     }
 
     /** Each offset has the epoch, so that a consumer which resumes from it is told of a new history even before its first record. */

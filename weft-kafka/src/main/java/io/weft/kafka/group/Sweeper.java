@@ -24,13 +24,13 @@ public final class Sweeper {
 
     private final Loop loop;
     private final Groups store;
-    private final Coordinator coordinator;
+    private final KafkaCoordinator coordinator;
     private final Supplier<SharedSettings> shared;
 
     /** The groups of the last sweep. Another listener may have counted the time of any other. */
     private Set<String> known = Set.of();
 
-    public Sweeper(Loop loop, Groups store, Coordinator coordinator, Supplier<SharedSettings> shared) {
+    public Sweeper(Loop loop, Groups store, KafkaCoordinator coordinator, Supplier<SharedSettings> shared) {
         this.loop = loop;
         this.store = store;
         this.coordinator = coordinator;

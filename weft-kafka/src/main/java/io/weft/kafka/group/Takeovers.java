@@ -19,11 +19,11 @@ public final class Takeovers {
 
     private final Loop loop;
     private final Groups store;
-    private final Coordinator coordinator;
+    private final KafkaCoordinator coordinator;
     private final Listeners listeners;
     private List<Node> visited = List.of();
 
-    public Takeovers(Loop loop, Groups store, Coordinator coordinator, Listeners listeners) {
+    public Takeovers(Loop loop, Groups store, KafkaCoordinator coordinator, Listeners listeners) {
         this.loop = loop;
         this.store = store;
         this.coordinator = coordinator;

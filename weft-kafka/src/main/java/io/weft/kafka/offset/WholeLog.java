@@ -40,12 +40,12 @@ final class WholeLog {
     }
 
     /** With a time, the extent has found a place before which every message is earlier. */
-    CompletableFuture<Extent> find(Principal principal, LeaderEpochs epochs, OptionalLong timeMs) {
+    CompletableFuture<PartitionExtent> find(Principal principal, LeaderEpochs epochs, OptionalLong timeMs) {
         boolean seesAll = principal.mayAll(Right.READ);
         return askBounds.get().thenCompose(bounds -> {
             boolean endsInRecord = seesAll && !epochs.beganAt(bounds.end());
             if (endsInRecord && timeMs.isEmpty()) {
-                return completedFuture(Extent.byPosition(null, bounds, 0, bounds.start(), bounds.end()));
+                return completedFuture(PartitionExtent.byPosition(null, bounds, 0, bounds.start(), bounds.end()));
             }
             return refreshTopics.get().thenCompose(fresh -> {
                 List<Topic> seen = topics.all().stream()
@@ -66,7 +66,7 @@ final class WholeLog {
         return seen.stream().map(topic -> new Question(topic.name(), lookups)).toList();
     }
 
-    private static Extent joined(List<Topic> seen, List<Answer> answers, Bounds bounds, boolean seesAll) {
+    private static PartitionExtent joined(List<Topic> seen, List<Answer> answers, Bounds bounds, boolean seesAll) {
         long start = answers.stream().mapToLong(Answer::start).reduce(bounds.start(), Math::max);
         long earliest = seesAll ? start : 0;
         long latest = 0;
@@ -91,18 +91,18 @@ final class WholeLog {
         }
         latest = Math.max(latest, earliest);
         long end = Math.max(bounds.end(), Math.max(start, latest));
-        return new Extent(
+        return new PartitionExtent(
                 null,
-                Extent.BY_POSITION,
+                PartitionExtent.BY_POSITION,
                 start,
-                Extent.place(start, earliest, lostMs),
-                Extent.place(end, latest < uncountedEnd ? Extent.UNKNOWN : latest, latestMs),
-                Extent.place(found, Extent.UNKNOWN, latestMs));
+                PartitionExtent.place(start, earliest, lostMs),
+                PartitionExtent.place(end, latest < uncountedEnd ? PartitionExtent.UNKNOWN : latest, latestMs),
+                PartitionExtent.place(found, PartitionExtent.UNKNOWN, latestMs));
     }
 
-    private static Extent uncounted(List<Topic> seen, Bounds bounds, boolean seesAll) {
+    private static PartitionExtent uncounted(List<Topic> seen, Bounds bounds, boolean seesAll) {
         long lossEnd = seen.stream().mapToLong(Topic::highestFloor).max().orElse(0);
         long earliest = seesAll ? bounds.start() : Math.min(bounds.start(), lossEnd);
-        return Extent.byPosition(null, bounds, 0, earliest, Extent.UNKNOWN);
+        return PartitionExtent.byPosition(null, bounds, 0, earliest, PartitionExtent.UNKNOWN);
     }
 }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One partition's record batch in a produce request, whose bytes stay valid until it is answered. */
 final class Append {
-    final Origin origin;
+    final BatchOrigin origin;
     final String topic;
     final int partition;
     final int partitions;
@@ -35,7 +35,7 @@ final class Append {
     /** How many opens its stream had begun when it arrived. */
     long opensBefore;
 
-    /** See {@link Origin#follows}. */
+    /** See {@link BatchOrigin#follows}. */
     long follows;
 
     /** When its connection had last been answered. */
@@ -58,7 +58,7 @@ final class Append {
 
     /** Checks the header and the checksum, or throws one of Kafka's exceptions. */
     Append(
-            Origin origin,
+            BatchOrigin origin,
             String topic,
             int partitions,
             PartitionProduceData data,

@@ -12,11 +12,11 @@ public final class BusyProducers {
         weft.publishFor(batches::size);
     }
 
-    void onPublished(Origin origin) {
+    void onPublished(BatchOrigin origin) {
         batches.merge(origin.sharer, 1, Integer::sum);
     }
 
-    void onOutcome(Origin origin) {
+    void onOutcome(BatchOrigin origin) {
         batches.computeIfPresent(origin.sharer, (unused, count) -> count == 1 ? null : count - 1);
     }
 }

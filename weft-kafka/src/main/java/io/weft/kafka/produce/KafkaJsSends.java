@@ -25,13 +25,13 @@ final class KafkaJsSends {
     private static final int FIRST_SENDS = 256;
 
     private final Producer.Context context;
-    private final Origin origin;
+    private final BatchOrigin origin;
     /** The first sequence number of each, by the digest of its records. */
     private final Map<Long, Integer> firstSends = new HashMap<>();
 
     private boolean lastWasEmpty;
 
-    KafkaJsSends(Producer.Context context, Origin origin) {
+    KafkaJsSends(Producer.Context context, BatchOrigin origin) {
         this.context = context;
         this.origin = origin;
     }
@@ -80,7 +80,7 @@ final class KafkaJsSends {
      */
     private boolean mustStartAfresh(DefaultRecordBatch batch) {
         Listeners listeners = context.listeners();
-        return listeners.isStandIn() && listeners.firstVisits().add(batch.producerId());
+        return listeners.isStandIn() && listeners.disconnectedOnce().add(batch.producerId());
     }
 
     /**

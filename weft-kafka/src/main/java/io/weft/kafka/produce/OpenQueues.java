@@ -1,13 +1,13 @@
 package io.weft.kafka.produce;
 
-import io.weft.kafka.common.LruMap;
+import io.weft.protocol.memory.LruMap;
 import io.weft.protocol.memory.MemoryShare;
 
 /** One loop's queues that may have a publisher. When memory is short it closes idle ones, whose state is in the cluster. */
 public final class OpenQueues {
     static final String NO_ROOM = "this listener has too many partitions in flight";
 
-    /** With its publisher, its name and a few {@link Newcomers}. */
+    /** With its publisher, its name and a few {@link LateRequestFilter}. */
     private static final int QUEUE_BYTES = 2 << 10;
 
     private final LruMap<AppendQueue, Runnable> queues;

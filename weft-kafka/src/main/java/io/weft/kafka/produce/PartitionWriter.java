@@ -3,7 +3,7 @@ package io.weft.kafka.produce;
 import io.weft.kafka.common.Budget;
 import io.weft.kafka.common.Futures;
 import io.weft.kafka.common.Listeners;
-import io.weft.kafka.common.LruMap;
+import io.weft.protocol.memory.LruMap;
 import io.weft.protocol.publish.OpenPublisher;
 import io.weft.protocol.publish.PartitionNames;
 import java.util.List;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>A batch is published only if its connection is younger than the last write by another listener, or than one whose
  *       outcome was unknown here. A client that is refused for that sends it again on a new connection, if it still means to.
  *       With acks=0 the batch itself must be younger.
- *   <li>Nor is one published that {@link Newcomers} shows to have been held up on its way here.
+ *   <li>Nor is one published that {@link LateRequestFilter} shows to have been held up on its way here.
  * </ul>
  *
  * <p>Only the partition's leader opens the name, so listeners do not take turns at it. Safety does not rest on that.
@@ -33,7 +33,7 @@ final class PartitionWriter extends AppendQueue {
 
     private final Key partition;
     private final Listeners listeners;
-    private final Newcomers newcomers;
+    private final LateRequestFilter lateRequests;
     /** For the writers that were closed, {@link #foreignEnd} by their partition and {@link #ownEnd}. */
     private final LruMap<Long, Long> closed;
 
@@ -55,7 +55,7 @@ final class PartitionWriter extends AppendQueue {
 
     PartitionWriter(Producer.Context context, Key partition, LruMap<Long, Long> closed, Budget forNewcomers) {
         super(context);
-        this.newcomers = new Newcomers(forNewcomers);
+        this.lateRequests = new LateRequestFilter(forNewcomers);
         this.closed = closed;
         this.partition = partition;
         this.listeners = context.listeners();
@@ -64,7 +64,7 @@ final class PartitionWriter extends AppendQueue {
     /** It is idle. A later writer of the partition will know its last write. */
     void close() {
         dropPublisher();
-        newcomers.close();
+        lateRequests.close();
         closed.makeRoom(CLOSED_BYTES);
         if (ownEnd > 0) {
             closed.put(key(ownEnd), foreignEnd, CLOSED_BYTES);
@@ -88,7 +88,7 @@ final class PartitionWriter extends AppendQueue {
         } else if (append.follows < foreignEnd) {
             refuseAsLate();
             return true;
-        } else if (append.isAwaited && !newcomers.admit(append, () -> firstDigest(append))) {
+        } else if (append.isAwaited && !lateRequests.admit(append, () -> firstDigest(append))) {
             append.origin.closed = true;
             refuseAsLate();
             return true;

@@ -1,7 +1,7 @@
 package io.weft.kafka.produce;
 
 import io.weft.kafka.common.Budget;
-import io.weft.kafka.common.LruMap;
+import io.weft.protocol.memory.LruMap;
 import io.weft.protocol.memory.MemoryShare;
 import java.util.HashMap;
 import java.util.List;
@@ -44,7 +44,7 @@ public final class PartitionWriters {
         }
     }
 
-    /** What closed writers leave behind may take a quarter of the share, and their {@link Newcomers} a sixteenth. */
+    /** What closed writers leave behind may take a quarter of the share, and their {@link LateRequestFilter} a sixteenth. */
     public PartitionWriters(List<Producer.Context> loops, MemoryShare share) {
         homes = loops.stream()
                 .map(context -> new Home(context, share, loops.size()))

@@ -46,7 +46,7 @@ public final class Producer {
 
     private final Context context;
     private final PartitionWriters writers;
-    private final Origin origin;
+    private final BatchOrigin origin;
     private final StoredBatches stored;
     private final KafkaJsSends sends;
     private final Map<Key, Sequence> sequences = new HashMap<>();
@@ -73,7 +73,7 @@ public final class Producer {
 
     private record Key(long producerId, String topic, int partition, boolean renumbered) {}
 
-    public Producer(Context context, PartitionWriters writers, Origin origin) {
+    public Producer(Context context, PartitionWriters writers, BatchOrigin origin) {
         this.context = context;
         this.writers = writers;
         this.origin = origin;

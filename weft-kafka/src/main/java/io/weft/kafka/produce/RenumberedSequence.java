@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * proves that a batch is a retry. This class keeps these true:
  *
  * <ul>
- *   <li>A batch is in the name's note, {@link Doubts}, before it is published.
+ *   <li>A batch is in the name's note, {@link UnconfirmedDigests}, before it is published.
  *   <li>A repeat of one that is in doubt is never stored, since no listener can know whether its client heard an earlier answer.
  *   <li>It gets the first offset only if that is right for a new send too: the client has heard of no other success with that
  *       offset, and nothing has followed it in the partition. Any other repeat gets an error, which ends its send.
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 final class RenumberedSequence extends Sequence {
-    private Doubts doubts = Doubts.NONE;
+    private UnconfirmedDigests unconfirmed = UnconfirmedDigests.NONE;
 
     /** The batch that this open has noted last, or found to be a retry, until it has been dealt with. */
     private @Nullable Append numbered;
@@ -60,22 +60,22 @@ final class RenumberedSequence extends Sequence {
             queue.remove().fail(Errors.forException(e), e.getMessage());
             return true;
         }
-        Doubts.Batch batch = new Doubts.Batch(digest, append.batch.baseSequence(), (int) next);
-        boolean repeats = doubts.isRepeatedBy(batch);
-        doubts = repeats ? doubts : doubts.with(batch);
-        append.sequence = doubts.last().place();
+        UnconfirmedDigests.Batch batch = new UnconfirmedDigests.Batch(digest, append.batch.baseSequence(), (int) next);
+        boolean repeats = unconfirmed.isRepeatedBy(batch);
+        unconfirmed = repeats ? unconfirmed : unconfirmed.with(batch);
+        append.sequence = unconfirmed.last().place();
         if (!repeats) {
             numbered = append;
-            await(current.keepNoteAsync(doubts.bytes()));
+            await(current.keepNoteAsync(unconfirmed.bytes()));
             return false;
         }
         Optional<Long> first =
-                doubts.isLastRepeatedBy(batch) && sendsInTurn(append) ? knownPosition(append) : Optional.empty();
+                unconfirmed.isLastRepeatedBy(batch) && sendsInTurn(append) ? knownPosition(append) : Optional.empty();
         if (first.isEmpty()) {
             refuseAsRepeat();
             return true;
         }
-        await(recount()
+        await(duplicateSearch()
                 .endsPartition(append, first.get())
                 .thenAcceptAsync(
                         ends -> {
@@ -111,7 +111,7 @@ final class RenumberedSequence extends Sequence {
                 .thenAcceptBothAsync(
                         lastWriteEnd(opened),
                         (note, end) -> {
-                            doubts = note.map(Doubts::of).orElse(Doubts.NONE);
+                            unconfirmed = note.map(UnconfirmedDigests::of).orElse(UnconfirmedDigests.NONE);
                             foundEnd = end;
                         },
                         context.loop()::execute);

@@ -118,7 +118,7 @@ class Sequence extends AppendQueue {
         if (after.isPresent()) {
             answerRepeat(
                     append,
-                    recount()
+                    duplicateSearch()
                             .before(
                                     append.topic,
                                     current.id(),
@@ -174,8 +174,8 @@ class Sequence extends AppendQueue {
                 .map(OpenPublisher.Outcome::position);
     }
 
-    final Recount recount() {
-        return new Recount(context, () -> !closed);
+    final DuplicateSearch duplicateSearch() {
+        return new DuplicateSearch(context, () -> !closed);
     }
 
     private Stream<OpenPublisher.Outcome> known() {
@@ -187,14 +187,14 @@ class Sequence extends AppendQueue {
         waiting = true;
         found.thenCompose(position -> isTrusted() || closed
                         ? found
-                        : recount()
+                        : duplicateSearch()
                                 .confirm(
                                         append.topic,
                                         position,
                                         append.count(),
                                         context.unpacker().digest(append, append.count())))
                 .thenCompose(position -> !closed && context.topics().mayHaveBeenDeleted(append.topic)
-                        ? recount().confirmPartition(append, position)
+                        ? duplicateSearch().confirmPartition(append, position)
                         : found)
                 .whenCompleteAsync(
                         (position, thrown) -> {

@@ -108,10 +108,10 @@ public final class Unpacker {
         }
     }
 
-    /** The {@link Digest} of a batch's first records, or one of Kafka's exceptions. */
+    /** The {@link RecordDigest} of a batch's first records, or one of Kafka's exceptions. */
     long digest(Append append, int count) {
         ByteBuffer records = expand(append);
-        Digest digest = new Digest();
+        RecordDigest digest = new RecordDigest();
         for (int i = 0; i < count; i++) {
             digest.add(KafkaRecord.read(records));
         }

@@ -43,10 +43,10 @@ class ScanTest {
 
             for (int attempt = 1; attempt <= 2; attempt++) {
                 CountDownLatch woken = new CountDownLatch(1);
-                Want want = new Want(0, 0, block -> true, woken::countDown);
-                cache.want(want);
+                PendingRead pending = new PendingRead(0, 0, block -> true, woken::countDown);
+                cache.want(pending);
                 woken.await();
-                assertThat(want.failed).isTrue();
+                assertThat(pending.failed).isTrue();
                 assertThat(failures).hasValueGreaterThanOrEqualTo(attempt);
             }
         }

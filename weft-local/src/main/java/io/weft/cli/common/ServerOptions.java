@@ -89,11 +89,11 @@ public final class ServerOptions {
         WeftBuilder builder = Weft.builder(servers()).credentials(credentials()).rack(rack);
         return history == null
                 ? builder
-                : builder.history(Caller.parseHistory(history).toString());
+                : builder.history(NodeCaller.parseHistory(history).toString());
     }
 
-    public Caller caller() {
-        return new Caller(credentials(), Caller.parseHistory(history));
+    public NodeCaller caller() {
+        return new NodeCaller(credentials(), NodeCaller.parseHistory(history));
     }
 
     /** For an admin's command whose own requests any user may make. */

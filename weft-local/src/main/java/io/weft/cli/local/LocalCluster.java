@@ -1,6 +1,6 @@
 package io.weft.cli.local;
 
-import io.weft.cli.common.Caller;
+import io.weft.cli.common.NodeCaller;
 import io.weft.cli.keys.Authority;
 import io.weft.cli.keys.Secrets;
 import io.weft.client.Weft;
@@ -211,7 +211,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** What any running node says about the cluster. */
     public Status.Report status() throws IOException {
-        try (Caller caller = new Caller(credentials())) {
+        try (NodeCaller caller = new NodeCaller(credentials())) {
             return caller.askAny(servers(), new Status(), ASK_TIMEOUT);
         }
     }
@@ -265,7 +265,7 @@ public final class LocalCluster implements AutoCloseable {
         Duration timeout = READY_TIMEOUT.plus(READY_TIMEOUT_PER_NODE.multipliedBy(expected.size()));
         long deadlineNs = System.nanoTime() + timeout.toNanos();
         long tellNs = System.nanoTime() + QUIET_WAIT.toNanos();
-        try (Caller caller = new Caller(credentials())) {
+        try (NodeCaller caller = new NodeCaller(credentials())) {
             for (LocalNode node : expected) {
                 for (String obstacle = obstacle(caller, node); obstacle != null; obstacle = obstacle(caller, node)) {
                     requireRunning(expected);
@@ -300,7 +300,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /** Why a node would not serve a publisher yet, or null. */
-    private static @Nullable String obstacle(Caller caller, LocalNode node) {
+    private static @Nullable String obstacle(NodeCaller caller, LocalNode node) {
         Status.Report report;
         try {
             report = caller.askAny(node.address(), new Status(), ASK_TIMEOUT);

@@ -55,7 +55,7 @@ public final class Site {
     private record Overview(
             int servedBy,
             Status.@Nullable Report status,
-            Soundness soundness,
+            HealthSummary summary,
             Survey.Sample sample,
             List<Double> bucketsMs,
             List<GroupRow> groups,
@@ -171,7 +171,7 @@ public final class Site {
                         all -> asJson(new Overview(
                                 id,
                                 status.join().orElse(null),
-                                Soundness.of(status.join(), unfit.join()),
+                                HealthSummary.of(status.join(), unfit.join()),
                                 sample.join(),
                                 Metrics.BUCKETS_MS,
                                 seen.join().groups().stream()

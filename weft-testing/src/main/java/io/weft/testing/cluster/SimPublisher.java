@@ -76,7 +76,10 @@ final class SimPublisher {
         }
         MessageBatch batch = current.newBatch();
         for (long next = sequence; next < sequence + messages; next++) {
-            batch.add(Payloads.topic(Payloads.tag(number)), Payloads.key(number, next), Payloads.value(number, next));
+            batch.add(
+                    SimPayloads.topic(SimPayloads.tag(number)),
+                    SimPayloads.key(number, next),
+                    SimPayloads.value(number, next));
         }
         Sent sent = new Sent(current, number, sequence, messages, world.nowNs());
         unanswered.add(sent);
@@ -159,7 +162,7 @@ final class SimPublisher {
                 throw new IllegalStateException("a batch got a second outcome");
             }
             history.published(
-                    by, first, count, Payloads.tag(by), History.NO_DIGEST, outcome, position, sentNs, world.nowNs());
+                    by, first, count, SimPayloads.tag(by), History.NO_DIGEST, outcome, position, sentNs, world.nowNs());
         }
     }
 }

@@ -77,8 +77,13 @@ final class SimReader {
     private void record(Message message) {
         byte[] value = Objects.requireNonNull(message.value());
         history.read(
-                number, message.position(), 1, Payloads.publisher(value), Payloads.sequence(value), History.NO_DIGEST);
-        if (!Payloads.isIntact(message.topic(), Objects.requireNonNull(message.key()), value)) {
+                number,
+                message.position(),
+                1,
+                SimPayloads.publisher(value),
+                SimPayloads.sequence(value),
+                History.NO_DIGEST);
+        if (!SimPayloads.isIntact(message.topic(), Objects.requireNonNull(message.key()), value)) {
             history.damaged(number, message.position());
         }
     }
@@ -87,7 +92,7 @@ final class SimReader {
         if (opening == null) {
             ReaderBuilder next = builder.get();
             if (kind.tag >= 0) {
-                next.topics(Payloads.topic(kind.tag));
+                next.topics(SimPayloads.topic(kind.tag));
             }
             if (!kind.group.isEmpty()) {
                 next.group(kind.group);

@@ -3,7 +3,7 @@ package io.weft.testing.process;
 import io.weft.cli.bench.Bench;
 import io.weft.cli.bench.Result;
 import io.weft.cli.bench.Workload;
-import io.weft.cli.common.Caller;
+import io.weft.cli.common.NodeCaller;
 import io.weft.cli.local.Layout;
 import io.weft.cli.local.LocalCluster;
 import io.weft.cli.local.LocalNode;
@@ -35,14 +35,14 @@ final class Drill implements AutoCloseable {
     private final LocalCluster cluster;
     private final Weft weft;
     private final List<Path> histories = new ArrayList<>();
-    private final Caller caller;
+    private final NodeCaller caller;
     /** The node that is asked for the status, for as long as it reaches a leader. */
     private int informant = 1;
 
     Drill(Path parent, Layout layout) throws IOException {
         cluster = LocalCluster.temporary(parent, layout);
         weft = cluster.connect();
-        caller = new Caller(cluster.credentials());
+        caller = new NodeCaller(cluster.credentials());
     }
 
     LocalCluster cluster() {

@@ -11,10 +11,10 @@ import io.weft.kafka.common.Futures;
 import io.weft.kafka.common.LeaderEpochs;
 import io.weft.kafka.common.Listeners;
 import io.weft.kafka.common.SharedSettings;
-import io.weft.kafka.group.Coordinator;
+import io.weft.kafka.group.KafkaCoordinator;
 import io.weft.kafka.group.Offsets;
 import io.weft.kafka.group.Sweeper;
-import io.weft.kafka.offset.Extents;
+import io.weft.kafka.offset.PartitionExtents;
 import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Loop;
@@ -40,7 +40,7 @@ class GroupExpiryTest {
         SimHost host = Objects.requireNonNull(cluster.machine(1).host());
         Loop loop = host.newLoop("kafka");
         Weft weft = Weft.on(List.of(loop), List.of(cluster.machine(1).address()));
-        Coordinator coordinator = new Coordinator(
+        KafkaCoordinator coordinator = new KafkaCoordinator(
                 loop,
                 weft.groups(),
                 new Listeners(loop, weft, 1),
@@ -52,7 +52,7 @@ class GroupExpiryTest {
                 weft.groups(),
                 coordinator,
                 topics,
-                new Extents(loop, weft.log(), topics, () -> LeaderEpochs.NONE),
+                new PartitionExtents(loop, weft.log(), topics, () -> LeaderEpochs.NONE),
                 () -> LeaderEpochs.NONE);
         return commit -> Futures.on(loop, () -> offsets.commit(Caller.SELF, commit));
     }

@@ -32,7 +32,7 @@ class KafkaJsPauseTest {
     void move() {
         cluster.await(cluster.client("operator").admin().topics().create("t", 2, Map.of()));
         listener = new SimListener(cluster, 3);
-        listener.listeners.firstVisits().add(7);
+        listener.listeners.disconnectedOnce().add(7);
         listener.connect(Software.PERHAPS_KAFKAJS).append("t", 0, KafkaJsTest.batchOf(7, 0, "a"));
         moved = listener.connect(Software.PERHAPS_KAFKAJS);
         neighbour = listener.connect(Software.JAVA);
@@ -94,7 +94,7 @@ class KafkaJsPauseTest {
             cluster.world().run(ofMillis(100));
         }
 
-        listener.listeners.firstVisits().add(8);
+        listener.listeners.disconnectedOnce().add(8);
         assertThat(moved.append("t", 0, KafkaJsTest.batchOf(8, 0, "b"))).isInstanceOf(Long.class);
         assertThat(ownValues()).containsExactly("a", "b", "b");
     }

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weft.client.Publisher;
 import io.weft.client.Weft;
 import io.weft.protocol.admin.AccessMessages.KeyId;
-import io.weft.protocol.net.netty.Lobby;
+import io.weft.protocol.net.netty.PendingHandshakes;
 import io.weft.testing.process.Cli;
 import java.io.IOException;
 import java.net.Socket;
@@ -132,7 +132,7 @@ class KafkaLoginTest {
     void silentSocketsTakeNoUsersPlace() throws Exception {
         List<Socket> silent = new ArrayList<>();
         try {
-            for (int i = 0; i < MAX_CONNECTIONS + Lobby.SPARE_SOCKETS; i++) {
+            for (int i = 0; i < MAX_CONNECTIONS + PendingHandshakes.SPARE_SOCKETS; i++) {
                 silent.add(new Socket("127.0.0.1", cluster.port(1)));
             }
             try (Weft weft = cluster.nodes.connect();

@@ -18,11 +18,11 @@ import io.weft.kafka.common.SharedSettings;
 import io.weft.kafka.common.Software;
 import io.weft.kafka.fetch.BlockCache;
 import io.weft.kafka.fetch.EpochEnds;
-import io.weft.kafka.fetch.Fetcher;
+import io.weft.kafka.fetch.FetchHandler;
 import io.weft.kafka.fetch.OffsetFinder;
-import io.weft.kafka.group.Coordinator;
+import io.weft.kafka.group.KafkaCoordinator;
 import io.weft.kafka.group.Offsets;
-import io.weft.kafka.offset.Extents;
+import io.weft.kafka.offset.PartitionExtents;
 import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
@@ -68,7 +68,7 @@ final class SimFetching {
     private static final SharedSettings SETTINGS = new SharedSettings(1, 2, NONE, NONE, NONE, NONE, 1 << 20);
 
     private final SimHost host;
-    private final Fetcher.Context context;
+    private final FetchHandler.Context context;
     private final Weft weft;
 
     /** A record as a consumer gets it. Its position is -1 unless the consumer has asked for that. */
@@ -92,10 +92,10 @@ final class SimFetching {
         TopicTable topics = new TopicTable(loop, weft, id);
         Supplier<LeaderEpochs> epochs = () -> epochs(cluster.node(id).lineage());
         MemoryShare share = host.memory().share(MemoryUse.KAFKA_NOTES);
-        context = new Fetcher.Context(
+        context = new FetchHandler.Context(
                 loop,
                 weft.log(),
-                new Extents(loop, weft.log(), topics, epochs),
+                new PartitionExtents(loop, weft.log(), topics, epochs),
                 topics,
                 new BlockCache(
                         List.of(loop),
@@ -135,7 +135,7 @@ final class SimFetching {
     /** What OffsetFetch gives. */
     CompletableFuture<Long> committed(String group, TopicPartition partition) {
         Loop loop = context.loop();
-        Coordinator coordinator = new Coordinator(
+        KafkaCoordinator coordinator = new KafkaCoordinator(
                 loop,
                 weft.groups(),
                 new Listeners(loop, weft, 0),
@@ -161,7 +161,7 @@ final class SimFetching {
     /** One client's connection. */
     final class Connection {
         private final Caller caller;
-        private final Fetcher fetcher = new Fetcher(context);
+        private final FetchHandler fetchHandler = new FetchHandler(context);
 
         Connection(Principal principal, String clientId) {
             caller = new Caller(principal, Software.JAVA, (short) 7, clientId, "", 0, () -> {});
@@ -179,7 +179,7 @@ final class SimFetching {
                     .toList();
             FetchRequestData request =
                     new FetchRequestData().setMinBytes(1).setMaxWaitMs(waitMs).setTopics(topics);
-            return ask(() -> fetcher.fetch(
+            return ask(() -> fetchHandler.fetch(
                     caller,
                     request,
                     response -> IntStream.range(0, partitions.size())
@@ -195,7 +195,7 @@ final class SimFetching {
         }
 
         void onSent(int bytes, Duration held) {
-            fetcher.onSent(bytes, held.toNanos());
+            fetchHandler.onSent(bytes, held.toNanos());
         }
 
         /** Takes a time, or one of the negative numbers of {@link ListOffsetsRequest}. */

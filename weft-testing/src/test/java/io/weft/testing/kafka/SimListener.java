@@ -12,10 +12,10 @@ import io.weft.kafka.common.Listeners;
 import io.weft.kafka.common.ProducedBatches;
 import io.weft.kafka.common.SharedSettings;
 import io.weft.kafka.common.Software;
+import io.weft.kafka.produce.BatchOrigin;
 import io.weft.kafka.produce.BusyProducers;
 import io.weft.kafka.produce.IssuedIds;
 import io.weft.kafka.produce.OpenQueues;
-import io.weft.kafka.produce.Origin;
 import io.weft.kafka.produce.PartitionWriters;
 import io.weft.kafka.produce.Producer;
 import io.weft.kafka.produce.Unpacker;
@@ -105,7 +105,7 @@ final class SimListener {
 
         private final Caller caller;
         private final Producer producer =
-                new Producer(context, writers, new Origin(() -> logEnd, () -> logEnd, () -> retired = true));
+                new Producer(context, writers, new BatchOrigin(() -> logEnd, () -> logEnd, () -> retired = true));
 
         private Connection(Software software) {
             caller = new Caller(Principal.TRUSTED, software, (short) 7, "test", "", 0, () -> closed = true);

@@ -70,7 +70,7 @@ public final class ArchiveServer implements ArchivedCounts {
     private final Agent agent;
     private final LocalIndex epochs;
     private final Counter fetchedBytes;
-    private @Nullable Sources started;
+    private @Nullable ArchiveSources started;
 
     /** The sessions and filters that have read in this tick. Those of the last share the memory for reading ahead. */
     private final Set<List<Object>> readers = new HashSet<>();
@@ -121,21 +121,21 @@ public final class ArchiveServer implements ArchivedCounts {
         return onLoop(sources -> new PlaceSearch(sources, sought).slotEnds());
     }
 
-    private <T> CompletableFuture<T> onLoop(Function<Sources, CompletableFuture<T>> work) {
-        Sources sources = sources();
+    private <T> CompletableFuture<T> onLoop(Function<ArchiveSources, CompletableFuture<T>> work) {
+        ArchiveSources sources = sources();
         return completedFuture(sources)
-                .thenComposeAsync(same -> Sources.retrying(() -> work.apply(sources)), sources.loop())
+                .thenComposeAsync(same -> ArchiveSources.retrying(() -> work.apply(sources)), sources.loop())
                 .exceptionallyCompose(thrown -> failedFuture(new Steps.Stopped(Steps.cause(thrown))));
     }
 
-    private synchronized Sources sources() {
+    private synchronized ArchiveSources sources() {
         if (started == null) {
             Loop loop = host.newLoop("archive-read");
             Cluster cluster = agent.cluster(loop);
             List<Loop> helpers = IntStream.range(0, EXPANDING_LOOPS)
                     .mapToObj(i -> host.newLoop("archive-expand-" + i))
                     .toList();
-            Sources sources = new Sources(
+            ArchiveSources sources = new ArchiveSources(
                     loop,
                     new Manifest(host, cluster, new Fetcher(loop, epochs.locator(loop))),
                     new TopicFollower(cluster::askRoot),
@@ -148,7 +148,7 @@ public final class ArchiveServer implements ArchivedCounts {
         return started;
     }
 
-    private void serve(Sources sources) {
+    private void serve(ArchiveSources sources) {
         ItemWriter items = new ItemWriter(sources.loop().allocator());
         Throttle quotas = new Throttle(sources.loop(), host.accounts(), Direction.READ);
         Routes routes = new Routes()
@@ -189,7 +189,7 @@ public final class ArchiveServer implements ArchivedCounts {
         open++;
         Steps.await(
                 sources().loop(),
-                Sources.retrying(work).whenComplete((value, thrown) -> open--),
+                ArchiveSources.retrying(work).whenComplete((value, thrown) -> open--),
                 value -> {
                     reply.send(value);
                     afterSending.accept(value);
@@ -198,7 +198,7 @@ public final class ArchiveServer implements ArchivedCounts {
     }
 
     private void onRead(
-            Sources sources, ItemWriter items, Throttle quotas, ReadArchive request, Reply<Archived> reply) {
+            ArchiveSources sources, ItemWriter items, Throttle quotas, ReadArchive request, Reply<Archived> reply) {
         Principal reader = reply.session().connection().principal();
         long scope = request.wanted().readScope();
         if (scope != Principal.UNKNOWN_SCOPE
@@ -272,15 +272,15 @@ public final class ArchiveServer implements ArchivedCounts {
         });
     }
 
-    private static CompletableFuture<Kept> kept(Sources sources, List<String> topics) {
+    private static CompletableFuture<Kept> kept(ArchiveSources sources, List<String> topics) {
         return sources.manifest()
                 .bounds(topics)
-                .thenCompose(listing -> sources.gone(topics, listing)
+                .thenCompose(listing -> sources.missing(topics, listing)
                         .thenApply(gone -> new Kept(gone.start(), gone.compactedEnd(), gone.marks())));
     }
 
     /** Topics' own files have only their own messages' times, so they count only if the log begins too late. */
-    private static CompletableFuture<Found> seek(Sources sources, SeekArchive seek) {
+    private static CompletableFuture<Found> seek(ArchiveSources sources, SeekArchive seek) {
         Manifest manifest = sources.manifest();
         return manifest.bounds(seek.topics())
                 .thenCompose(bounds -> seek(
@@ -302,7 +302,7 @@ public final class ArchiveServer implements ArchivedCounts {
     }
 
     private static CompletableFuture<Long> seek(
-            Sources sources, FileSearch.Lister files, long wallMs, long from, long to) {
+            ArchiveSources sources, FileSearch.Lister files, long wallMs, long from, long to) {
         return new FileSearch<OrderTimes>(
                         sources.loop(),
                         files,

@@ -61,7 +61,7 @@ final class HiddenMessages {
         if (floors != null
                 && position < floors.present.floor(partition)
                 && position >= Math.max(positions[slot], floors.accepted.floor(partition))) {
-            throw new Steps.Stopped(new Failure(Failure.Code.TRIMMED, Gone.lossOf(topic)));
+            throw new Steps.Stopped(new Failure(Failure.Code.TRIMMED, MissingMessages.lossOf(topic)));
         }
     }
 }

@@ -28,12 +28,12 @@ import java.util.stream.IntStream;
 
 /** One lookup of the topic index in files. It narrows down to a file, to a block by the file's {@link TopicPage}, and to a message. */
 final class PlaceSearch {
-    private final Sources sources;
+    private final ArchiveSources sources;
     private final Sought sought;
 
     private record Opened(ArchiveFile file, Footer footer, TopicPage page) {}
 
-    PlaceSearch(Sources sources, Sought sought) {
+    PlaceSearch(ArchiveSources sources, Sought sought) {
         this.sources = sources;
         this.sought = sought;
     }

@@ -33,7 +33,7 @@ final class RangeRead {
     /** How much of a reader's messages a file is taken to have, for listing enough of them. */
     private static final int FILE_BYTES = 128 << 10;
 
-    private final Sources sources;
+    private final ArchiveSources sources;
     private final ItemWriter items;
     private final ReadArchive request;
     private final Wanted wanted;
@@ -46,12 +46,12 @@ final class RangeRead {
     /** The log has values whose tombstones the files have dropped, and the group's next reader would not be told of missing those. */
     private boolean needsFiles;
 
-    private @Nullable Gone gone;
+    private @Nullable MissingMessages missing;
     private HiddenMessages hidden = HiddenMessages.NONE;
 
     private record Opened(Footer footer, Predicate<Footer.Block> mayHaveKey) {}
 
-    RangeRead(Sources sources, ItemWriter items, ReadArchive request, Principal reader, long aheadBytes) {
+    RangeRead(ArchiveSources sources, ItemWriter items, ReadArchive request, Principal reader, long aheadBytes) {
         this.reader = reader;
         this.sources = sources;
         this.items = items;
@@ -74,7 +74,7 @@ final class RangeRead {
                 : sources.manifest()
                         .files(from, topics, mostFiles())
                         .thenCompose(listing ->
-                                sources.gone(topics, listing).thenCompose(found -> readKept(listing, found)));
+                                sources.missing(topics, listing).thenCompose(found -> readKept(listing, found)));
     }
 
     private int mostFiles() {
@@ -91,7 +91,7 @@ final class RangeRead {
                         : read(listing));
     }
 
-    private CompletableFuture<Archived> readKept(Listing listing, Gone found) {
+    private CompletableFuture<Archived> readKept(Listing listing, MissingMessages found) {
         List<Offset> marks = found.passedBy(request);
         passed = marks.equals(wanted.passed()) ? List.of() : marks;
         boolean isInLog = from >= listing.logStart();
@@ -100,7 +100,7 @@ final class RangeRead {
                         || listing.kept().stream().anyMatch(kept -> kept.end() <= from))) {
             return read(listing);
         }
-        gone = found;
+        missing = found;
         hidden = found.hiddenFrom(request, marks);
         needsFiles = wanted.inGroup()
                 && new PassedFloors(marks).expectFilesAt(from)
@@ -111,7 +111,7 @@ final class RangeRead {
                     if (needsFiles) {
                         return failedFuture(thrown);
                     }
-                    gone = null;
+                    missing = null;
                     hidden = HiddenMessages.NONE;
                     passed = new PassedFloors(marks).leavingFiles();
                     // The log still has whatever these files cannot give.
@@ -227,7 +227,7 @@ final class RangeRead {
         long end =
                 count < sections.size() ? Math.min(knownEnd, sections.get(count).first()) : knownEnd;
         long bytes = taken.stream().mapToLong(Section::bytes).sum();
-        Gone hiding = gone;
+        MissingMessages hiding = missing;
         return sources.rows().with(taken, blocks -> {
             blocks.forEach(hidden::check);
             MergedRows merged = new MergedRows(

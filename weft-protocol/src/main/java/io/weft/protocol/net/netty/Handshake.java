@@ -202,8 +202,8 @@ final class Handshake extends ChannelInboundHandlerAdapter implements Gate.Visit
                     Listener.notServed(greeting.service()).message());
             return;
         }
-        Arrivals arrivals = listener.arrivalsAt(target);
-        if (arrivals.isStuck(loop.nowNs())) {
+        AcceptQueue acceptQueue = listener.acceptQueueAt(target);
+        if (acceptQueue.isStuck(loop.nowNs())) {
             turnAway(
                     Failure.Code.UNAVAILABLE,
                     "this node's " + greeting.service()
@@ -220,7 +220,7 @@ final class Handshake extends ChannelInboundHandlerAdapter implements Gate.Visit
         listener.onGreeted(channel);
         timeout.cancel();
         lane = target;
-        arrivals.add(loop.nowNs());
+        acceptQueue.add(loop.nowNs());
         channel.deregister()
                 .addListener(left ->
                         loop.execute(() -> target.loop().execute(() -> arrive(target, principal, client))));
@@ -239,7 +239,7 @@ final class Handshake extends ChannelInboundHandlerAdapter implements Gate.Visit
     }
 
     private void arrive(Listener.Lane target, Principal principal, boolean client) {
-        listener.arrivalsAt(target).take();
+        listener.acceptQueueAt(target).take();
         ByteBuf pipelined = early;
         early = null;
         if (!target.loop().eventLoop().register(channel).isSuccess() || !channel.isActive()) {
@@ -273,7 +273,7 @@ final class Handshake extends ChannelInboundHandlerAdapter implements Gate.Visit
     private void turnAway(Failure.Code code, String message) {
         if (!ended) {
             end();
-            Farewell.say(channel, Frames.goodbye(new Failure(code, message)));
+            LingeringClose.say(channel, Frames.goodbye(new Failure(code, message)));
         }
     }
 

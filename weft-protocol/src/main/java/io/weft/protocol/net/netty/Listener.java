@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A node's port. It has a loop of its own for accepting and greeting, so a flood of connections stalls no service.
  *
- * <p>A socket may be another node's until it has said HELLO, so it waits in a {@link Lobby} until then.
+ * <p>A socket may be another node's until it has said HELLO, so it waits in a {@link PendingHandshakes} until then.
  */
 public final class Listener {
     private static final Logger LOG = LoggerFactory.getLogger(Listener.class);
@@ -38,8 +38,8 @@ public final class Listener {
     private final Options options;
     private final Channel socket = Sockets.newServerSocket();
     private final Map<Service, List<Lane>> services = new ConcurrentHashMap<>();
-    private final Map<NettyLoop, Arrivals> arrivals = new ConcurrentHashMap<>();
-    private final Lobby lobby;
+    private final Map<NettyLoop, AcceptQueue> acceptQueues = new ConcurrentHashMap<>();
+    private final PendingHandshakes handshakes;
     private volatile @Nullable Consumer<Channel> http;
 
     /**
@@ -69,7 +69,7 @@ public final class Listener {
     public Listener(Transport transport, Options options) throws IOException {
         this.options = options;
         loop = transport.newLoop("accept");
-        lobby = new Lobby(loop, socket, options.clients());
+        handshakes = new PendingHandshakes(loop, socket, options.clients());
         Sockets.tuneFor(socket, options.bind());
         socket.pipeline().addLast(new Acceptor());
         loop.eventLoop().register(socket).syncUninterruptibly();
@@ -96,7 +96,7 @@ public final class Listener {
     public @Nullable Failure admitHttp(Channel channel) {
         Failure refusal = options.clients().admit(channel);
         if (refusal == null) {
-            lobby.leave(channel);
+            handshakes.leave(channel);
             ReadPlan reads = channel.config().getRecvByteBufAllocator();
             reads.readInto(() -> Transport.ALLOCATOR.directBuffer(HTTP_READ_BYTES));
         }
@@ -137,13 +137,13 @@ public final class Listener {
         return lanes == null ? null : lanes.get(lane % lanes.size());
     }
 
-    Arrivals arrivalsAt(Lane lane) {
-        return arrivals.computeIfAbsent(lane.loop(), target -> new Arrivals());
+    AcceptQueue acceptQueueAt(Lane lane) {
+        return acceptQueues.computeIfAbsent(lane.loop(), target -> new AcceptQueue());
     }
 
     /** A socket goes to its service. */
     void onGreeted(Channel channel) {
-        lobby.leave(channel);
+        handshakes.leave(channel);
     }
 
     private final class Acceptor extends ChannelInboundHandlerAdapter {
@@ -159,7 +159,7 @@ public final class Listener {
                 channel.unsafe().closeForcibly();
                 return;
             }
-            lobby.enter(channel);
+            handshakes.enter(channel);
         }
 
         @Override

@@ -219,7 +219,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
             writer.passGathered();
             end();
             ByteBuf goodbye = Frames.goodbye(why);
-            Farewell.say(channel, goodbye.writeBytes(seal(goodbye, Unpooled.EMPTY_BUFFER)));
+            LingeringClose.say(channel, goodbye.writeBytes(seal(goodbye, Unpooled.EMPTY_BUFFER)));
             report(why);
         }
     }

@@ -20,7 +20,7 @@ final class SocketWriter {
 
     private final NettyLoop loop;
     private final Channel channel;
-    private final Backlog backlog;
+    private final SocketBacklog backlog;
     private final Runnable flush = this::flush;
     private @Nullable ByteBuf gathered;
     private @Nullable FlowControl flow;
@@ -30,7 +30,7 @@ final class SocketWriter {
     SocketWriter(NettyLoop loop, Channel channel) {
         this.loop = loop;
         this.channel = channel;
-        this.backlog = new Backlog(channel);
+        this.backlog = new SocketBacklog(channel);
     }
 
     void chargeTo(FlowControl control) {
@@ -38,7 +38,7 @@ final class SocketWriter {
         Sockets.showProgress(channel);
     }
 
-    Backlog backlog() {
+    SocketBacklog backlog() {
         return backlog;
     }
 

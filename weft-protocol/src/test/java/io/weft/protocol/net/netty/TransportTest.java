@@ -193,9 +193,9 @@ class TransportTest {
                         .message())
                 .contains("ulimit -n");
         List<Socket> silent = new ArrayList<>();
-        for (int i = 0; i < 2 * Lobby.SPARE_SOCKETS; i++) {
+        for (int i = 0; i < 2 * PendingHandshakes.SPARE_SOCKETS; i++) {
             silent.add(socket());
-            assertThat(clients.sockets()).isLessThanOrEqualTo(1 + Lobby.SPARE_SOCKETS);
+            assertThat(clients.sockets()).isLessThanOrEqualTo(1 + PendingHandshakes.SPARE_SOCKETS);
         }
         assertEchoes(new Peer(node.newLoop("peer"), new Endpoint(address(), Service.STORE)));
         assertThat(silent.get(0).getInputStream().read())

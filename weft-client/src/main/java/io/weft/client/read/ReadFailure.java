@@ -1,0 +1,14 @@
+package io.weft.client.read;
+
+import io.weft.protocol.wire.Failure;
+
+/** Why a reader gets nothing more. */
+public sealed interface ReadFailure {
+    record Failed(Failure cause) implements ReadFailure {}
+
+    /** Some of its topics lack messages from its position on. What they keep can be read from there. */
+    record Lost(long position, String what) implements ReadFailure {}
+
+    /** Its next position is not among those that the log holds. */
+    record Outside(long position, long start, long end) implements ReadFailure {}
+}

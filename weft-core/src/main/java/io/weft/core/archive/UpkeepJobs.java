@@ -1,0 +1,111 @@
+package io.weft.core.archive;
+
+import io.weft.core.archive.JobMessages.Expired;
+import io.weft.core.archive.JobMessages.Folded;
+import io.weft.core.archive.JobMessages.JobInput;
+import io.weft.core.archive.JobMessages.JobResult;
+import io.weft.core.archive.JobMessages.Swept;
+import io.weft.core.archive.JobMessages.Unlisted;
+import io.weft.core.host.FileStore;
+import io.weft.core.host.Steps;
+import io.weft.core.view.ArchiveBounds;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The jobs that read no messages. */
+record UpkeepJobs(Job job, JobInput input) {
+    private static final int EXPIRED_AT_ONCE = 512;
+    private static final int DELETED_AT_ONCE = 16;
+
+    CompletableFuture<JobResult> expire() {
+        Task task = input.task();
+        return job.worker
+                .manifest()
+                .scan(input.manifest(), task.series(), 0, List.of(), EXPIRED_AT_ONCE + 1)
+                .thenApply(first -> {
+                    List<FileEntry> gone = first.stream()
+                            .limit(EXPIRED_AT_ONCE)
+                            .filter(file -> file.info().to() <= task.to())
+                            .toList();
+                    return new Expired(
+                            gone,
+                            gone.size() < first.size()
+                                    ? first.get(gone.size()).info().to()
+                                    : 0);
+                });
+    }
+
+    CompletableFuture<JobResult> fold(JobFiles files) {
+        List<StoredFile> pages = new ArrayList<>();
+        long lastEdit = input.manifest().edits().stream()
+                .mapToLong(ManifestTree.Edit::number)
+                .max()
+                .orElse(0);
+        return job.worker
+                .manifest()
+                .tree
+                .update(
+                        touchingFirstPages(),
+                        new LongOpenHashSet(input.damage().lostSegments()),
+                        this::isHarmless,
+                        page -> files.store(page).thenApply(link -> {
+                            pages.add(link.stored());
+                            return link;
+                        }))
+                .thenApply(tree -> new Folded(lastEdit, tree, pages));
+    }
+
+    /** Expiry stops at a page that it cannot read. No file ends at position 0, so these edits only lead the fold there. */
+    private ManifestTree.Version touchingFirstPages() {
+        Stream<ManifestTree.Edit> touches = Arrays.stream(input.damage().stuckSeries())
+                .mapToObj(series -> new ManifestTree.Edit(0, new FileEntry.Key(series, 0), null));
+        return new ManifestTree.Version(
+                input.manifest().head(),
+                Stream.concat(touches, input.manifest().edits().stream())
+                        .sorted(Comparator.comparing(ManifestTree.Edit::key))
+                        .toList());
+    }
+
+    private boolean isHarmless(ManifestTree.Loss loss) {
+        long logEnd = loss.last().series() == FileEntry.WHOLE_LOG
+                ? loss.last().to()
+                : input.damage().foldedLogEnd();
+        return (loss.firstSeries() > FileEntry.WHOLE_LOG
+                        || logEnd <= ArchiveBounds.logStart(job.worker.cluster().view()))
+                && Arrays.stream(input.damage().keptSeries())
+                        .noneMatch(series -> series >= loss.firstSeries()
+                                && series <= loss.last().series());
+    }
+
+    /** Another history's files stay, since the cluster that this one was restored from may still list them. */
+    CompletableFuture<JobResult> sweep() {
+        Iterator<Unlisted> own = input.garbage().stream()
+                .filter(file -> FileNames.haveSameHistory(input.prefix(), file.name()))
+                .iterator();
+        return job.worker
+                .manifest()
+                .objectStore()
+                .thenCompose(store -> CompletableFuture.allOf(IntStream.range(0, DELETED_AT_ONCE)
+                        .mapToObj(lane -> Steps.<Unlisted>forEach(job.loop, () -> own, file -> delete(store, file)))
+                        .toArray(CompletableFuture<?>[]::new)))
+                .thenApply(done -> new Swept(input.garbage()));
+    }
+
+    private CompletableFuture<?> delete(FileStore store, Unlisted file) {
+        job.noteProgress();
+        return !file.isPrefix()
+                ? store.delete(file.name())
+                : Steps.repeat(
+                        job.loop,
+                        () -> store.list(file.name(), "")
+                                .thenCompose(names -> Steps.forEach(job.loop, names, store::delete)
+                                        .thenApply(done -> !names.isEmpty())));
+    }
+}

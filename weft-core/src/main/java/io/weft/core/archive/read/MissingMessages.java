@@ -1,0 +1,244 @@
+package io.weft.core.archive.read;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.weft.core.archive.KeptTopic;
+import io.weft.core.archive.Listing;
+import io.weft.core.host.Steps;
+import io.weft.protocol.archive.ArchiveMessages;
+import io.weft.protocol.archive.ArchiveMessages.ReadArchive;
+import io.weft.protocol.feed.Slots;
+import io.weft.protocol.group.GroupMessages.Offset;
+import io.weft.protocol.group.GroupMessages.Progress;
+import io.weft.protocol.group.PassedFloors;
+import io.weft.protocol.topic.Topic;
+import io.weft.protocol.topic.TopicFollower;
+import io.weft.protocol.topicindex.AskPlaces;
+import io.weft.protocol.topicindex.AskPlaces.Answer;
+import io.weft.protocol.topicindex.AskPlaces.Question;
+import io.weft.protocol.topicindex.Lookup;
+import io.weft.protocol.topicindex.Place;
+import io.weft.protocol.topicindex.TopicIndexClient;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * What some topics' own files lack. In the log a reader meets a hidden message, and so learns of its loss. Here the message is not there
+ * to be met, so the server compares what is gone with what the reader has {@linkplain PassedFloors passed}.
+ */
+final class MissingMessages {
+    private final Listing listing;
+    private final long compactedEnd;
+
+    /** Each with floors below which nothing is kept. */
+    private final Map<String, Topic> topics = new TreeMap<>();
+
+    /** Some slots that stand below a message which a topic has lost. They have lost nothing below {@code from}. */
+    private record Suspect(String topic, Slots slots, long from) {
+        boolean hasLost(Answer inSlots) {
+            return Math.max(inSlots.countedFrom(), inSlots.places().get(0).lastEnd()) > from;
+        }
+
+        Optional<String> loss() {
+            return Optional.of(lossOf(topic));
+        }
+    }
+
+    /** The table must be no older than the listing, since a floor rises before files go. */
+    MissingMessages(List<String> names, Listing listing, TopicFollower table) {
+        this.listing = listing;
+        long[] ends = listing.kept().stream()
+                .filter(KeptTopic::compact)
+                .mapToLong(KeptTopic::end)
+                .toArray();
+        this.compactedEnd =
+                ends.length < names.size() ? 0 : Arrays.stream(ends).min().orElse(0);
+        Map<String, Long> starts = listing.kept().stream().collect(Collectors.toMap(KeptTopic::name, KeptTopic::from));
+        for (String name : names) {
+            Topic topic = table.topic(name);
+            if (topic != null) {
+                topics.put(
+                        name,
+                        topic.withFloors(
+                                Math.max(topic.floor(), starts.getOrDefault(name, listing.logStart())),
+                                topic.floors()));
+            }
+        }
+    }
+
+    /** Nothing is kept below this. */
+    long start() {
+        return topics.values().stream().mapToLong(Topic::lowestFloor).reduce(listing.logStart(), Math::min);
+    }
+
+    /** Up to here all the topics are read from their compacted files, even where the log has them. */
+    long compactedEnd() {
+        return compactedEnd;
+    }
+
+    List<Offset> marks() {
+        List<Offset> losses = listing.kept().stream()
+                .map(kept -> PassedFloors.lossMark(kept.name(), kept.lostTo()))
+                .toList();
+        return PassedFloors.joined(List.of(losses, tombstoneMarks(), PassedFloors.marks(topics.values(), 0)), 0);
+    }
+
+    /** What a request passes over. A reader that has seen no value yet needs no tombstone. */
+    List<Offset> passedBy(ReadArchive request) {
+        List<Offset> given = request.wanted().passed();
+        if (given == null) {
+            return marks();
+        }
+        long furthest = standsOf(request).stream().mapToLong(Progress::position).reduce(request.from(), Math::max);
+        if (furthest <= start()) {
+            return PassedFloors.joined(List.of(given, tombstoneMarks()), 0);
+        }
+        return new PassedFloors(given).hasReadOnlyFiles(furthest)
+                ? PassedFloors.joined(List.of(given, List.of(filesMark())), 0)
+                : given;
+    }
+
+    private List<Offset> tombstoneMarks() {
+        return listing.kept().stream()
+                .filter(kept -> cleanTo(kept) > 0)
+                .flatMap(kept -> Stream.of(filesMark(), PassedFloors.tombstoneMark(kept.name(), cleanTo(kept))))
+                .toList();
+    }
+
+    private static long cleanTo(KeptTopic kept) {
+        return Math.max(kept.tombstonesFrom(), kept.tidied().cleaned().cleanTo());
+    }
+
+    private Offset filesMark() {
+        return PassedFloors.filesMark(Math.max(listing.logStart(), compactedEnd) + 1);
+    }
+
+    /** Where the reader's slots stand. */
+    private static List<Progress> standsOf(ReadArchive request) {
+        List<Progress> ahead = request.wanted().ahead().stream()
+                .filter(some -> some.position() > request.from())
+                .toList();
+        Slots rest = ahead.stream()
+                .map(Progress::slots)
+                .reduce(request.wanted().filter().slots(), Slots::without);
+        return Stream.concat(Stream.of(new Progress(rest, request.from())), ahead.stream())
+                .toList();
+    }
+
+    /** A message below this position is not delivered, though it is still in a file. */
+    long floor(String topic, int partition) {
+        Topic known = topics.get(topic);
+        return known == null ? Long.MAX_VALUE : known.floor(partition);
+    }
+
+    /** What a reader must be told, if it has lost anything. */
+    CompletableFuture<Optional<String>> loss(ReadArchive request, List<Offset> marks, TopicIndexClient index) {
+        PassedFloors passed = new PassedFloors(marks);
+        List<Progress> stands = standsOf(request);
+        for (KeptTopic kept : listing.kept()) {
+            if (kept.lostTo() > Math.max(request.from(), passed.loss(kept.name()))) {
+                return completedFuture(
+                        Optional.of("messages of " + kept.name() + " were given up before they were archived"));
+            }
+            if (request.wanted().partition() == ArchiveMessages.ALL_PARTITIONS
+                    && stands.stream()
+                            .mapToLong(Progress::position)
+                            .anyMatch(at -> kept.tombstonesFrom() > Math.max(at, passed.tombstones(kept.name(), at)))) {
+                return completedFuture(Optional.of("compaction has dropped tombstones of " + kept.name()));
+            }
+        }
+        List<Topic> accepted = topics.values().stream()
+                .map(passed::in)
+                .filter(topic -> !lookups(request, topic).isEmpty())
+                .toList();
+        return accepted.isEmpty() ? completedFuture(Optional.empty()) : askIndex(request, accepted, index);
+    }
+
+    /** What a reader of some slots has to look out for in the files that it reads. */
+    HiddenMessages hiddenFrom(ReadArchive request, List<Offset> marks) {
+        return new HiddenMessages(topics.values(), new PassedFloors(marks), standsOf(request));
+    }
+
+    static String lossOf(String topic) {
+        return "messages of " + topic + " have been trimmed";
+    }
+
+    /** A floor that has risen above the reader may have passed no message. */
+    private CompletableFuture<Optional<String>> askIndex(
+            ReadArchive request, List<Topic> accepted, TopicIndexClient index) {
+        List<Question> questions = accepted.stream()
+                .map(topic -> new Question(topic.name(), lookups(request, topic)))
+                .toList();
+        return ask(index, questions).thenCompose(answers -> {
+            List<Suspect> suspects = new ArrayList<>();
+            for (int i = 0; i < questions.size(); i++) {
+                Topic topic = accepted.get(i);
+                for (Progress stand : standsOf(request)) {
+                    long from = startOfLoss(topic, stand.position(), questions.get(i), answers.get(i));
+                    if (from < Long.MAX_VALUE) {
+                        suspects.add(new Suspect(topic.name(), stand.slots(), from));
+                    }
+                }
+            }
+            return firstLoss(suspects, index);
+        });
+    }
+
+    /** The lowest position that a reader wants in any partition that has lost a message there, or {@link Long#MAX_VALUE}. */
+    private static long startOfLoss(Topic accepted, long position, Question question, Answer answer) {
+        long start = Long.MAX_VALUE;
+        Iterator<Place> places = answer.places().iterator();
+        for (Lookup lookup : question.lookups()) {
+            long wanted = Math.max(position, accepted.floor(lookup.partition()));
+            start = places.next().lastEnd() > wanted ? Math.min(start, wanted) : start;
+        }
+        return start;
+    }
+
+    /** What has gone may have been in other slots. The index knows that below all partitions' floors, and the files above. */
+    private CompletableFuture<Optional<String>> firstLoss(List<Suspect> suspects, TopicIndexClient index) {
+        if (suspects.isEmpty()) {
+            return completedFuture(Optional.empty());
+        } else if (suspects.get(0).slots.equals(Slots.ALL)) {
+            return completedFuture(suspects.get(0).loss());
+        }
+        List<Suspect> first = suspects.subList(0, Math.min(Slots.COUNT, suspects.size()));
+        return ask(index, first.stream().map(this::inSlots).toList())
+                .thenCompose(answers -> IntStream.range(0, first.size())
+                        .filter(i -> first.get(i).hasLost(answers.get(i)))
+                        .mapToObj(i -> completedFuture(first.get(i).loss()))
+                        .findFirst()
+                        .orElseGet(() -> firstLoss(suspects.subList(first.size(), suspects.size()), index)));
+    }
+
+    private Question inSlots(Suspect suspect) {
+        Topic topic = Objects.requireNonNull(topics.get(suspect.topic));
+        return new Question(topic.name(), List.of(Lookup.inSlots(suspect.slots, topic.lowestFloor())));
+    }
+
+    private static CompletableFuture<List<Answer>> ask(TopicIndexClient index, List<Question> questions) {
+        CompletableFuture<List<Answer>> asked = new CompletableFuture<>();
+        index.ask(AskPlaces.FRESH, questions, ArchiveServer.PATIENCE_NS, asked::complete, Steps.failing(asked));
+        return asked;
+    }
+
+    private List<Lookup> lookups(ReadArchive request, Topic accepted) {
+        Topic topic = Objects.requireNonNull(topics.get(accepted.name()));
+        return IntStream.range(0, topic.mostPartitions())
+                .filter(each -> request.wanted().hasPartition(each, each))
+                .filter(each ->
+                        Math.min(topic.floor(each), request.to()) > Math.max(request.from(), accepted.floor(each)))
+                .mapToObj(each -> Lookup.atPosition(each, topic.floor(each)))
+                .toList();
+    }
+}

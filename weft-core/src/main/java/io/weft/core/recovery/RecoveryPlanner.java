@@ -1,0 +1,246 @@
+package io.weft.core.recovery;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.weft.core.catalog.GivenUp;
+import io.weft.core.catalog.Losses;
+import io.weft.core.catalog.SurvivingCopies;
+import io.weft.core.cluster.Cluster;
+import io.weft.core.epoch.Granted;
+import io.weft.core.epoch.SliceEntries;
+import io.weft.core.host.Host;
+import io.weft.core.host.NodeSettings.Role;
+import io.weft.core.index.EpochSalvage;
+import io.weft.core.segment.SegmentInfo.Kind;
+import io.weft.core.shard.BucketSalvage;
+import io.weft.core.shard.Checkpoints;
+import io.weft.core.shard.CountsSetBack;
+import io.weft.core.shard.Tenant;
+import io.weft.core.timeline.Lineage;
+import io.weft.core.timeline.UnconfirmedLoss;
+import io.weft.core.view.ClusterView;
+import io.weft.core.view.Member;
+import io.weft.core.writer.SegmentWriter;
+import io.weft.protocol.admin.RecoveryMessages.PositionRange;
+import io.weft.protocol.admin.RecoveryMessages.RecoveryPlan;
+import io.weft.protocol.segment.RecordRef;
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Wire;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Works out what one recovery gives up and keeps, from the root's state at one moment. Nothing changes until its command
+ * is applied. It runs on a loop of its own, since it may read the whole epoch log.
+ */
+final class RecoveryPlanner {
+    /** With these, a plan stays far below the size of a frame. */
+    private static final int MOST_RANGES = 300_000;
+
+    private static final int MOST_NAMES = 30_000;
+
+    private final Host host;
+    private final Cluster cluster;
+    private final Tenant<?> tenant;
+    private final Taken root;
+    private final GivenUp earlier;
+    private final SurvivingCopies surviving;
+    private final EpochSalvage epochs;
+    private final List<PositionRange> ranges = new ArrayList<>();
+    private final List<SegmentWriter> writers = new ArrayList<>();
+    private List<BucketSalvage.Rebuilt> rebuilt = List.of();
+    private @Nullable CountsSetBack counts;
+    private long lostMessages;
+    private int lostArchiveSegments;
+
+    /** What an inquiry needs of the root. */
+    record Taken(
+            ClusterView view,
+            long end,
+            long nextEpoch,
+            List<Losses.Listed> segments,
+            EpochSalvage.Taken log,
+            Checkpoints.Latest checkpoints) {}
+
+    RecoveryPlanner(Host host, Cluster cluster, Tenant<?> tenant, Taken root) {
+        this.host = host;
+        this.cluster = cluster;
+        this.tenant = tenant;
+        this.root = root;
+        this.earlier = GivenUp.of(root.view);
+        this.surviving = new SurvivingCopies(cluster, root.segments, earlier);
+        this.epochs = new EpochSalvage(surviving, root.log);
+    }
+
+    CompletableFuture<RecoveryPlan> plan() {
+        return surviving.measure().thenCompose(measured -> {
+            BucketSalvage buckets = new BucketSalvage(surviving, tenant, root.checkpoints);
+            CompletableFuture<Void> studied = surviving.cuts().isEmpty()
+                    ? completedFuture(null)
+                    : epochs.mend()
+                            .thenCompose(mended -> epochs.walk(0, earlier, new LostPositions(buckets)))
+                            .thenCompose(walked -> buckets.rebuild(epochs, lostMessages > 0, root.nextEpoch, root.end));
+            return studied.thenApply(done -> describe(buckets));
+        });
+    }
+
+    /** After {@link #plan}: stores the rebuilt checkpoints and blocks, and returns the command that puts them in force. */
+    CompletableFuture<Request<Done>> prepare(UnconfirmedLoss unconfirmed) {
+        return store(Kind.EPOCHS, epochs.unstored())
+                .thenCombine(
+                        store(
+                                Kind.CHECKPOINTS,
+                                rebuilt.stream()
+                                        .map(BucketSalvage.Rebuilt::payload)
+                                        .toList()),
+                        (blocks, checkpoints) -> new Recovery.GiveUp(
+                                Objects.requireNonNull(root.view.fact(Lineage.class))
+                                        .history(),
+                                cluster.loop().random().nextLong(1, Long.MAX_VALUE),
+                                surviving.cuts(),
+                                epochs.mendWith(blocks),
+                                IntStream.range(0, rebuilt.size())
+                                        .mapToObj(i -> replacement(rebuilt.get(i), checkpoints.get(i)))
+                                        .toList(),
+                                unconfirmed))
+                .thenApply(
+                        giveUp -> counts == null ? giveUp : new Recovery.GiveUpAndSetBack(giveUp, counts, firstLost()));
+    }
+
+    /** After {@link #plan}, for any thread. */
+    int lostArchiveSegments() {
+        return lostArchiveSegments;
+    }
+
+    private long firstLost() {
+        return root.view.hasFormat(4)
+                ? ranges.stream().mapToLong(PositionRange::first).min().orElse(root.end)
+                : 0;
+    }
+
+    void close() {
+        surviving.close();
+        writers.forEach(SegmentWriter::close);
+    }
+
+    private Checkpoints.Rebuilt replacement(BucketSalvage.Rebuilt bucket, RecordRef ref) {
+        return new Checkpoints.Rebuilt(
+                bucket.bucket(), root.checkpoints.epochOf(bucket.bucket()), bucket.setBack(), bucket.epoch(), ref);
+    }
+
+    private CompletableFuture<List<RecordRef>> store(Kind kind, List<byte[]> payloads) {
+        if (payloads.isEmpty()) {
+            return completedFuture(List.of());
+        }
+        CompletableFuture<List<RecordRef>> stored = new CompletableFuture<>();
+        SortedMap<Long, RecordRef> places = new TreeMap<>();
+        SegmentWriter writer = new SegmentWriter(host, cluster, kind, 0, (token, segment, offset, length) -> {
+            places.put(token, new RecordRef(segment, offset, length));
+            if (places.size() == payloads.size()) {
+                stored.complete(List.copyOf(places.values()));
+            }
+        });
+        writers.add(writer);
+        for (int i = 0; i < payloads.size(); i++) {
+            writer.append(payloads.get(i), i);
+        }
+        return stored;
+    }
+
+    private RecoveryPlan describe(BucketSalvage buckets) {
+        rebuilt = buckets.rebuilt(root.nextEpoch);
+        counts = buckets.counts();
+        Set<Long> cut = surviving.cuts().stream().map(GivenUp.Cut::segment).collect(Collectors.toSet());
+        lostArchiveSegments = (int) root.segments.stream()
+                .filter(listed -> listed.segment().kind() == Kind.ARCHIVE
+                        && cut.contains(listed.segment().id()))
+                .count();
+        List<Integer> down = root.view.members().values().stream()
+                .filter(member -> !member.up() && member.has(Role.BROKER))
+                .map(Member::id)
+                .toList();
+        Function<String, RecoveryPlan> named = id -> new RecoveryPlan(
+                id,
+                surviving.cuts().size(),
+                down,
+                id.isEmpty() ? 0 : root.view.start(),
+                id.isEmpty() ? 0 : root.end,
+                lostMessages,
+                ranges,
+                buckets.groups().stream().limit(MOST_NAMES).toList(),
+                buckets.names().stream().limit(MOST_NAMES).toList(),
+                buckets.setBackBuckets(),
+                buckets.emptiedBuckets(),
+                UnconfirmedLoss.in(root.view).buckets());
+        UUID digest = UUID.nameUUIDFromBytes(Wire.toBytes(RecoveryPlan.class, named.apply("")));
+        return named.apply(HexFormat.of().toHexDigits((int) digest.getLeastSignificantBits()));
+    }
+
+    private void lose(long firstPosition, long endPosition) {
+        long first = Math.max(firstPosition, root.view.start());
+        if (first >= endPosition) {
+            return;
+        }
+        lostMessages += endPosition - first;
+        int last = ranges.size() - 1;
+        if (last >= 0 && ranges.get(last).end() == first) {
+            ranges.set(last, new PositionRange(ranges.get(last).first(), endPosition));
+        } else if (ranges.size() < MOST_RANGES) {
+            ranges.add(new PositionRange(first, endPosition));
+        }
+    }
+
+    /** Finds the positions whose batches or index are lost, and tells the buckets of lost slices. */
+    private final class LostPositions implements EpochSalvage.Visitor {
+        private final BucketSalvage buckets;
+        private final long lastPosition = surviving.lastLostMark(Kind.BATCHES);
+
+        LostPositions(BucketSalvage buckets) {
+            this.buckets = buckets;
+        }
+
+        @Override
+        public boolean wants(long epoch, Granted slice) {
+            return slice.messages() > 0
+                    && slice.firstPosition() <= lastPosition
+                    && slice.endPosition() > root.view.start();
+        }
+
+        @Override
+        public void onSlice(long epoch, Granted slice) {
+            for (SliceEntries batch = slice.entries(); batch.next(); ) {
+                if (surviving.lacking().lacks(batch) && !earlier.lacks(batch)) {
+                    lose(batch.firstPosition(), batch.endPosition());
+                }
+            }
+        }
+
+        @Override
+        public void onLostSlice(long epoch, Granted slice, boolean news) {
+            buckets.onLostSlice(epoch, slice);
+            if (news) {
+                lose(slice.firstPosition(), slice.endPosition());
+            }
+        }
+
+        @Override
+        public void onGap(long endEpoch, long firstPosition, long endPosition, boolean news) {
+            buckets.onGap(endEpoch);
+            if (news) {
+                lose(firstPosition, endPosition);
+            }
+        }
+    }
+}

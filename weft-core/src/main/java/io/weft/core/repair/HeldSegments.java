@@ -1,0 +1,95 @@
+package io.weft.core.repair;
+
+import io.weft.core.catalog.CatalogMessages.Closed;
+import io.weft.core.segment.SegmentInfo.Kind;
+import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Comparator;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The closed segments that a broker holds, by id and by mark, so that trimming looks only at those that go. */
+final class HeldSegments {
+    private final Long2ObjectSortedMap<Closed> byId = new Long2ObjectAVLTreeMap<>();
+    private final NavigableSet<Closed> byMark = new TreeSet<>(
+            Comparator.comparing(Closed::kind).thenComparingLong(Closed::mark).thenComparingLong(Closed::id));
+    private long batchBytes;
+    private long bytes;
+
+    long bytes() {
+        return bytes;
+    }
+
+    long batchBytes() {
+        return batchBytes;
+    }
+
+    void add(Closed segment) {
+        remove(segment.id());
+        batchBytes += segment.kind() == Kind.BATCHES ? segment.length() : 0;
+        bytes += segment.length();
+        byId.put(segment.id(), segment);
+        byMark.add(segment);
+    }
+
+    void remove(long segment) {
+        Closed removed = byId.remove(segment);
+        if (removed != null) {
+            byMark.remove(removed);
+            bytes -= removed.length();
+            batchBytes -= removed.kind() == Kind.BATCHES ? removed.length() : 0;
+        }
+    }
+
+    void clear() {
+        byId.clear();
+        batchBytes = 0;
+        bytes = 0;
+        byMark.clear();
+    }
+
+    @Nullable
+    Closed get(long segment) {
+        return byId.get(segment);
+    }
+
+    /** The segment with the next higher id. */
+    @Nullable
+    Closed after(long segment) {
+        Long2ObjectSortedMap<Closed> later = byId.tailMap(segment + 1);
+        return later.isEmpty() ? null : byId.get(later.firstLongKey());
+    }
+
+    /** The id of any one segment, or 0 if there is none. */
+    long pick(RandomGenerator random) {
+        return byId.keySet()
+                .longStream()
+                .skip(random.nextInt(Math.max(1, byId.size())))
+                .findFirst()
+                .orElse(0);
+    }
+
+    long[] of(Kind kind) {
+        return byMark.tailSet(new Closed(0, kind, 0, Long.MIN_VALUE)).stream()
+                .takeWhile(segment -> segment.kind() == kind)
+                .mapToLong(Closed::id)
+                .toArray();
+    }
+
+    boolean hasSystemSegments() {
+        return !byMark.isEmpty() && byMark.last().kind() != Kind.BATCHES;
+    }
+
+    /** Removes and returns the segments of a kind whose mark is below a floor. */
+    long[] takeBelow(Kind kind, long floor) {
+        LongArrayList taken = new LongArrayList();
+        for (Closed segment : byMark.subSet(new Closed(0, kind, 0, Long.MIN_VALUE), new Closed(0, kind, 0, floor))) {
+            taken.add(segment.id());
+        }
+        taken.forEach((long segment) -> remove(segment));
+        return taken.toLongArray();
+    }
+}

@@ -1,0 +1,494 @@
+package io.weft.kafka;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.weft.kafka.common.Caller;
+import io.weft.kafka.common.Futures;
+import io.weft.kafka.common.Software;
+import io.weft.kafka.fetch.EpochEnds;
+import io.weft.kafka.fetch.FetchHandler;
+import io.weft.kafka.fetch.OffsetFinder;
+import io.weft.kafka.produce.BatchOrigin;
+import io.weft.kafka.produce.PartitionWriters;
+import io.weft.kafka.produce.Producer;
+import io.weft.kafka.topic.TopicTable;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Principal;
+import io.weft.protocol.wire.MalformedException;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.SaslAuthenticateRequest;
+import org.apache.kafka.common.requests.SaslHandshakeRequest;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One Kafka client's connection, on its lane. Responses leave in the order of their requests. Produce requests overlap,
+ * so that a client's window is in the cluster at once. Any other holds back those behind it, as in Kafka.
+ *
+ * <p>Nothing is served before the login. Whatever a request does wrong, only its own connection closes. It stops reading
+ * at its limit of requests, and while the client does not read.
+ *
+ * <p>A produce request is answered as timed out once its own timeout has passed. As in Kafka, it may still be stored.
+ */
+final class ConnectedClient extends ChannelInboundHandlerAdapter {
+    private static final Logger LOG = LoggerFactory.getLogger(ConnectedClient.class);
+    private static final int MAX_REQUESTS = 64;
+    private static final int MAX_OTHER_BYTES = 4 << 20;
+    private static final long CHECK_NS = 10_000_000_000L;
+    private static final long LOGIN_NS = 30_000_000_000L;
+    private static final long DRAIN_NS = 30_000_000_000L;
+    private static final long IDLE_NS = 600_000_000_000L;
+    private static final RequestHeader BARE_TOKEN = new RequestHeader(ApiKeys.SASL_AUTHENTICATE, (short) 0, "", 0);
+
+    private final Channel channel;
+    private final Lane lane;
+    private final Framer framer;
+    private final Responses responses;
+    private final Login login;
+    private final Producer producer;
+    private final FetchHandler fetchHandler;
+    private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>();
+    private final long connectedNs = System.nanoTime();
+    private Loop.@Nullable Timer checks;
+    private @Nullable CompletableFuture<?> inControl;
+    private @Nullable Exchange holding;
+    private long usedNs;
+    private Software software = Software.PERHAPS_KAFKAJS;
+    /** Whether it produces with acks=0. Such a client closes as soon as it has written, and still wants that published. */
+    private boolean waitsForNothing;
+
+    /** Whether the socket has closed. What was read from it is then still served, if it waits for nothing. */
+    private boolean draining;
+
+    /** Whether it is drained only because a request with acks=0 may lie behind one for metadata. No other is served. */
+    private boolean skimming;
+
+    /** Whether it takes no more requests, and closes once it has answered those that it has. */
+    private boolean retiring;
+
+    private boolean closed;
+
+    /** A request that has not been answered on the wire yet. */
+    private static final class Exchange {
+        final RequestHeader header;
+        final Framer.Request frame;
+        long parsedBytes;
+
+        @Nullable
+        ByteBuf response;
+
+        Exchange(RequestHeader header, Framer.Request frame) {
+            this.header = header;
+            this.frame = frame;
+        }
+
+        ByteBuf encode(ApiMessage body) {
+            return Apis.encode(header, header.apiVersion(), body);
+        }
+    }
+
+    ConnectedClient(Channel channel, Lane lane, PartitionWriters writers, Login login) {
+        this.channel = channel;
+        this.lane = lane;
+        this.login = login;
+        this.framer = new Framer(channel, lane, this);
+        this.responses = new Responses(
+                lane.loop(),
+                channel,
+                lane.fetching().unsent(),
+                () -> abort(new IOException("it does not read its responses, and others wait for the memory")));
+        this.producer = new Producer(
+                lane.producing(),
+                writers,
+                new BatchOrigin(
+                        lane.control().liveness::endBeforeAccept,
+                        lane.control().liveness::settledEnd,
+                        () -> lane.loop().execute(this::retire)));
+        this.fetchHandler = new FetchHandler(lane.fetching());
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        usedNs = lane.loop().nowNs();
+        checks = lane.loop().every(CHECK_NS, this::closeIfUnused);
+        lane.control().liveness.closeWhenLost(channel);
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        framer.add((ByteBuf) message);
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        framer.resume();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (cause instanceof IOException) {
+            channel.close();
+        } else {
+            abort(cause);
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        draining = true;
+        usedNs = lane.loop().nowNs();
+        skimming = !waitsForNothing
+                && !retiring
+                && framer.hasUnread()
+                && exchanges.size() == 1
+                && exchanges.element().header.apiKey() == ApiKeys.METADATA;
+        waitsForNothing |= skimming;
+        if (waitsForNothing) {
+            framer.resume();
+            endIfDrained();
+        } else {
+            end();
+        }
+    }
+
+    void retire() {
+        retiring = true;
+        waitsForNothing = false;
+        send();
+        endIfDrained();
+    }
+
+    private void endIfDrained() {
+        if (draining && (!waitsForNothing || (isIdle() && !framer.hasUnread()))) {
+            lane.loop().execute(this::end);
+        }
+    }
+
+    private void end() {
+        if (closed) {
+            return;
+        }
+        closed = true;
+        if (checks != null) {
+            checks.cancel();
+        }
+        if (inControl != null) {
+            inControl.cancel(false);
+        }
+        framer.close();
+        producer.close();
+        fetchHandler.close();
+        send();
+    }
+
+    /** A request that has its room is read to its end, also while the client is behind with its responses. */
+    boolean wantsMore(boolean hasBegun) {
+        return holding == null
+                && !retiring
+                && exchanges.size() < MAX_REQUESTS
+                && (draining || hasBegun || (channel.isWritable() && !responses.keepOthersWaiting()));
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    String user() {
+        return login.user();
+    }
+
+    Software software() {
+        return software;
+    }
+
+    boolean isIdle() {
+        return exchanges.isEmpty();
+    }
+
+    /** If it has not, this begins the login, after which the framer goes on. */
+    boolean hasLoggedIn() {
+        if (!login.isDone()) {
+            login.principal().thenRun(framer::resume);
+        }
+        return login.isDone();
+    }
+
+    void abort(Throwable cause) {
+        if (channel.isActive()) {
+            LOG.info("Closing the Kafka connection of {}: {}", channel.remoteAddress(), cause.toString());
+        }
+        waitsForNothing = false;
+        channel.close();
+        endIfDrained();
+    }
+
+    /** Whether a request that is too large gets an answer, by its API, version and correlation id. */
+    boolean takesRefusalOf(ByteBuf start) {
+        return start.getShort(0) == ApiKeys.PRODUCE.id
+                && software.quirks().judgesWholeSends(start.getShort(Short.BYTES));
+    }
+
+    /** Takes over the start of such a request. */
+    void onTooLarge(Framer.Request frame) {
+        ByteBuf start = frame.bytes();
+        LOG.info("Refusing a send of {}, which is too large for one Kafka request", channel.remoteAddress());
+        Exchange exchange = new Exchange(
+                new RequestHeader(ApiKeys.PRODUCE, start.getShort(Short.BYTES), "", start.getInt(Integer.BYTES)),
+                frame);
+        exchanges.add(exchange);
+        finish(exchange, exchange.encode(Producer.failedSend(Errors.MESSAGE_TOO_LARGE)));
+    }
+
+    /** Takes over a whole request. */
+    void onRequest(Framer.Request frame) {
+        ByteBuffer bytes = frame.bytes().nioBuffer().slice();
+        boolean isToken = login.awaitsBareToken();
+        RequestHeader header;
+        try {
+            header = isToken ? BARE_TOKEN : RequestHeader.parse(bytes);
+        } catch (RuntimeException e) {
+            framer.release(frame);
+            throw e;
+        }
+        Exchange exchange = new Exchange(header, frame);
+        exchanges.add(exchange);
+        holding = exchange;
+        completedFuture(bytes)
+                .thenCompose(body -> isToken ? login.authenticateBare(body) : parse(exchange, body))
+                .whenComplete((response, thrown) -> {
+                    if (thrown != null) {
+                        abort(Futures.cause(thrown));
+                    }
+                    finish(exchange, thrown == null ? response : Unpooled.EMPTY_BUFFER);
+                });
+    }
+
+    /** The result completes on the lane, and fails if the connection must close. */
+    private CompletableFuture<ByteBuf> parse(Exchange exchange, ByteBuffer body) {
+        RequestHeader header = exchange.header;
+        if (!Apis.takes(header) && header.apiKey() == ApiKeys.API_VERSIONS) {
+            return completedFuture(
+                    Apis.encode(header, (short) 0, Apis.versions().setErrorCode(Errors.UNSUPPORTED_VERSION.code())));
+        }
+        // Only a pause gets past the check for idleness, and what was sent before it may be older than a name's expiry.
+        MalformedException.require(lane.loop().nowNs() - usedNs < IDLE_NS + 2 * CHECK_NS, "the listener was paused");
+        MalformedException.require(Apis.takes(header), header.apiKey().name + " is not offered in that version");
+        MalformedException.require(
+                header.apiKey() == ApiKeys.PRODUCE || body.remaining() <= MAX_OTHER_BYTES, "the request is too large");
+        return lane.parser().parse(header, body).thenCompose(parsed -> {
+            exchange.parsedBytes = parsed.heldBytes();
+            return answer(exchange, parsed.request());
+        });
+    }
+
+    private CompletableFuture<ByteBuf> answer(Exchange exchange, AbstractRequest request) {
+        boolean unawaited = request.data() instanceof ProduceRequestData produce && produce.acks() == 0;
+        if (skimming && !unawaited) {
+            return completedFuture(Unpooled.EMPTY_BUFFER);
+        }
+        waitsForNothing |= unawaited;
+        return completedFuture(request)
+                .thenCompose(parsed -> admit(exchange, parsed))
+                .exceptionally(thrown -> refusal(exchange, request, Futures.cause(thrown)));
+    }
+
+    private CompletableFuture<ByteBuf> admit(Exchange exchange, AbstractRequest request) {
+        if (request instanceof ApiVersionsRequest versions) {
+            software = Software.of(versions);
+            return (login.needsCredentials() ? completedFuture(null) : login.principal())
+                    .thenApply(any -> exchange.encode(Apis.versions()));
+        } else if (request instanceof SaslHandshakeRequest handshake) {
+            return completedFuture(exchange.encode(login.handshake(handshake)));
+        } else if (request instanceof SaslAuthenticateRequest authenticate) {
+            return login.authenticate(authenticate.data()).thenApply(exchange::encode);
+        }
+        return login.principal().thenCompose(principal -> {
+            TopicTable topics = lane.control().topics;
+            return Apis.topics(request.data())
+                            .allMatch(topic -> topics.isResolved(topic) || !TopicTable.maySee(principal, topic))
+                    ? handle(exchange, principal, request)
+                    : onLane(topics.refresh()).thenCompose(done -> handle(exchange, principal, request));
+        });
+    }
+
+    private CompletableFuture<ByteBuf> handle(Exchange exchange, Principal principal, AbstractRequest request) {
+        if (closed) {
+            return completedFuture(Unpooled.EMPTY_BUFFER);
+        } else if (request.data() instanceof ProduceRequestData produce) {
+            if (exchange.frame.pass() == null) {
+                lane.users().onReadBeforeLogin(user(), exchange.frame.bytes().capacity());
+            }
+            CompletableFuture<ByteBuf> answered = producer.produce(caller(exchange, principal), produce)
+                    .thenApply(response -> produce.acks() == 0 ? silence(response) : encode(exchange, response));
+            if (produce.acks() != 0 && produce.timeoutMs() > 0) {
+                Loop.Timer timer = lane.loop()
+                        .schedule(
+                                MILLISECONDS.toNanos(produce.timeoutMs()),
+                                () -> respond(exchange, encode(exchange, Refusals.ofLateSend(request))));
+                answered.whenComplete((response, thrown) -> timer.cancel());
+            }
+            holding = null;
+            framer.resume();
+            return answered;
+        } else if (request.data() instanceof FetchRequestData fetch) {
+            return lane.reads()
+                    .within(
+                            user(),
+                            fetch,
+                            () -> closed
+                                    ? completedFuture(Unpooled.EMPTY_BUFFER)
+                                    : fetchHandler.fetch(caller(exchange, principal), fetch, exchange::encode));
+        } else if (request.data() instanceof ListOffsetsRequestData list) {
+            return new OffsetFinder(lane.fetching(), caller(exchange, principal))
+                    .find(list)
+                    .thenApply(exchange::encode);
+        } else if (request.data() instanceof OffsetForLeaderEpochRequestData ends) {
+            return EpochEnds.find(lane.fetching(), principal, ends).thenApply(exchange::encode);
+        } else if (request.data() instanceof InitProducerIdRequestData init) {
+            return producer.newId(caller(exchange, principal), init).thenApply(exchange::encode);
+        }
+        int lookupBytes = Apis.lookupBytes(request.apiKey());
+        return lookupBytes == 0
+                ? askControl(exchange, principal, request)
+                : lane.lookups().holding(lookupBytes, () -> askControl(exchange, principal, request));
+    }
+
+    private ByteBuf encode(Exchange exchange, ProduceResponseData response) {
+        long waitedNs = exchange.frame.waitedNs();
+        response.setThrottleTimeMs(
+                Math.max(lane.requests().throttleMs(waitedNs), lane.users().throttleMs(user(), waitedNs)));
+        return exchange.encode(Refusals.forVersion(response, exchange.header.apiVersion()));
+    }
+
+    private CompletableFuture<ByteBuf> askControl(Exchange exchange, Principal principal, AbstractRequest request) {
+        if (closed) {
+            return completedFuture(Unpooled.EMPTY_BUFFER);
+        }
+        CompletableFuture<ApiMessage> answer = lane.control().handle(caller(exchange, principal), request);
+        inControl = answer;
+        return onLane(answer)
+                .thenCompose(body -> (Apis.isLarge(body, request.version())
+                                ? lane.fetching().unsent().room()
+                                : completedFuture(null))
+                        .thenApply(room -> exchange.encode(body)));
+    }
+
+    private Caller caller(Exchange exchange, Principal principal) {
+        String host = "/" + ((InetSocketAddress) channel.remoteAddress()).getHostString();
+        return new Caller(
+                principal,
+                software,
+                exchange.header.apiVersion(),
+                exchange.header.clientId(),
+                host,
+                connectedNs,
+                channel::close);
+    }
+
+    /** With no acknowledgement, closing the connection is the only way to tell of a failure. */
+    private static ByteBuf silence(ProduceResponseData response) {
+        response.responses()
+                .forEach(topic -> topic.partitionResponses()
+                        .forEach(partition ->
+                                MalformedException.require(partition.errorCode() == 0, "a batch with acks=0 failed")));
+        return Unpooled.EMPTY_BUFFER;
+    }
+
+    private ByteBuf refusal(Exchange exchange, AbstractRequest request, Throwable cause) {
+        if (request.data() instanceof ProduceRequestData produce) {
+            producer.onRefused(produce);
+        }
+        ApiMessage response = Refusals.of(request, cause, software);
+        if (response == null) {
+            throw new CompletionException(cause);
+        }
+        return exchange.encode(response);
+    }
+
+    private <T> CompletableFuture<T> onLane(CompletableFuture<T> future) {
+        return future.whenCompleteAsync((value, thrown) -> {}, lane.loop()::execute);
+    }
+
+    private void finish(Exchange exchange, ByteBuf response) {
+        framer.release(exchange.frame);
+        lane.parser().release(exchange.parsedBytes);
+        respond(exchange, response);
+    }
+
+    /** Only the first response counts. */
+    private void respond(Exchange exchange, ByteBuf response) {
+        if (exchange.response != null) {
+            response.release();
+            return;
+        }
+        exchange.response = response;
+        lane.fetching().unsent().take(response.readableBytes());
+        if (holding == exchange) {
+            holding = null;
+        }
+        send();
+        framer.resume();
+        endIfDrained();
+    }
+
+    private void send() {
+        while (!exchanges.isEmpty() && exchanges.element().response != null) {
+            Exchange exchange = exchanges.remove();
+            ByteBuf response = Objects.requireNonNull(exchange.response);
+            int bytes = response.readableBytes();
+            long sinceNs = lane.loop().nowNs();
+            producer.onAnswer();
+            responses.write(response, written -> {
+                if (exchange.header.apiKey() == ApiKeys.FETCH) {
+                    fetchHandler.onSent(bytes, lane.loop().nowNs() - sinceNs);
+                }
+                if (responses.isEmpty() && framer.hasUnread()) {
+                    lane.loop().execute(framer::resume);
+                }
+                if (written.isSuccess() && login.isDone()) {
+                    usedNs = lane.loop().nowNs();
+                }
+            });
+        }
+        if (retiring && isIdle()) {
+            channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+        }
+        responses.flush();
+    }
+
+    private void closeIfUnused() {
+        long unusedNs = lane.loop().nowNs() - usedNs;
+        boolean waitsForUs = (!exchanges.isEmpty() || framer.isWaiting()) && channel.isWritable();
+        if (draining && unusedNs > DRAIN_NS) {
+            end();
+        } else if (login.isDone() ? unusedNs > IDLE_NS && !waitsForUs : unusedNs > LOGIN_NS) {
+            channel.close();
+        }
+    }
+}

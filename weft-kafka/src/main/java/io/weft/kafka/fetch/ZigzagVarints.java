@@ -1,0 +1,41 @@
+package io.weft.kafka.fetch;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+import org.apache.kafka.common.utils.internals.ByteUtils;
+import org.jspecify.annotations.Nullable;
+
+/** The zigzag varints of Kafka's records, written straight into Netty's buffers. */
+final class ZigzagVarints {
+    private ZigzagVarints() {}
+
+    static void write(ByteBuf out, long value) {
+        long rest = value << 1 ^ value >> 63;
+        for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
+            out.writeByte((int) rest | 0x80);
+        }
+        out.writeByte((int) rest);
+    }
+
+    /** What comes before a record's key, value and headers, which have that length. */
+    static void writeRecordPrefix(ByteBuf out, long timestampDelta, int offsetDelta, int length) {
+        write(out, 1 + ByteUtils.sizeOfVarlong(timestampDelta) + ByteUtils.sizeOfVarint(offsetDelta) + length);
+        out.writeByte(0);
+        write(out, timestampDelta);
+        write(out, offsetDelta);
+    }
+
+    static void writeSized(ByteBuf out, @Nullable ByteBuffer bytes) {
+        write(out, bytes == null ? -1 : bytes.remaining());
+        if (bytes != null) {
+            out.writeBytes(bytes);
+        }
+    }
+
+    static void writeHeader(ByteBuf out, String name, byte @Nullable [] value) {
+        writeSized(out, ByteBuffer.wrap(name.getBytes(UTF_8)));
+        writeSized(out, value == null ? null : ByteBuffer.wrap(value));
+    }
+}

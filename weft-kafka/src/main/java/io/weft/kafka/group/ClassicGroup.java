@@ -1,0 +1,491 @@
+package io.weft.kafka.group;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.weft.client.GroupInfo.Offset;
+import io.weft.client.KafkaGroups;
+import io.weft.kafka.common.Caller;
+import io.weft.kafka.common.FencedOffsets;
+import io.weft.kafka.common.Futures;
+import io.weft.kafka.common.Listeners;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.wire.Failure;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroup;
+import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroupMember;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.JoinGroupResponseData.JoinGroupResponseMember;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupRequestData.SyncGroupRequestAssignment;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One Kafka group under the classic protocol: its members, its generation and its rebalance.
+ *
+ * <p>A commit is stored only if its member and generation are current, and under this coordinator's fence. A generation's
+ * assignments are handed out only after its roster is stored behind every commit accepted before. So a partition's new
+ * owner reads the last offset that its old owner will ever store, and a deposed coordinator can neither commit nor assign.
+ *
+ * <p>The oldest member leads. Refusals are thrown as Kafka's exceptions. At its limits it refuses new members.
+ */
+final class ClassicGroup {
+    static final int OBJECT_BYTES = 2 << 10;
+
+    private static final int MAX_MEMBERS = 2048;
+    private static final int MAX_METADATA_BYTES = 16 << 20;
+    /** Lets members that start together share one rebalance. */
+    private static final long FIRST_WAIT_NS = 500_000_000;
+
+    private enum State {
+        EMPTY("Empty"),
+        JOINING("PreparingRebalance"),
+        SYNCING("CompletingRebalance"),
+        STABLE("Stable");
+
+        final String kafkaName;
+
+        State(String kafkaName) {
+            this.kafkaName = kafkaName;
+        }
+    }
+
+    private final Loop loop;
+    private final Listeners listeners;
+    private final FencedOffsets register;
+    private final Idleness idleness;
+    private final CommitOrder order;
+    private final Map<String, ClassicMember> members = new LinkedHashMap<>();
+    private final int resumedGeneration;
+    private State state;
+    private String protocolType;
+    private String protocol;
+    private int generation;
+    private long phaseStartNs;
+    private long notBeforeNs;
+    private long usedNs;
+    private boolean assigned;
+    private boolean deposed;
+
+    ClassicGroup(Loop loop, long process, Listeners listeners, FencedOffsets.Taken taken) {
+        this.loop = loop;
+        this.listeners = listeners;
+        this.register = taken.register();
+        this.order = new CommitOrder(process, listeners::outdatedByNs, taken.offsets());
+        this.idleness = new Idleness(taken.offsets());
+        Offset stored = taken.offsets().getOrDefault(GroupRoster.NAME, new Offset(0, ""));
+        GroupRoster roster = GroupRoster.of(stored);
+        generation = (int) stored.offset();
+        resumedGeneration = generation;
+        protocolType = roster.protocolType();
+        protocol = roster.protocol();
+        usedNs = loop.nowNs();
+        for (GroupRoster.Seat seat : roster.seats()) {
+            ClassicMember member = new ClassicMember(seat.id(), seat.terms(), usedNs);
+            member.assignment = seat.assignment();
+            member.introduced = true;
+            member.resumed = true;
+            members.put(member.id, member);
+        }
+        state = members.isEmpty() ? State.EMPTY : State.STABLE;
+        if (!roster.shown().equals(KafkaGroups.members(taken.offsets()))) {
+            write(roster.toOffsets(generation));
+        }
+    }
+
+    CompletableFuture<JoinGroupResponseData> join(
+            Caller caller, JoinGroupRequestData request, ClassicMember.Terms terms, MemberIds ids) {
+        ClassicMember member =
+                request.memberId().isEmpty() ? null : member(request.memberId(), request.groupInstanceId());
+        ClassicMember replaced = member == null ? instance(request.groupInstanceId()) : member;
+        admit(request.protocolType(), terms, replaced);
+        if (member == null) {
+            if (replaced != null) {
+                checkFollows(caller, replaced);
+                members.remove(replaced.id);
+                replaced.refuse(Errors.FENCED_INSTANCE_ID);
+            }
+            member = new ClassicMember(ids.next(generation), terms, loop.nowNs());
+            member.sinceNs = caller.connectedNs();
+            member.predecessor = replaced == null ? "" : replaced.id;
+            members.put(member.id, member);
+        }
+        member.refuse(Errors.REBALANCE_IN_PROGRESS);
+        member.terms = terms;
+        protocolType = request.protocolType();
+        CompletableFuture<JoinGroupResponseData> joined = new CompletableFuture<>();
+        member.joining = joined;
+        rebalance();
+        return joined;
+    }
+
+    CompletableFuture<SyncGroupResponseData> sync(SyncGroupRequestData request) {
+        ClassicMember member = current(request.memberId(), request.groupInstanceId(), request.generationId());
+        if (state == State.JOINING) {
+            throw Errors.REBALANCE_IN_PROGRESS.exception();
+        } else if (state == State.STABLE) {
+            return completedFuture(assignment(member));
+        }
+        member.refuseSync(Errors.REBALANCE_IN_PROGRESS);
+        CompletableFuture<SyncGroupResponseData> synced = new CompletableFuture<>();
+        member.syncing = synced;
+        if (member == leader() && !assigned) {
+            assign(request.assignments());
+        }
+        return synced;
+    }
+
+    HeartbeatResponseData heartbeat(HeartbeatRequestData request) {
+        current(request.memberId(), request.groupInstanceId(), request.generationId());
+        return new HeartbeatResponseData()
+                .setErrorCode((state == State.JOINING ? Errors.REBALANCE_IN_PROGRESS : Errors.NONE).code());
+    }
+
+    Errors leave(Caller caller, String memberId, @Nullable String instanceId) {
+        ClassicMember named = memberId.isEmpty() ? instance(instanceId) : null;
+        if (named != null) {
+            checkFollows(caller, named);
+        }
+        try {
+            remove(List.of(named == null ? member(memberId, instanceId) : named));
+            return Errors.NONE;
+        } catch (ApiException e) {
+            return Errors.forException(e);
+        }
+    }
+
+    /** Someone who is no member may commit only while there are none. */
+    CompletableFuture<Void> commit(Caller caller, OffsetCommitRequestData request, Map<String, Offset> offsets) {
+        if (request.generationIdOrMemberEpoch() >= 0 || state != State.EMPTY) {
+            current(request.memberId(), request.groupInstanceId(), request.generationIdOrMemberEpoch());
+        }
+        if (state == State.SYNCING) {
+            throw Errors.REBALANCE_IN_PROGRESS.exception();
+        }
+        idleness.keepFor(request.retentionTimeMs());
+        return store(caller, offsets);
+    }
+
+    /** Sets or removes offsets, unless the request may have been sent before a later one for them. */
+    CompletableFuture<Void> store(Caller caller, Map<String, Offset> offsets) {
+        if (!order.admit(offsets, caller.connectedNs())) {
+            throw caller.refuseAsLate();
+        }
+        return write(KafkaGroups.withReadScope(offsets, caller.principal().readScope()));
+    }
+
+    /** Refuses to say if there are members whose subscriptions cannot be read, as Kafka does. */
+    Set<String> subscribedTopics() {
+        if (!isEmpty() && !protocolType.equals(ConsumerProtocol.PROTOCOL_TYPE)) {
+            throw Errors.NON_EMPTY_GROUP.exception();
+        }
+        return members.values().stream()
+                .flatMap(ClassicMember::subscribedTopics)
+                .collect(Collectors.toSet());
+    }
+
+    /** Refuses a deletion of a group with members, or one that may have been sent before the last commit. */
+    private void checkDeletable(Caller caller) {
+        if (!isEmpty()) {
+            throw Errors.NON_EMPTY_GROUP.exception();
+        } else if (!order.followsLastCommit(caller.connectedNs())) {
+            throw caller.refuseAsLate();
+        }
+    }
+
+    /** Ends the group under this coordinator's fence, so that no successor's commit goes with it. */
+    CompletableFuture<Void> delete(Caller caller) {
+        checkDeletable(caller);
+        return flush().thenCompose(flushed -> {
+                    checkDeletable(caller);
+                    return register.delete();
+                })
+                .thenRun(this::depose);
+    }
+
+    /** Completes once all earlier writes have ended, and this coordinator has been found to hold the group still. */
+    CompletableFuture<Void> flush() {
+        return write(Map.of());
+    }
+
+    /** Counts a sweep if the group is empty, and lets it go, since that write may end it. */
+    CompletableFuture<Void> age(long passedNs, long expiryNs) {
+        if (!isEmpty() || deposed) {
+            return completedFuture(null);
+        }
+        depose();
+        return register.write(order.addTo(idleness.onSweep(passedNs, expiryNs), listeners.version()));
+    }
+
+    DescribedGroup describe() {
+        boolean stable = state == State.STABLE;
+        DescribedGroup described = new DescribedGroup()
+                .setGroupState(state.kafkaName)
+                .setProtocolType(protocolType)
+                .setProtocolData(stable ? protocol : "");
+        for (ClassicMember member : members.values()) {
+            DescribedGroupMember one = new DescribedGroupMember()
+                    .setMemberId(member.id)
+                    .setGroupInstanceId(member.instanceId())
+                    .setClientId(member.terms.clientId())
+                    .setClientHost(member.terms.host());
+            if (stable) {
+                one.setMemberMetadata(member.metadata(protocol)).setMemberAssignment(member.assignment);
+            }
+            described.members().add(one);
+        }
+        return described;
+    }
+
+    boolean isEmpty() {
+        return members.isEmpty();
+    }
+
+    /** About what it takes on the heap. */
+    long bytes() {
+        long bytes = OBJECT_BYTES + order.bytes();
+        for (ClassicMember member : members.values()) {
+            bytes += member.terms.bytes() + member.assignment.length;
+        }
+        return bytes;
+    }
+
+    boolean isDeposed() {
+        return deposed;
+    }
+
+    long usedNs() {
+        return usedNs;
+    }
+
+    /** Sends those who wait to look for the coordinator again. */
+    void depose() {
+        deposed = true;
+        members.values().forEach(member -> member.refuse(Errors.NOT_COORDINATOR));
+    }
+
+    /** Drops the members that are silent, or too slow for the rebalance. */
+    void tick() {
+        long nowNs = loop.nowNs();
+        int patienceMs = members.values().stream()
+                .mapToInt(member -> member.terms.rebalanceMs())
+                .max()
+                .orElse(0);
+        boolean overdue = nowNs - phaseStartNs > TimeUnit.MILLISECONDS.toNanos(patienceMs);
+        remove(members.values().stream()
+                .filter(member -> member.hasExpired(nowNs)
+                        || (overdue && state == State.JOINING && !member.isJoining())
+                        || (overdue && state == State.SYNCING && !assigned && member.syncing == null))
+                .toList());
+        completeJoinIfReady();
+    }
+
+    private void admit(String type, ClassicMember.Terms terms, @Nullable ClassicMember replaced) {
+        List<ClassicMember> others =
+                members.values().stream().filter(member -> member != replaced).toList();
+        boolean shared = terms.protocols().stream().anyMatch(offered -> isSupported(offered.name(), others));
+        if (type.isEmpty() || !shared || (!others.isEmpty() && !type.equals(protocolType))) {
+            throw Errors.INCONSISTENT_GROUP_PROTOCOL.exception();
+        }
+        long bytes = Stream.concat(Stream.of(terms), others.stream().map(member -> member.terms))
+                .flatMap(each -> each.protocols().stream())
+                .mapToLong(offered -> offered.name().length() + offered.metadata().length)
+                .sum();
+        if (others.size() >= MAX_MEMBERS || bytes > MAX_METADATA_BYTES) {
+            throw Errors.GROUP_MAX_SIZE_REACHED.exception();
+        }
+    }
+
+    private void remove(List<ClassicMember> gone) {
+        for (ClassicMember member : gone) {
+            members.remove(member.id);
+            member.refuse(Errors.UNKNOWN_MEMBER_ID);
+        }
+        if (!gone.isEmpty()) {
+            rebalance();
+        }
+    }
+
+    private void rebalance() {
+        if (state != State.JOINING) {
+            phaseStartNs = loop.nowNs();
+            notBeforeNs = phaseStartNs + (state == State.EMPTY ? FIRST_WAIT_NS : 0);
+            state = State.JOINING;
+            members.values().forEach(member -> member.refuseSync(Errors.REBALANCE_IN_PROGRESS));
+        }
+        completeJoinIfReady();
+    }
+
+    private void completeJoinIfReady() {
+        if (state != State.JOINING
+                || loop.nowNs() - notBeforeNs < 0
+                || !members.values().stream().allMatch(ClassicMember::isJoining)) {
+            return;
+        }
+        generation++;
+        order.onNewGeneration();
+        if (members.isEmpty()) {
+            state = State.EMPTY;
+            write(GroupRoster.EMPTY.toOffsets(generation));
+            return;
+        }
+        state = State.SYNCING;
+        assigned = false;
+        phaseStartNs = loop.nowNs();
+        protocol = vote();
+        members.values().forEach(this::answerJoin);
+    }
+
+    /** Each member votes for its favourite among the protocols that all support. */
+    private String vote() {
+        Map<String, Integer> votes = new LinkedHashMap<>();
+        for (ClassicMember member : members.values()) {
+            member.terms.protocols().stream()
+                    .map(ClassicMember.Protocol::name)
+                    .filter(name -> votes.containsKey(name) || isSupported(name, members.values()))
+                    .findFirst()
+                    .ifPresent(name -> votes.merge(name, 1, Integer::sum));
+        }
+        return votes.entrySet().stream()
+                .max(Map.Entry.comparingByValue())
+                .map(Map.Entry::getKey)
+                .orElse("");
+    }
+
+    private static boolean isSupported(String name, Collection<ClassicMember> by) {
+        return by.stream().allMatch(member -> member.metadata(name) != null);
+    }
+
+    private void answerJoin(ClassicMember member) {
+        JoinGroupResponseData response = new JoinGroupResponseData()
+                .setGenerationId(generation)
+                .setProtocolType(protocolType)
+                .setProtocolName(protocol)
+                .setLeader(leader().id)
+                .setMemberId(member.id);
+        if (member == leader()) {
+            members.values()
+                    .forEach(each -> response.members()
+                            .add(new JoinGroupResponseMember()
+                                    .setMemberId(each.id)
+                                    .setGroupInstanceId(each.instanceId())
+                                    .setMetadata(each.metadata(protocol))));
+        }
+        member.introduced = true;
+        member.heardNs = loop.nowNs();
+        Objects.requireNonNull(member.joining).complete(response);
+        member.joining = null;
+    }
+
+    private void assign(List<SyncGroupRequestAssignment> assignments) {
+        assigned = true;
+        Map<String, byte[]> byMember = new HashMap<>();
+        assignments.forEach(each -> byMember.put(each.memberId(), each.assignment()));
+        List<GroupRoster.Seat> seats = new ArrayList<>();
+        for (ClassicMember member : members.values()) {
+            member.assignment = byMember.getOrDefault(member.id, new byte[0]);
+            seats.add(new GroupRoster.Seat(member.id, member.terms, member.assignment));
+        }
+        int stored = generation;
+        write(new GroupRoster(protocolType, protocol, seats).toOffsets(stored))
+                .exceptionallyCompose(thrown -> Futures.is(thrown, Failure.Code.FULL) && generation == stored
+                        ? write(Map.of(GroupRoster.NAME, GroupRoster.EMPTY.toOffset(stored)))
+                        : failedFuture(thrown))
+                .whenComplete((done, thrown) -> {
+                    if (state == State.SYNCING && generation == stored && !deposed) {
+                        onRosterStored(thrown == null);
+                    }
+                });
+    }
+
+    private void onRosterStored(boolean succeeded) {
+        if (!succeeded) {
+            rebalance();
+            return;
+        }
+        state = State.STABLE;
+        for (ClassicMember member : members.values()) {
+            if (member.syncing != null) {
+                member.heardNs = loop.nowNs();
+                member.syncing.complete(assignment(member));
+                member.syncing = null;
+            }
+        }
+    }
+
+    private SyncGroupResponseData assignment(ClassicMember member) {
+        return new SyncGroupResponseData()
+                .setProtocolType(protocolType)
+                .setProtocolName(protocol)
+                .setAssignment(member.assignment);
+    }
+
+    private CompletableFuture<Void> write(Map<String, Offset> offsets) {
+        usedNs = loop.nowNs();
+        return register.write(order.addTo(idleness.onUse(offsets), listeners.version()))
+                .whenComplete((done, thrown) -> {
+                    if (thrown != null && Futures.is(thrown, Failure.Code.FENCED)) {
+                        depose();
+                    }
+                });
+    }
+
+    private ClassicMember leader() {
+        return members.values().iterator().next();
+    }
+
+    private ClassicMember current(String id, @Nullable String instanceId, int claimedGeneration) {
+        ClassicMember member = member(id, instanceId);
+        if (claimedGeneration != generation) {
+            throw Errors.ILLEGAL_GENERATION.exception();
+        }
+        member.heardNs = loop.nowNs();
+        return member;
+    }
+
+    private ClassicMember member(String id, @Nullable String instanceId) {
+        ClassicMember member = members.get(id);
+        if (member == null) {
+            ClassicMember holder = instance(instanceId);
+            boolean fenced = holder != null && holder.succeeds(id, resumedGeneration);
+            throw (fenced ? Errors.FENCED_INSTANCE_ID : Errors.UNKNOWN_MEMBER_ID).exception();
+        }
+        member.hasUsedId = true;
+        return member;
+    }
+
+    /** A request that names only an instance must not end a later run of it. */
+    private static void checkFollows(Caller caller, ClassicMember member) {
+        if (caller.connectedNs() - member.sinceNs < 0) {
+            throw caller.refuseAsLate();
+        }
+    }
+
+    private @Nullable ClassicMember instance(@Nullable String instanceId) {
+        return instanceId == null
+                ? null
+                : members.values().stream()
+                        .filter(member -> instanceId.equals(member.instanceId()))
+                        .findAny()
+                        .orElse(null);
+    }
+}

@@ -1,0 +1,306 @@
+package io.weft.kafka.group;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.weft.client.GroupInfo;
+import io.weft.client.Groups;
+import io.weft.client.KafkaGroups;
+import io.weft.client.WeftException;
+import io.weft.kafka.common.Caller;
+import io.weft.kafka.common.FencedOffsets;
+import io.weft.kafka.common.Futures;
+import io.weft.kafka.common.Listeners;
+import io.weft.protocol.group.GroupMessages;
+import io.weft.protocol.memory.MemoryShare;
+import io.weft.protocol.net.HistoryGate;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Principal.Right;
+import io.weft.protocol.wire.Failure;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.errors.FencedInstanceIdException;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupRequestData.MemberIdentity;
+import org.apache.kafka.common.message.LeaveGroupResponseData;
+import org.apache.kafka.common.message.LeaveGroupResponseData.MemberResponse;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The groups that this listener coordinates, on the control loop. A group is taken over from the cluster when it is first
+ * asked about, and let go when it belongs to another listener, has been fenced, or has long been empty. At its limit of
+ * groups, or of memory, it tells clients to try later.
+ */
+public final class KafkaCoordinator {
+    private static final Logger LOG = LoggerFactory.getLogger(KafkaCoordinator.class);
+    private static final int MAX_GROUPS = 10_000;
+    private static final int LEAST_SESSION_MS = 1_000;
+    private static final int LONGEST_SESSION_MS = 1_800_000;
+    private static final long TICK_NS = 100_000_000;
+    private static final long IDLE_NS = 300_000_000_000L;
+
+    private final Loop loop;
+    private final Groups store;
+    private final MemoryShare memory;
+    private final Listeners listeners;
+    private final MemberIds memberIds;
+    private final long process;
+    private final Map<String, ClassicGroup> groups = new HashMap<>();
+    private final Map<String, CompletableFuture<Void>> loading = new HashMap<>();
+    private List<Node> seenListeners = List.of();
+
+    public KafkaCoordinator(Loop loop, Groups store, Listeners listeners, HistoryGate history, MemoryShare memory) {
+        this.memberIds = new MemberIds(history);
+        this.memory = memory;
+        this.loop = loop;
+        this.store = store;
+        this.listeners = listeners;
+        this.process = loop.random().nextLong();
+        loop.execute(() -> loop.every(TICK_NS, this::tick));
+    }
+
+    public CompletableFuture<JoinGroupResponseData> join(Caller caller, JoinGroupRequestData request) {
+        memberIds.check(request.memberId(), Errors.INCONSISTENT_CLUSTER_ID);
+        int sessionMs = request.sessionTimeoutMs();
+        if (sessionMs < LEAST_SESSION_MS || sessionMs > LONGEST_SESSION_MS) {
+            throw Errors.INVALID_SESSION_TIMEOUT.exception();
+        }
+        ClassicMember.Terms terms = new ClassicMember.Terms(
+                Objects.requireNonNullElse(request.groupInstanceId(), ""),
+                caller.clientId(),
+                caller.host(),
+                sessionMs,
+                request.rebalanceTimeoutMs() > 0 ? request.rebalanceTimeoutMs() : sessionMs,
+                request.protocols().stream()
+                        .map(offered -> new ClassicMember.Protocol(offered.name(), offered.metadata()))
+                        .toList());
+        Function<ClassicGroup, CompletableFuture<JoinGroupResponseData>> join = group -> {
+            reserve(terms.bytes(), request.memberId().isEmpty());
+            return group.join(caller, request, terms, memberIds);
+        };
+        // An id from a deposed coordinator could look older than the one that it replaces.
+        boolean newRun = request.memberId().isEmpty() && !terms.instanceId().isEmpty();
+        return with(caller, request.groupId(), true, newRun ? group -> ifStillHeld(group, join) : join);
+    }
+
+    public CompletableFuture<SyncGroupResponseData> sync(Caller caller, SyncGroupRequestData request) {
+        checkHistory(request.memberId());
+        return with(caller, request.groupId(), false, group -> {
+            reserve(
+                    request.assignments().stream()
+                            .mapToLong(each -> each.assignment().length)
+                            .sum(),
+                    false);
+            return group.sync(request);
+        });
+    }
+
+    public CompletableFuture<HeartbeatResponseData> heartbeat(Caller caller, HeartbeatRequestData request) {
+        checkHistory(request.memberId());
+        return with(caller, request.groupId(), false, group -> completedFuture(group.heartbeat(request)));
+    }
+
+    public CompletableFuture<LeaveGroupResponseData> leave(Caller caller, LeaveGroupRequestData request) {
+        return with(caller, request.groupId(), false, group -> {
+            LeaveGroupResponseData response = new LeaveGroupResponseData();
+            if (caller.version() < 3) {
+                response.setErrorCode(
+                        group.leave(caller, request.memberId(), null).code());
+            }
+            for (MemberIdentity member : request.members()) {
+                response.members()
+                        .add(new MemberResponse()
+                                .setMemberId(member.memberId())
+                                .setGroupInstanceId(member.groupInstanceId())
+                                .setErrorCode(group.leave(caller, member.memberId(), member.groupInstanceId())
+                                        .code()));
+            }
+            // Whoever has seen the last member go may delete the group at once.
+            return group.isEmpty() ? group.flush().thenApply(stored -> response) : completedFuture(response);
+        });
+    }
+
+    /** Sends a member of another history back to join, where it fails. */
+    void checkHistory(String memberId) {
+        memberIds.check(memberId, Errors.REBALANCE_IN_PROGRESS);
+    }
+
+    /** Reads a group for a caller, without taking it. */
+    static CompletableFuture<Optional<GroupInfo>> read(Groups store, Caller caller, String name) {
+        return completedFuture(name)
+                .thenRun(() -> check(caller, name))
+                .thenCompose(ok -> FencedOffsets.read(store, name));
+    }
+
+    /** Refuses a name that the caller may not use. */
+    private static void check(Caller caller, String name) {
+        if (!GroupMessages.isValidName(name) || GroupMessages.isReserved(name)) {
+            throw Errors.INVALID_GROUP_ID.exception();
+        } else if (!caller.principal().may(Right.GROUP, name)) {
+            throw Errors.GROUP_AUTHORIZATION_FAILED.exception();
+        }
+    }
+
+    /**
+     * Does something with a group once it is held here. The result fails only with Kafka's exceptions, and with {@code
+     * UNKNOWN_MEMBER_ID} if there is no such group. Cancelling it cancels the work's future.
+     */
+    <T> CompletableFuture<T> with(
+            Caller caller, String name, boolean create, Function<ClassicGroup, CompletableFuture<T>> work) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        completedFuture(name)
+                .thenCompose(ignored -> load(caller, name, create))
+                .thenCompose(loaded -> {
+                    ClassicGroup group = groups.get(name);
+                    if (group == null) {
+                        throw (create ? Errors.COORDINATOR_LOAD_IN_PROGRESS : Errors.UNKNOWN_MEMBER_ID).exception();
+                    }
+                    CompletableFuture<T> started = work.apply(group);
+                    result.whenComplete((value, thrown) -> started.cancel(false));
+                    return started;
+                })
+                .exceptionallyCompose(thrown -> confirmed(name, thrown))
+                .whenComplete((value, thrown) -> {
+                    if (thrown == null) {
+                        result.complete(value);
+                    } else if (!result.isDone()) {
+                        result.completeExceptionally(error(thrown).exception());
+                    }
+                });
+        return result;
+    }
+
+    /** Does the work once the cluster has said that the group is still held here. Cancelling the result cancels the work. */
+    private static <T> CompletableFuture<T> ifStillHeld(
+            ClassicGroup group, Function<ClassicGroup, CompletableFuture<T>> work) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        Futures.pipe(
+                group.flush().thenCompose(held -> {
+                    if (group.isDeposed() || result.isDone()) {
+                        throw Errors.NOT_COORDINATOR.exception();
+                    }
+                    CompletableFuture<T> started = work.apply(group);
+                    result.whenComplete((value, thrown) -> started.cancel(false));
+                    return started;
+                }),
+                result);
+        return result;
+    }
+
+    /** A fence ends a consumer, and a coordinator that was deposed unawares does not know its instance's latest id. */
+    private <T> CompletableFuture<T> confirmed(String name, Throwable thrown) {
+        ClassicGroup group = groups.get(name);
+        return group != null && Futures.cause(thrown) instanceof FencedInstanceIdException
+                ? ifStillHeld(group, held -> failedFuture(thrown))
+                : failedFuture(thrown);
+    }
+
+    boolean coordinates(String name) {
+        return listeners.coordinates(name);
+    }
+
+    @Nullable
+    ClassicGroup held(String name) {
+        return groups.get(name);
+    }
+
+    static Errors error(Throwable thrown) {
+        Throwable cause = Futures.cause(thrown);
+        if (!(cause instanceof WeftException refusal)) {
+            return Errors.forException(cause);
+        } else if (refusal.code() == Failure.Code.FULL || refusal.code() == Failure.Code.INVALID) {
+            LOG.warn("A Kafka group was refused: {}", refusal.getMessage());
+            return Errors.INVALID_COMMIT_OFFSET_SIZE;
+        }
+        return refusal.code() == Failure.Code.FENCED ? Errors.NOT_COORDINATOR : Errors.COORDINATOR_NOT_AVAILABLE;
+    }
+
+    private CompletableFuture<Void> load(Caller caller, String name, boolean create) {
+        check(caller, name);
+        ClassicGroup group = groups.get(name);
+        if (!listeners.coordinates(name)) {
+            throw Errors.NOT_COORDINATOR.exception();
+        } else if (group != null && !group.isDeposed()) {
+            return completedFuture(null);
+        } else if (loading.containsKey(name)) {
+            return loading.get(name);
+        } else if (groups.size() + loading.size() >= MAX_GROUPS) {
+            throw Errors.COORDINATOR_NOT_AVAILABLE.exception();
+        }
+        reserve(ClassicGroup.OBJECT_BYTES, true);
+        groups.remove(name);
+        CompletableFuture<Void> loaded = new CompletableFuture<>();
+        loading.put(name, loaded);
+        Futures.pipe(takeOver(name, create).whenComplete((done, thrown) -> loading.remove(name)), loaded);
+        return loaded;
+    }
+
+    /** Counts bytes until the next tick has counted the groups again. Newcomers leave a quarter for rebalances. */
+    private void reserve(long bytes, boolean newcomer) {
+        if (bytes > 0 && memory.usedBytes() + bytes > memory.limitBytes() / 4 * (newcomer ? 3 : 4)) {
+            memory.noteShortage();
+            throw Errors.COORDINATOR_NOT_AVAILABLE.exception();
+        }
+        memory.take(bytes);
+    }
+
+    private CompletableFuture<Void> takeOver(String name, boolean create) {
+        return FencedOffsets.read(store, name).thenCompose(seen -> {
+            if (seen.filter(KafkaCoordinator::isWeftsOwn).isPresent() && create) {
+                LOG.warn(
+                        "Kafka's clients were refused group {}, which Weft's readers use: give them another name",
+                        name);
+                throw Errors.INVALID_GROUP_ID.exception();
+            }
+            return seen.filter(info -> !isWeftsOwn(info)).isEmpty() && !create
+                    ? completedFuture(null)
+                    : FencedOffsets.take(store, name, listeners.selfId()).thenAccept(taken -> hold(name, taken));
+        });
+    }
+
+    /** Its position would hide the lag of Kafka's consumers, so the shard takes no listener's write to it. */
+    static boolean isWeftsOwn(GroupInfo group) {
+        return group.position().isPresent()
+                && !group.offsets().containsKey(KafkaGroups.IDLE)
+                && !group.offsets().containsKey(GroupRoster.NAME);
+    }
+
+    private void hold(String name, FencedOffsets.Taken taken) {
+        if (!listeners.coordinates(name)) {
+            throw Errors.NOT_COORDINATOR.exception();
+        }
+        groups.put(name, new ClassicGroup(loop, process, listeners, taken));
+    }
+
+    private void tick() {
+        List<Node> now = listeners.all();
+        boolean moved = !now.equals(seenListeners);
+        seenListeners = now;
+        for (Map.Entry<String, ClassicGroup> entry : List.copyOf(groups.entrySet())) {
+            ClassicGroup group = entry.getValue();
+            boolean idle = group.isEmpty() && loop.nowNs() - group.usedNs() > IDLE_NS;
+            if (group.isDeposed() || idle || (moved && !listeners.coordinates(entry.getKey()))) {
+                groups.remove(entry.getKey());
+                group.depose();
+            } else {
+                group.tick();
+            }
+        }
+        memory.take(groups.values().stream().mapToLong(ClassicGroup::bytes).sum() - memory.usedBytes());
+    }
+}
