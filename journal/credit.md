@@ -26,7 +26,7 @@ Smaller third and fourth sources are below: hedges of batches that were only que
 
 ## The design
 
-It follows Homa and Breakwater. [Publishing](../docs/internals/publishing.md#credit) has the rules. Three choices were made before any run:
+It follows Homa and Breakwater. [Publishing](../docs/internals/credit.md) has the rules. Three choices were made before any run:
 
 - **Credit is a running total,** as in QUIC, and not a window. The broker then knows what it has promised, whatever the client has meanwhile sent elsewhere.
   `WANT` carries the client's total, so the two cannot drift apart.
