@@ -47,3 +47,10 @@ Most of the leader's frames are for proposals, about 350 a second from each shar
 
 Written before the run. The simulator gives work no cost, and one machine cannot run 1,000 JVMs. Paths go cold only beyond 256 machines, so 300 is the least that shows them.
 What do 48 brokers with one core carry, which is the baseline? Do 270 carry as much each, through a lost rack and a lost leader? And do 1,000 nodes form when those machines run several each?
+
+At 516c06e5, 48 brokers carried 6,000 messages a second each within a p99 of 128 ms, and 10,000 within 208, where they were 89% busy. 271 formed in 11 s, and carried 8,000 each within 203 ms. The leader used half a core.
+That left nothing for several nodes on each machine to show, so it was not run. In the step with the faults one client of 18 lost 61% of its processors from the start, and waited for up to 18 s. The others had a p99 of 211 to 263 ms.
+
+### Second question
+
+Written before the run. Do 1,000 machines form, carry 80% of that for each broker, and lose a rack and the leader with no stall over 1 s? The last release formed on 300 and not on 1,000, so no smaller cluster can say.

@@ -105,6 +105,7 @@ class Reporter:
         files = [self.board.folder / f"{place}.result-{number}" for place in results]
         result = self.keep(f"result-{number}", self.weft("bench", "merge", "--json", *files))
         self.results.append(result)
+        self.keep(f"timelines-{number}", {place: each["timeline"] for place, each in results.items()})
         usage = self.keep(f"usage-{number}", self.board.values(f"usage-{number}", self.present, SHORT_WAIT))
         histories = self.board.files(f"history-{number}", results, LONG_WAIT)
         self.histories += [histories[place] for place in results if place in histories]
