@@ -32,6 +32,7 @@ import io.weft.protocol.batch.Topics;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.lag.LagMessages.AskGivenUp;
 import io.weft.protocol.lag.LagMessages.GivenUpTopics;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.topic.TopicChange;
 import io.weft.protocol.topic.TopicMessages.Reason;
 import io.weft.protocol.topicindex.AskIndexers;
@@ -60,17 +61,9 @@ import java.util.stream.IntStream;
  * have been made, or be made before the next one. One that has succeeded or been refused has no later effect.
  */
 public final class Admin {
-    private static final long TIMEOUT_NS = 10_000_000_000L;
-    private static final long STATUS_TIMEOUT_NS = 5_000_000_000L;
-
-    /** A node may take this long to find that the root has no leader. */
-    private static final long ATTEMPT_NS = 2_000_000_000L;
 
     /** A node asks the voters several times over, and waits for those that are silent. */
-    private static final long RECOVER_ATTEMPT_NS = 6_000_000_000L;
-
-    private static final long RECOVER_TIMEOUT_NS = 30_000_000_000L;
-    private static final long POLL_NS = 200_000_000L;
+    private static final long RECOVER_ATTEMPT_NS = Times.CALL_NS + Times.LONG_CALL_NS;
 
     private final ClientContext context;
     private final Weft weft;
@@ -84,17 +77,17 @@ public final class Admin {
 
     /** The state of the cluster. A cluster that has no leader answers too, and says what it waits for. */
     public CompletableFuture<Status.Report> status() {
-        return ask(new Status(), STATUS_TIMEOUT_NS).thenApply(Status.Report::corrected);
+        return ask(new Status(), Times.LONG_CALL_NS).thenApply(Status.Report::corrected);
     }
 
     /** For Weft's own commands: fails as {@code DENIED} without the admin right, and changes nothing. */
     public CompletableFuture<Done> checkRight() {
-        return ask(new ListUsers(-1), TIMEOUT_NS).thenApply(users -> new Done());
+        return ask(new ListUsers(-1), Times.REQUEST_NS).thenApply(users -> new Done());
     }
 
     /** The settings that belong to the whole cluster, such as its retention. */
     public CompletableFuture<List<ClusterSetting>> settings() {
-        return ask(new ListSettings(), TIMEOUT_NS).thenApply(SettingsList::settings);
+        return ask(new ListSettings(), Times.REQUEST_NS).thenApply(SettingsList::settings);
     }
 
     /** Changes some of those at once, on every node and for good. Values are written as in a settings file. */
@@ -104,7 +97,7 @@ public final class Admin {
 
     /** The quota that holds for a user, or with {@code "*"} for each one who has none of its own. */
     public CompletableFuture<Quota> quota(String user) {
-        return ask(new DescribeQuota(user), TIMEOUT_NS);
+        return ask(new DescribeQuota(user), Times.REQUEST_NS);
     }
 
     /** Sets {@code publish.rate}, {@code read.rate} or {@code topics}. A value may also be {@code unlimited} or {@code default}. */
@@ -223,7 +216,7 @@ public final class Admin {
     }
 
     private CompletableFuture<Done> consent(LongFunction<Request<Consented>> atRevision) {
-        Call<Done> call = GuardedChange.of(context, atRevision, RECOVER_TIMEOUT_NS, RECOVER_ATTEMPT_NS)
+        Call<Done> call = GuardedChange.of(context, atRevision, Times.RECOVERY_NS, RECOVER_ATTEMPT_NS)
                 .map(consented -> new Done());
         return Weft.start(context.loop(), call);
     }
@@ -232,7 +225,8 @@ public final class Admin {
     public CompletableFuture<RootRemains> rootRemains() {
         return Weft.start(
                 context.loop(),
-                (onReply, onFailure) -> context.ask(new AskRootRemains(), TIMEOUT_NS, TIMEOUT_NS, onReply, onFailure));
+                (onReply, onFailure) ->
+                        context.ask(new AskRootRemains(), Times.REQUEST_NS, Times.REQUEST_NS, onReply, onFailure));
     }
 
     /**
@@ -259,14 +253,14 @@ public final class Admin {
     }
 
     private CompletableFuture<RecoveryState> poll(PlanRecovery request, String told, Consumer<String> onWork) {
-        return ask(request, TIMEOUT_NS).thenCompose(state -> {
+        return ask(request, Times.REQUEST_NS).thenCompose(state -> {
             if (state.plan() != null) {
                 return CompletableFuture.completedFuture(state);
             }
             if (!state.work().equals(told)) {
                 onWork.accept(state.work());
             }
-            return after(POLL_NS).thenCompose(due -> poll(request, state.work(), onWork));
+            return after(Times.POLL_NS).thenCompose(due -> poll(request, state.work(), onWork));
         });
     }
 
@@ -283,11 +277,12 @@ public final class Admin {
                     // Learns of the present nodes too, so that this client outlasts the ones that it was first given.
                     context.refresh();
                     long id = context.loop().random().nextLong();
+                    // A node may take a whole attempt to find that the root has no leader.
                     GuardedChange.of(
                                     context,
                                     revision -> ChangeCluster.of(new Ticket(id, revision), request),
-                                    TIMEOUT_NS,
-                                    ATTEMPT_NS)
+                                    Times.REQUEST_NS,
+                                    Times.RELAYED_CALL_NS)
                             .map(verdict -> Wire.fromBytes(verdict.reply(), Wire.replyType(request)))
                             .start(onMade, onFailure);
                 }));
@@ -295,12 +290,12 @@ public final class Admin {
 
     /** On this client's first loop. */
     <R> void ask(Request<R> request, Consumer<R> onReply, Consumer<Failure> onFailure) {
-        context.ask(request, TIMEOUT_NS, ATTEMPT_NS, onReply, onFailure);
+        context.ask(request, Times.REQUEST_NS, Times.RELAYED_CALL_NS, onReply, onFailure);
     }
 
     private <R> CompletableFuture<R> ask(Request<R> request, long timeoutNs) {
         return Weft.start(
                 context.loop(),
-                (onReply, onFailure) -> context.ask(request, timeoutNs, ATTEMPT_NS, onReply, onFailure));
+                (onReply, onFailure) -> context.ask(request, timeoutNs, Times.RELAYED_CALL_NS, onReply, onFailure));
     }
 }

@@ -10,6 +10,7 @@ import io.weft.protocol.batch.Routing;
 import io.weft.protocol.index.IndexMessages.AskBounds;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.publish.KeyedBatches;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topic.TopicMessages.DescribeTopics;
 import io.weft.protocol.wire.Failure;
@@ -38,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 final class ConditionalCalls {
     private static final int BUFFER_BYTES = 32 << 20;
     private static final int CALL_BYTES = 768;
-    private static final long FIRST_PATIENCE_NS = 5 * KeyedSender.TICK_NS;
+    private static final long FIRST_PATIENCE_NS = 5 * Times.FAST_TICK_NS;
 
     private final Weft weft;
     private final PublishLoop publishing;
@@ -136,7 +137,7 @@ final class ConditionalCalls {
     private void keepTicking() {
         if (!ticking && !open.isEmpty()) {
             ticking = true;
-            loop.schedule(KeyedSender.TICK_NS, this::onTick);
+            loop.schedule(Times.FAST_TICK_NS, this::onTick);
         }
     }
 
@@ -375,7 +376,7 @@ final class ConditionalCalls {
 
         private void retryOrFail(Failure cause, Runnable step) {
             if (cause.isPassing() && !ended) {
-                loop.schedule(KeyedSender.TICK_NS, step);
+                loop.schedule(Times.FAST_TICK_NS, step);
             } else {
                 fail(cause);
             }

@@ -1,16 +1,16 @@
 package io.weft.client;
 
 import io.weft.client.context.Call;
-import io.weft.client.publish.KeyedSender;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.SharedQuestion;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import java.util.Optional;
 import java.util.function.Consumer;
 
 /** A position that only rises, as one loop has lately learnt it. While it is in use it is renewed before anyone has to wait. */
 final class RecentPosition {
-    private static final long GOOD_FOR_NS = 40 * KeyedSender.TICK_NS;
+    private static final long GOOD_FOR_NS = 40 * Times.FAST_TICK_NS;
 
     private final Loop loop;
     private final SharedQuestion<Optional<Failure>> question;

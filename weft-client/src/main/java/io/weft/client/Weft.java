@@ -13,6 +13,7 @@ import io.weft.protocol.net.History;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.publish.DeleteName;
 import io.weft.protocol.publish.ListTopics;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Names;
 import io.weft.protocol.wire.Request;
@@ -41,8 +42,6 @@ import org.jspecify.annotations.Nullable;
  * }</pre>
  */
 public final class Weft implements AutoCloseable {
-    private static final long REQUEST_TIMEOUT_NS = 10_000_000_000L;
-
     /** The highest end of the log that {@link Log#bounds} has given. */
     final AtomicLong lastEnd = new AtomicLong();
 
@@ -195,7 +194,7 @@ public final class Weft implements AutoCloseable {
     /** The nodes that serve clients now, as one of them sees it. */
     public CompletableFuture<Topology> describeAsync() {
         checkOpen();
-        return describe(REQUEST_TIMEOUT_NS);
+        return describe(Times.REQUEST_NS);
     }
 
     /**
@@ -211,7 +210,7 @@ public final class Weft implements AutoCloseable {
         DeleteName asking = new DeleteName(Names.requireWhole("a publisher's name", name), 0);
         ClientContext context = contexts().get(0);
         Call<DeleteName.Remaining> ask =
-                (onAnswer, onFailure) -> context.ask(asking, REQUEST_TIMEOUT_NS, onAnswer, onFailure);
+                (onAnswer, onFailure) -> context.ask(asking, Times.REQUEST_NS, onAnswer, onFailure);
         return start(context.loop(), ask)
                 .thenCompose(found -> found.identity() == 0
                         ? CompletableFuture.completedFuture(null)
@@ -227,7 +226,7 @@ public final class Weft implements AutoCloseable {
                         + " effect before that: stop its publisher, and check before you repeat it");
         return (onDone, onFailure) -> context.ask(
                 request,
-                REQUEST_TIMEOUT_NS,
+                Times.REQUEST_NS,
                 left -> {
                     if (left.identity() == 0) {
                         onDone.accept(null);
@@ -346,7 +345,7 @@ public final class Weft implements AutoCloseable {
     <R> CompletableFuture<R> ask(Request<R> request) {
         ClientContext context = contexts().get(0);
         return start(
-                context.loop(), (onReply, onFailure) -> context.ask(request, REQUEST_TIMEOUT_NS, onReply, onFailure));
+                context.loop(), (onReply, onFailure) -> context.ask(request, Times.REQUEST_NS, onReply, onFailure));
     }
 
     /** Starts a call from any thread. Its failure becomes a {@link WeftException}. */

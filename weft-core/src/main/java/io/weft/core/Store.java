@@ -35,6 +35,7 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import java.io.IOException;
@@ -55,8 +56,6 @@ public final class Store {
 
     /** One append lane can feed many readers, whose sends cost more than its writes. */
     private static final int FETCH_LOOPS_FOR_A_LANE = 4;
-
-    private static final long REPLAY_AGAIN_NS = 2_000_000_000L;
 
     private final Host host;
     private final Agent agent;
@@ -137,7 +136,7 @@ public final class Store {
     /** The keeper's disk loop does it, so no copy is sealed or replaced meanwhile. */
     private void replayLater(Loop loop, DiskLoops managerDisk) {
         loop.schedule(
-                REPLAY_AGAIN_NS,
+                Times.LONG_RETRY_NS,
                 () -> managerDisk.submit(
                         this::replayOnEachDisk,
                         done -> {

@@ -6,6 +6,7 @@ import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.weft.client.Log;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.time.Times;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -19,7 +20,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class ClusterLiveness {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterLiveness.class);
-    private static final long PERIOD_NS = 200_000_000;
     /** Well above an election. Ticks are counted and not time, so that a pause of this process is not taken for a cut. */
     private static final int PATIENCE_TICKS = 25;
 
@@ -76,13 +76,13 @@ public final class ClusterLiveness {
     }
 
     private boolean isLate() {
-        return loop.nowNs() - tickedNs > SETTLING_TICKS * PERIOD_NS;
+        return loop.nowNs() - tickedNs > SETTLING_TICKS * Times.POLL_NS;
     }
 
     private void tick() {
         ticksSincePause = isLate() && first.isDone() ? 0 : Math.min(SETTLING_TICKS, ticksSincePause + 1);
         tickedNs = loop.nowNs();
-        loop.schedule(PERIOD_NS, this::tick);
+        loop.schedule(Times.POLL_NS, this::tick);
         endsAtTicks.add(logEnd);
         if (endsAtTicks.size() > SETTLING_TICKS) {
             settledEnd = endsAtTicks.remove();

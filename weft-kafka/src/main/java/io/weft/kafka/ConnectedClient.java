@@ -21,6 +21,7 @@ import io.weft.kafka.produce.Producer;
 import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.MalformedException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -61,8 +62,6 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
     private static final int MAX_REQUESTS = 64;
     private static final int MAX_OTHER_BYTES = 4 << 20;
     private static final long CHECK_NS = 10_000_000_000L;
-    private static final long LOGIN_NS = 30_000_000_000L;
-    private static final long DRAIN_NS = 30_000_000_000L;
     private static final long IDLE_NS = 600_000_000_000L;
     private static final RequestHeader BARE_TOKEN = new RequestHeader(ApiKeys.SASL_AUTHENTICATE, (short) 0, "", 0);
 
@@ -485,9 +484,9 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
     private void closeIfUnused() {
         long unusedNs = lane.loop().nowNs() - usedNs;
         boolean waitsForUs = (!exchanges.isEmpty() || framer.isWaiting()) && channel.isWritable();
-        if (draining && unusedNs > DRAIN_NS) {
+        if (draining && unusedNs > Times.CLIENT_TIMEOUT_NS) {
             end();
-        } else if (login.isDone() ? unusedNs > IDLE_NS && !waitsForUs : unusedNs > LOGIN_NS) {
+        } else if (login.isDone() ? unusedNs > IDLE_NS && !waitsForUs : unusedNs > Times.CLIENT_TIMEOUT_NS) {
             channel.close();
         }
     }

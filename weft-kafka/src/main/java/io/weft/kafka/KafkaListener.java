@@ -24,6 +24,7 @@ import io.weft.protocol.net.netty.PendingHandshakes;
 import io.weft.protocol.net.netty.Sockets;
 import io.weft.protocol.net.netty.Tls;
 import io.weft.protocol.quota.Accounts;
+import io.weft.protocol.time.Times;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -48,7 +49,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class KafkaListener {
     private static final Logger LOG = LoggerFactory.getLogger(KafkaListener.class);
-    private static final long ACCEPT_PAUSE_NS = 200_000_000;
     private static final long EARLY_WAIT_NS = 1_500_000_000L;
 
     /** Beyond so many, a connection that comes before the cluster has answered is closed at once. */
@@ -198,7 +198,7 @@ public final class KafkaListener {
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
             LOG.warn("Cannot accept a Kafka connection: {}. If files ran out, raise `ulimit -n`", cause.toString());
             socket.config().setAutoRead(false);
-            controlLoop.schedule(ACCEPT_PAUSE_NS, () -> socket.config().setAutoRead(true));
+            controlLoop.schedule(Times.RETRY_NS, () -> socket.config().setAutoRead(true));
         }
     }
 }

@@ -4,7 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.kafka.common.Software;
+import io.weft.protocol.time.Times;
 import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
 
 /** Estimates when a connection's client gives up on a produce request that waits unread. Its close cannot be seen, since it lies behind the request. */
 final class SendDeadline {
@@ -12,7 +14,7 @@ final class SendDeadline {
     private static final int IN_FLIGHT = 5;
 
     /** Only Java's client states its own timeout. The others usually wait this long, even if they ask for less. */
-    private static final int USUAL_TIMEOUT_MS = 30_000;
+    private static final int USUAL_TIMEOUT_MS = (int) TimeUnit.NANOSECONDS.toMillis(Times.CLIENT_TIMEOUT_NS);
 
     /** The rest of the timeout is for reading and storing it. */
     private static final double WAITING_PART = 0.9;

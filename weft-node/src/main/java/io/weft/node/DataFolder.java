@@ -1,6 +1,7 @@
 package io.weft.node;
 
 import io.weft.core.host.Disk;
+import io.weft.protocol.time.Times;
 import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -30,8 +31,6 @@ final class DataFolder implements AutoCloseable {
     private static final Pattern MARK = Pattern.compile("weft\\.v(\\d{1,9})\\.(.+)\\.node(\\d{1,9})");
     /** A killed process can hold its lock for a moment longer. */
     private static final int LOCK_TRIES = 40;
-
-    private static final long LOCK_PAUSE_NS = 50_000_000;
 
     /** The folder works, and is not for this node. */
     static final class RefusedException extends IOException {
@@ -82,7 +81,7 @@ final class DataFolder implements AutoCloseable {
                 if (tries == LOCK_TRIES) {
                     throw new RefusedException(inUse);
                 }
-                LockSupport.parkNanos(LOCK_PAUSE_NS);
+                LockSupport.parkNanos(Times.SHORT_RETRY_NS);
             }
         } catch (OverlappingFileLockException e) {
             throw new RefusedException(inUse);

@@ -29,7 +29,6 @@ import picocli.CommandLine.Option;
                 "Times conditional appends to a new topic, checks every outcome against the log, and prints JSON.")
 public final class ConditionsCommand implements Callable<Integer> {
     private static final long MOST_CALLS = 100_000_000;
-    private static final long SECOND_NS = 1_000_000_000L;
 
     @Mixin
     private ServerOptions server = new ServerOptions();
@@ -130,7 +129,7 @@ public final class ConditionsCommand implements Callable<Integer> {
         long startNs = System.nanoTime();
         int untimed = 0;
         for (double atS = 0; atS < warmup + seconds && book.hasRoom(); atS += 1 / rateAt(atS)) {
-            long dueNs = startNs + (long) (atS * SECOND_NS);
+            long dueNs = startNs + (long) (atS * Interval.SECOND_NS);
             while (System.nanoTime() < dueNs) {
                 LockSupport.parkNanos(dueNs - System.nanoTime());
             }

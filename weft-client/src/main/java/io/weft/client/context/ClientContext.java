@@ -6,6 +6,7 @@ import io.weft.protocol.lag.LagMessages.AskLags;
 import io.weft.protocol.net.History;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Service;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import java.util.ArrayList;
@@ -18,9 +19,6 @@ import org.jspecify.annotations.Nullable;
  * but {@link #loop} is for that loop alone. Credentials belong to the loop, which presents them on each connection.
  */
 public final class ClientContext {
-    static final long FIRST_ATTEMPT_NS = 500_000_000L;
-    private static final long REFRESH_PAUSE_NS = 200_000_000L;
-    private static final long REFRESH_TIMEOUT_NS = 5_000_000_000L;
     private static final long SEARCH_NS = 1_500_000_000L;
 
     /**
@@ -92,7 +90,7 @@ public final class ClientContext {
             long nowNs = loop.nowNs();
             loop.schedule(
                     Math.max(nextRefreshNs, nowNs) - nowNs,
-                    () -> describe(REFRESH_TIMEOUT_NS, described -> refreshed(), failure -> refreshed()));
+                    () -> describe(Times.LONG_CALL_NS, described -> refreshed(), failure -> refreshed()));
         }
     }
 
@@ -112,7 +110,7 @@ public final class ClientContext {
      * timeout. So it may take effect more than once. Exactly one callback follows.
      */
     public <R> void ask(Request<R> request, long timeoutNs, Consumer<R> onReply, Consumer<Failure> onFailure) {
-        ask(request, timeoutNs, FIRST_ATTEMPT_NS, onReply, onFailure);
+        ask(request, timeoutNs, Times.SHORT_CALL_NS, onReply, onFailure);
     }
 
     /** The same, for a request that a healthy node may take up to {@code attemptNs} to answer. */
@@ -134,7 +132,7 @@ public final class ClientContext {
 
     /** The same for the {@code LAG} service. */
     public <R> void askLag(Request<R> request, long timeoutNs, Consumer<R> onReply, Consumer<Failure> onFailure) {
-        lagCalls.start(request, timeoutNs, 4 * FIRST_ATTEMPT_NS, () -> {}, onReply, onFailure);
+        lagCalls.start(request, timeoutNs, Times.RELAYED_CALL_NS, () -> {}, onReply, onFailure);
     }
 
     /** Fails the open requests, and all later ones. */
@@ -167,7 +165,7 @@ public final class ClientContext {
 
     private void refreshed() {
         refreshing = false;
-        nextRefreshNs = loop.nowNs() + REFRESH_PAUSE_NS + loop.random().nextLong(REFRESH_PAUSE_NS);
+        nextRefreshNs = loop.nowNs() + Times.RETRY_NS + loop.random().nextLong(Times.RETRY_NS);
     }
 
     private void watchServers() {
@@ -181,7 +179,7 @@ public final class ClientContext {
     /** It leaves no connection open that was not. */
     private void lookAtServers() {
         Runnable then = calls.isConnected() ? () -> {} : calls::disconnectIfIdle;
-        describe(REFRESH_TIMEOUT_NS, described -> then.run(), failure -> watchServers());
+        describe(Times.LONG_CALL_NS, described -> then.run(), failure -> watchServers());
     }
 
     private Topology learn(Topology described) {

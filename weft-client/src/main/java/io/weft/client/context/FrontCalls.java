@@ -7,6 +7,7 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import java.util.ArrayDeque;
@@ -25,9 +26,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class FrontCalls {
     private static final int MAX_RUNNING = 512;
-    private static final long IDLE_NS = 5_000_000_000L;
-    private static final long FIRST_PAUSE_NS = 2_000_000L;
-    private static final long MAX_PAUSE_NS = 200_000_000L;
     /** A node that has only refused for this long may be cut off from the rest. */
     private static final long REFUSING_NS = 300_000_000L;
 
@@ -77,7 +75,7 @@ final class FrontCalls {
     /** The next connection goes to any of them, so that clients do not all stay with their first seed. */
     void setServers(List<String> servers) {
         if (addresses == seeds) {
-            leaveSeedNs = loop.nowNs() + IDLE_NS;
+            leaveSeedNs = loop.nowNs() + Times.IDLE_NS;
         }
         addresses = Stream.concat(servers.stream(), seeds.stream()).distinct().toList();
         current = loop.random().nextInt(Math.max(1, servers.size()));
@@ -144,7 +142,7 @@ final class FrontCalls {
             leaveSeedNs = Long.MAX_VALUE;
             disconnect();
         } else if (running.isEmpty() && closedBy == null) {
-            idleTimer = loop.schedule(IDLE_NS, this::disconnect);
+            idleTimer = loop.schedule(Times.IDLE_NS, this::disconnect);
         }
     }
 
@@ -259,7 +257,7 @@ final class FrontCalls {
             } else if (failure.code() == Failure.Code.UNAVAILABLE) {
                 lastHeardNs = nowNs;
             }
-            long pauseNs = Backoff.pauseNs(FIRST_PAUSE_NS, MAX_PAUSE_NS, attempts);
+            long pauseNs = Backoff.pauseNs(Times.FIRST_RETRY_NS, Times.RETRY_NS, attempts);
             // The last attempt gets time to fail for a reason of its own, which is the one that the caller is told.
             if (nowNs + 2 * pauseNs >= deadlineNs) {
                 Failure last = lastFailure;

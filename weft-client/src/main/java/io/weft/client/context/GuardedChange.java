@@ -1,5 +1,6 @@
 package io.weft.client.context;
 
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Guarded;
 import io.weft.protocol.wire.Request;
@@ -45,7 +46,7 @@ public final class GuardedChange<A extends Guarded.Answer> {
     /** It fails as {@link Request#TOO_NEW} at a node that does not know the request. */
     public static <A extends Guarded.Answer> Call<A> of(
             ClientContext context, LongFunction<Request<A>> atRevision, long timeoutNs) {
-        return of(context, atRevision, timeoutNs, ClientContext.FIRST_ATTEMPT_NS);
+        return of(context, atRevision, timeoutNs, Times.SHORT_CALL_NS);
     }
 
     /** The same, for a request that a healthy node may take up to {@code attemptNs} to answer. */
@@ -62,7 +63,7 @@ public final class GuardedChange<A extends Guarded.Answer> {
             context.ask(
                     request,
                     timeoutNs,
-                    ClientContext.FIRST_ATTEMPT_NS,
+                    Times.SHORT_CALL_NS,
                     () -> sentAgain[0] = true,
                     onReply,
                     failure -> onFailure.accept(sentAgain[0] ? leftOpen(failure) : failure));

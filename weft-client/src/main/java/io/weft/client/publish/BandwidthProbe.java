@@ -10,6 +10,7 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Receiver;
 import io.weft.protocol.publish.BrokerOutcomes;
 import io.weft.protocol.publish.Submissions;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,7 +35,6 @@ final class BandwidthProbe {
 
     private static final long LEAST_PAUSE_NS = 250_000_000L;
     private static final long MOST_PAUSE_NS = 60_000_000_000L;
-    private static final long TIMEOUT_NS = 10_000_000_000L;
     private static final long UNANSWERED = Long.MAX_VALUE / PATIENCE;
 
     private final Loop loop;
@@ -63,7 +63,7 @@ final class BandwidthProbe {
         if (nowNs >= nextNs) {
             close();
             startNs = nowNs;
-            nextNs = nowNs + TIMEOUT_NS;
+            nextNs = nowNs + Times.REQUEST_NS;
             paddingBytes = bytes / PART;
             quickestNs = UNANSWERED;
             others.get().forEach(other -> pings.add(new Ping(other)));

@@ -9,9 +9,6 @@ final class BrokerPreference {
     /** How many brokers are preferred. A load that they cannot take is worth spreading over all. */
     static final int RANKS = 4;
 
-    /** How often a client needs to look at the time of day. */
-    static final long CLOCK_READ_NS = 100_000_000L;
-
     private static final long TURN_MS = 60_000;
     /** Up to this many brokers share one order. More are cut into blocks of at least half as many. */
     private static final int MOST_IN_A_BLOCK = 15;

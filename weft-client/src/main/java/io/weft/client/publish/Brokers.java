@@ -8,6 +8,7 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.PeerHealth;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.publish.BrokerOutcomes;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -25,7 +26,6 @@ import org.slf4j.LoggerFactory;
 /** What one loop knows of the cluster's brokers, whichever of its connections it learnt that on. */
 final class Brokers {
     private static final Logger LOG = LoggerFactory.getLogger(Brokers.class);
-    private static final long TROUBLE_NS = 10_000_000_000L;
     private static final long LONGEST_GRACE_NS = 2_000_000_000L;
     private static final long WELCOME_NS = 10_000_000_000L;
 
@@ -113,7 +113,7 @@ final class Brokers {
 
     /** The current turn of the {@link BrokerPreference}. */
     long turn(long nowNs) {
-        if (turnReadNs < nowNs - BrokerPreference.CLOCK_READ_NS) {
+        if (turnReadNs < nowNs - Times.TICK_NS) {
             turnReadNs = nowNs;
             turn = BrokerPreference.turn(loop.wallMs());
         }
@@ -193,7 +193,7 @@ final class Brokers {
 
     /** The latest failure of a link, to be put into a sentence, or nothing. */
     String trouble() {
-        return loop.nowNs() - troubleNs < TROUBLE_NS ? trouble : "";
+        return loop.nowNs() - troubleNs < Times.RECENT_FAILURE_NS ? trouble : "";
     }
 
     void close() {

@@ -1,6 +1,7 @@
 package io.weft.client.publish;
 
 import io.weft.protocol.net.Backoff;
+import io.weft.protocol.time.Times;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -9,7 +10,6 @@ import java.util.List;
  * whichever calls first. So a crowded, slow or dead broker holds nobody for long, and load goes to where there is room.
  */
 final class CreditRequests {
-    private static final long LONGEST_PAUSE_NS = 1_000_000_000L;
     private static final int WAITED_PART = 4;
 
     private final Waiters.Waiter waiter;
@@ -37,8 +37,8 @@ final class CreditRequests {
      * or a crowd's timers would fill the loop.
      */
     long nextAskNs(Latency latency) {
-        long pauseNs = Backoff.pauseNs(latency.callNs(), LONGEST_PAUSE_NS, Math.max(0, links.size() - 1));
-        return askedNs + Math.max(pauseNs, Math.min(LONGEST_PAUSE_NS, (askedNs - inVainSinceNs) / WAITED_PART));
+        long pauseNs = Backoff.pauseNs(latency.callNs(), Times.LONGEST_BACKOFF_NS, Math.max(0, links.size() - 1));
+        return askedNs + Math.max(pauseNs, Math.min(Times.LONGEST_BACKOFF_NS, (askedNs - inVainSinceNs) / WAITED_PART));
     }
 
     void onAsked(long nowNs) {

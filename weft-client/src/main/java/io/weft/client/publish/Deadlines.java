@@ -2,6 +2,7 @@ package io.weft.client.publish;
 
 import io.weft.client.publish.Batch.State;
 import io.weft.protocol.net.Backoff;
+import io.weft.protocol.time.Times;
 import java.util.function.Consumer;
 
 /**
@@ -11,7 +12,6 @@ import java.util.function.Consumer;
 final class Deadlines {
     private static final int MAX_ASKS = 32;
     private static final int MAX_ORPHAN_ASKS = 512;
-    private static final long ORPHAN_PAUSE_NS = 2_000_000L;
     /** How long a batch may take in a lane that has stopped. */
     private static final long BEHIND_NS = 30_000_000L;
     /** How long it may take when nothing looks wrong. */
@@ -181,7 +181,7 @@ final class Deadlines {
 
     /** An orphan's outcome is there for the asking as soon as it is the oldest. */
     private long askNs(Batch oldest, long nowNs) {
-        return oldest.actedNs + (isUnaskedOrphan(oldest) ? ORPHAN_PAUSE_NS : patienceNs(oldest, nowNs));
+        return oldest.actedNs + (isUnaskedOrphan(oldest) ? Times.FIRST_RETRY_NS : patienceNs(oldest, nowNs));
     }
 
     private static boolean isUnaskedOrphan(Batch batch) {

@@ -9,6 +9,7 @@ import io.weft.protocol.publish.BrokerOutcomes;
 import io.weft.protocol.publish.Outcomes;
 import io.weft.protocol.publish.Submissions;
 import io.weft.protocol.record.Records;
+import io.weft.protocol.time.Times;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -20,9 +21,6 @@ import org.jspecify.annotations.Nullable;
  * no order among them. Each is sent again until it is answered or withdrawn, which is safe because at most one copy meets its condition.
  */
 public final class KeyedSender implements Waiters.Waiter {
-    /** How often its owner calls {@link #onTick} while batches are open. */
-    public static final long TICK_NS = 50_000_000L;
-
     private static final int FIRST_RESEND_TICKS = 8;
     private static final int LAST_RESEND_TICKS = 128;
     private static final int SPREAD = 3;
@@ -79,9 +77,10 @@ public final class KeyedSender implements Waiters.Waiter {
 
     /** Sends again what a broker has sent back, or has left unanswered for long. */
     public void onTick(long nowNs) {
-        long firstNs =
-                FIRST_RESEND_TICKS * TICK_NS + brokers.latency.congestionNs() + 2 * brokers.latency.busyRoundTripNs();
-        long lastNs = Math.max(firstNs, LAST_RESEND_TICKS * TICK_NS);
+        long firstNs = FIRST_RESEND_TICKS * Times.FAST_TICK_NS
+                + brokers.latency.congestionNs()
+                + 2 * brokers.latency.busyRoundTripNs();
+        long lastNs = Math.max(firstNs, LAST_RESEND_TICKS * Times.FAST_TICK_NS);
         for (Attempt attempt : bySequence.values()) {
             Batch batch = attempt.keyed.batch;
             if (batch.link == null

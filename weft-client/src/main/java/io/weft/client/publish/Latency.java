@@ -1,6 +1,7 @@
 package io.weft.client.publish;
 
 import io.weft.protocol.net.Backoff;
+import io.weft.protocol.net.DelayEstimator;
 import io.weft.protocol.net.PeerGroup;
 import org.jspecify.annotations.Nullable;
 
@@ -10,8 +11,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Latency {
     private static final long MS = 1_000_000L;
-    /** Differences below this are noise, whatever the hardware. */
-    private static final long JITTER_NS = 2 * MS;
 
     private static final long LEAST_SILENCE_NS = 20 * MS;
     private static final long MOST_SILENCE_NS = 150 * MS;
@@ -93,7 +92,7 @@ final class Latency {
 
     /** A broker with more delay than this gets less than its share. */
     long lateNs() {
-        return usualDelayNs + JITTER_NS;
+        return usualDelayNs + DelayEstimator.MARGIN_NS;
     }
 
     /** A broker with more delay than this is overloaded, so its batches may go far. */
@@ -103,7 +102,7 @@ final class Latency {
 
     /** How far apart a publisher with batches on their way sends unfilled ones. */
     long paceNs() {
-        return Math.min(usualRoundTripNs / 8, JITTER_NS);
+        return Math.min(usualRoundTripNs / 8, DelayEstimator.MARGIN_NS);
     }
 
     /** How long a broker that owes outcomes may be quiet before it is pinged. Sooner, most batches of a quiet loop would cost a ping. */

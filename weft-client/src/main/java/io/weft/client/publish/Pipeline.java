@@ -7,6 +7,7 @@ import io.weft.protocol.publish.ClosePublisher;
 import io.weft.protocol.publish.OpenPublisher.Opened;
 import io.weft.protocol.publish.Outcomes;
 import io.weft.protocol.publish.Submissions;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -28,9 +29,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Pipeline implements Waiters.Waiter, Batch.Owner {
     private static final int QUIET_BATCHES = 3;
-    private static final long MS = 1_000_000L;
-    private static final long STRANDED_RETRY_NS = 200 * MS;
-    private static final long CLOSE_TIMEOUT_NS = 2_000 * MS;
 
     private final PipelineHome home;
     private final Brokers brokers;
@@ -240,7 +238,7 @@ public final class Pipeline implements Waiters.Waiter, Batch.Owner {
         if (link == null) {
             links.stranded().add(this, false, 0);
             home.context().refresh();
-            resume.ringBy(nowNs + STRANDED_RETRY_NS);
+            resume.ringBy(nowNs + Times.RETRY_NS);
             return false;
         } else if (link.isFree(batch, nowNs)) {
             send(batch, link, nowNs);
@@ -488,7 +486,7 @@ public final class Pipeline implements Waiters.Waiter, Batch.Owner {
             onRetired();
         } else {
             ClosePublisher request = new ClosePublisher(id(), confirmed());
-            home.context().ask(request, CLOSE_TIMEOUT_NS, done -> onRetired(), failure -> onRetired());
+            home.context().ask(request, Times.RELAYED_CALL_NS, done -> onRetired(), failure -> onRetired());
         }
     }
 

@@ -6,6 +6,7 @@ import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Receiver;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import org.jspecify.annotations.Nullable;
 
@@ -14,8 +15,7 @@ import org.jspecify.annotations.Nullable;
  * behind its batches, so on a full link only that connection can show that the broker is there.
  */
 final class RemoteBroker implements Receiver {
-    private static final long PROBE_IDLE_NS = 10_000_000_000L;
-    private static final long WEIGHT_KEPT_NS = PROBE_IDLE_NS / 20;
+    private static final long WEIGHT_KEPT_NS = Times.LONG_IDLE_NS / 20;
 
     final BrokerHealth health;
     final UploadWindow window;
@@ -78,7 +78,7 @@ final class RemoteBroker implements Receiver {
             probedNs = nowNs;
             probe = probe == null ? loop.connect(endpoint, this) : probe;
             probe.send(probe.frame(FrameType.BATCHES, 0));
-            idle.ringBy(nowNs + PROBE_IDLE_NS);
+            idle.ringBy(nowNs + Times.LONG_IDLE_NS);
         }
     }
 
@@ -101,10 +101,10 @@ final class RemoteBroker implements Receiver {
     }
 
     private void closeProbe() {
-        if (loop.nowNs() >= probedNs + PROBE_IDLE_NS || heardNs < probedNs - PROBE_IDLE_NS / 2) {
+        if (loop.nowNs() >= probedNs + Times.LONG_IDLE_NS || heardNs < probedNs - Times.LONG_IDLE_NS / 2) {
             close();
         } else {
-            idle.ringBy(probedNs + PROBE_IDLE_NS);
+            idle.ringBy(probedNs + Times.LONG_IDLE_NS);
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.weft.client.read;
 
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 
 /**
@@ -8,7 +9,7 @@ import io.weft.protocol.wire.Failure;
  */
 public interface ChunkSource {
     /** How often sources look for silence. They count these ticks, so that their own pauses accuse nobody. */
-    long TICK_NS = 50_000_000;
+    long TICK_NS = Times.FAST_TICK_NS;
 
     /** For how many ticks it has wanted more, and has neither got any of it nor heard that there is no more, or that it must wait. */
     int stalledTicks();

@@ -3,6 +3,7 @@ package io.weft.client.read;
 import io.weft.client.context.Call;
 import io.weft.protocol.group.GroupMessages.Offset;
 import io.weft.protocol.group.PassedFloors;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topic.TopicMessages.DescribeTopics;
 import io.weft.protocol.wire.Failure;
@@ -27,9 +28,6 @@ import org.jspecify.annotations.Nullable;
  * to deliver, so an idle reader costs nothing.
  */
 public final class Floors {
-    /** For about so long, a running reader may still deliver a message that has been hidden. */
-    private static final long REFRESH_NS = 1_000_000_000L;
-
     private final ReadLoop home;
     private final List<String> topics;
     private final AtomicInteger awaited = new AtomicInteger();
@@ -209,6 +207,7 @@ public final class Floors {
         latest = new Table(
                 newest,
                 newest.values().stream().mapToLong(Topic::highestFloor).max().orElse(0));
-        dueNs = home.loop().nowNs() + REFRESH_NS;
+        // Until then, a running reader may still deliver a message that has been hidden.
+        dueNs = home.loop().nowNs() + Times.CACHED_NS;
     }
 }

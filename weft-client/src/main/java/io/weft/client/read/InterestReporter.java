@@ -8,12 +8,12 @@ import io.weft.protocol.feed.Ranking;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
+import io.weft.protocol.time.Times;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the last server of a reader's ring what the reader wants and how much it gets, and keeps that server's advice. */
 final class InterestReporter {
-    private static final long TIMEOUT_NS = 1_000_000_000L;
     private static final long SURGE_BYTES = 4 << 20;
 
     private final FeedClient client;
@@ -82,7 +82,7 @@ final class InterestReporter {
         batches = 0;
         counting.call(
                 interest,
-                TIMEOUT_NS,
+                Times.CALL_NS,
                 answer -> {
                     advice = believed ? answer : advice;
                     onAdvice.run();

@@ -1,6 +1,7 @@
 package io.weft.client.read;
 
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayDeque;
@@ -15,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * callers too. A caller's time runs from its call, not from its turn, so none is kept for longer than the timeout.
  */
 final class MemberSteps {
-    private static final long TICK_NS = 100_000_000;
     static final Failure OVERDUE = new Failure(
             Failure.Code.UNAVAILABLE, "the group has not answered in time: try again, or check `weft status`");
 
@@ -52,7 +52,7 @@ final class MemberSteps {
         callers.add(new Caller(deadlineNs, onDone, onFailure));
         steps.add(new Step(subject, action, deadlineNs, callers));
         if (steps.size() == 1) {
-            ticker = loop.every(TICK_NS, this::failOverdue);
+            ticker = loop.every(Times.TICK_NS, this::failOverdue);
             start(steps.element());
         }
     }
@@ -82,7 +82,7 @@ final class MemberSteps {
 
     /** It is a tick late, so that a step which ends at its deadline can give the cause. */
     private void failOverdue() {
-        long dueNs = loop.nowNs() - TICK_NS;
+        long dueNs = loop.nowNs() - Times.TICK_NS;
         for (Step step : steps) {
             while (!step.callers.isEmpty() && step.callers.element().deadlineNs - dueNs < 0) {
                 step.callers.remove().onFailure.accept(trouble);

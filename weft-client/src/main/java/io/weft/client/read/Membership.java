@@ -19,6 +19,7 @@ import io.weft.protocol.group.GroupMessages.ReleaseSlots;
 import io.weft.protocol.index.IndexMessages;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import java.util.List;
@@ -38,9 +39,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Membership {
     private static final long MAX_BEAT_NS = 250_000_000;
-
-    /** Long enough for the client to leave a node that keeps failing a heartbeat. */
-    private static final long LEAST_BEAT_TIMEOUT_NS = 2_000_000_000L;
 
     private static final long LEAVE_TIMEOUT_NS = 3_000_000_000L;
     private static final long NOT_ASKING = Long.MIN_VALUE;
@@ -193,7 +191,8 @@ public final class Membership {
     }
 
     private long beatTimeoutNs() {
-        return Math.max(timeoutNs, LEAST_BEAT_TIMEOUT_NS);
+        // At least long enough for the client to leave a node that keeps failing a heartbeat.
+        return Math.max(timeoutNs, Times.RELAYED_CALL_NS);
     }
 
     private MemberSteps.Action ifInLog(List<Progress> progress, MemberSteps.Action store) {

@@ -6,6 +6,7 @@ import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Ranking;
 import io.weft.protocol.index.IndexMessages.AskBounds;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -19,8 +20,6 @@ import org.jspecify.annotations.Nullable;
 final class PlannedSource implements ChunkSource, ChunkSource.Listener {
     /** A source that has waited for more ticks than this may be in the wrong place. */
     static final int STALLED_TICKS = 10;
-
-    static final long WATCH_NS = 500_000_000;
 
     /** The second plan comes sooner, since the first was made before anything was known of the reader's traffic. */
     private static final int FIRST_REPLAN_WATCHES = 2;
@@ -81,7 +80,7 @@ final class PlannedSource implements ChunkSource, ChunkSource.Listener {
         // What a pull brings is not counted in a node's memory.
         boolean maySubscribe = to == Long.MAX_VALUE && !home.isMetered();
         this.interest = new InterestReporter(home.feeds(), wish.filter, maySubscribe, this::onAdvice);
-        this.watcher = home.loop().every(WATCH_NS, this::watch);
+        this.watcher = home.loop().every(Times.SLOW_TICK_NS, this::watch);
         plan();
     }
 

@@ -5,6 +5,7 @@ import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.segment.Fetcher;
+import io.weft.protocol.time.Times;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -15,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The connections that all readers on one loop share. Other threads may use only its loop and its load. */
 public final class ReadContext {
-    private static final long LOCATE_TIMEOUT_NS = 2_000_000_000L;
     static final int FEW_SERVERS = 8;
 
     private final Loop loop;
@@ -144,7 +144,7 @@ public final class ReadContext {
             fetcher = new Fetcher(
                     loop,
                     lane.getAsInt(),
-                    (locate, onReply, onFailure) -> index().ask(locate, LOCATE_TIMEOUT_NS, onReply, onFailure));
+                    (locate, onReply, onFailure) -> index().ask(locate, Times.RELAYED_CALL_NS, onReply, onFailure));
             fetcher.prefer(this::isNear);
         }
         return fetcher;

@@ -5,6 +5,7 @@ import io.weft.protocol.feed.Filter;
 import io.weft.protocol.group.GroupMessages;
 import io.weft.protocol.net.Backoff;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -18,8 +19,6 @@ import org.jspecify.annotations.Nullable;
  * application falls behind. Wherever chunks come from, each one in the inbox begins exactly where the last one ended.
  */
 public final class Subscription implements ChunkSource.Listener {
-    private static final long LOOK_NS = 50_000_000;
-
     /**
      * It is at the tail if the application gets to where the log ended within so many looks. Reading alone costs more, so
      * under a strict limit the readers of a busy client would keep each other from joining.
@@ -35,7 +34,7 @@ public final class Subscription implements ChunkSource.Listener {
     private final Inbox inbox;
     private final int round;
     private final @Nullable SharedTail tail;
-    private final Backoff rejoin = new Backoff(2 * LOOK_NS, LONGEST_REJOIN_NS);
+    private final Backoff rejoin = new Backoff(2 * Times.FAST_TICK_NS, LONGEST_REJOIN_NS);
 
     /** Parts of the shared tail that wait until its own source has reached them. */
     private final ArrayDeque<ReadChunk> early = new ArrayDeque<>();
@@ -101,9 +100,7 @@ public final class Subscription implements ChunkSource.Listener {
             movingNs = home.loop().nowNs();
             watcher = home.loop()
                     .every(
-                            Math.max(
-                                    ChunkSource.TICK_NS,
-                                    Math.min(PlannedSource.WATCH_NS, options.stallTimeoutNs() / 2)),
+                            Math.max(ChunkSource.TICK_NS, Math.min(Times.SLOW_TICK_NS, options.stallTimeoutNs() / 2)),
                             this::watch);
             forgetClose = home.onClose(this::fail);
             if (check) {
@@ -159,7 +156,7 @@ public final class Subscription implements ChunkSource.Listener {
             } else if (nextPosition < archiveEnd) {
                 readAlone();
             } else if (!closed) {
-                home.loop().schedule(PlannedSource.WATCH_NS, this::readAlone);
+                home.loop().schedule(Times.SLOW_TICK_NS, this::readAlone);
             }
         });
     }
@@ -305,7 +302,7 @@ public final class Subscription implements ChunkSource.Listener {
         if (shared.hasCompany() && own.mayReadAll() && !unsuited) {
             askBounds(bounds -> joinAt(shared, own, bounds.end(), MOST_LOOKS));
         } else {
-            home.loop().schedule(PlannedSource.WATCH_NS, () -> lookForTail(shared, own));
+            home.loop().schedule(Times.SLOW_TICK_NS, () -> lookForTail(shared, own));
         }
     }
 
@@ -317,7 +314,7 @@ public final class Subscription implements ChunkSource.Listener {
             joined = true;
             shared.join(home, this, end);
         } else if (looksLeft > 0) {
-            home.loop().schedule(LOOK_NS, () -> joinAt(shared, own, end, looksLeft - 1));
+            home.loop().schedule(Times.FAST_TICK_NS, () -> joinAt(shared, own, end, looksLeft - 1));
         } else {
             lookForTail(shared, own);
         }

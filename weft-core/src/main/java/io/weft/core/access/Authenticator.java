@@ -15,6 +15,7 @@ import io.weft.protocol.admin.AccessMessages.Users;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
@@ -40,10 +41,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Every node keeps all users, so the one that is asked to add a user refuses if its own memory would not hold them.
  */
 public final class Authenticator {
-    private static final long REFRESH_NS = 500_000_000;
-    /** Wrong credentials cannot make a node ask the root more often than this. */
-    private static final long ASK_PAUSE_NS = 20_000_000;
-
     /** From when the root was asked. A revocation that this node has missed is older than that by no more. */
     private static final long TRUST_NS = 15_000_000_000L;
 
@@ -106,7 +103,7 @@ public final class Authenticator {
                 ListUsers.class, new RequestLimiter<ListUsers, Users>(1, FrontRoutes.asAdmin(request -> request)));
         agent.onJoined(loop, joined -> {
             cluster = joined;
-            loop.every(REFRESH_NS, () -> {
+            loop.every(Times.SLOW_TICK_NS, () -> {
                 if (isStale()) {
                     dismiss(visit -> true, cannotCheck("it has not heard from the root for 15 s" + WITHOUT_ROOT));
                 }
@@ -239,7 +236,8 @@ public final class Authenticator {
 
     private void decide(Cluster joined, List<Question> asked, @Nullable Failure doubt) {
         asked.forEach(question -> question.decide(doubt));
-        loop.schedule(ASK_PAUSE_NS, () -> {
+        // The pause bounds how often wrong credentials can make a node ask the root.
+        loop.schedule(Times.URGENT_RETRY_NS, () -> {
             asking = false;
             if (!waiting.isEmpty()) {
                 ask(joined);

@@ -7,6 +7,7 @@ import io.weft.core.host.Host;
 import io.weft.core.view.Member;
 import io.weft.protocol.admin.AccessMessages.KeyId;
 import io.weft.protocol.admin.AccessMessages.RevokeKey;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import java.util.List;
 import java.util.Map;
@@ -14,8 +15,6 @@ import java.util.function.Consumer;
 
 /** A node's side of {@link NodeKeys}: it tells the root its key, and passes on which keys are revoked. */
 public final class KeyReporter {
-    private static final long RETRY_NS = 200_000_000;
-
     private final Host host;
     private final Cluster cluster;
     private final KeyId own;
@@ -60,7 +59,7 @@ public final class KeyReporter {
             host.halt(failure.message());
             return;
         }
-        cluster.loop().schedule(RETRY_NS, () -> {
+        cluster.loop().schedule(Times.RETRY_NS, () -> {
             reported = false;
             update();
         });

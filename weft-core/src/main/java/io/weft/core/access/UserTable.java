@@ -14,6 +14,7 @@ import io.weft.protocol.admin.AccessMessages.Rights;
 import io.weft.protocol.admin.AccessMessages.User;
 import io.weft.protocol.admin.AccessMessages.Users;
 import io.weft.protocol.net.Principal.Right;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
@@ -46,7 +47,6 @@ public final class UserTable implements RootPart {
 
     private static final int MAX_USER_BYTES = 2 << 10;
     private static final int FORMAT = 1;
-    private static final long RETRY_NS = 200_000_000;
 
     private final String firstTokenHash;
     private final SortedMap<String, User> users = new TreeMap<>();
@@ -114,7 +114,7 @@ public final class UserTable implements RootPart {
             leadership.submit(
                     new AddFirstAdmin(firstTokenHash),
                     done -> {},
-                    failure -> leadership.loop().schedule(RETRY_NS, () -> lead(leadership)));
+                    failure -> leadership.loop().schedule(Times.RETRY_NS, () -> lead(leadership)));
         }
     }
 

@@ -20,6 +20,7 @@ import io.weft.core.view.Member;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.segment.Fetcher;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.topic.TopicFollower;
 import io.weft.protocol.topicindex.TopicIndexClient;
 import java.util.List;
@@ -38,7 +39,7 @@ import java.util.concurrent.CompletableFuture;
  * it either, so every sequencer enlists to stand in.
  */
 public final class Archiver {
-    static final long TICK_NS = 1_000_000_000L;
+    static final long TICK_NS = Times.HOUSEKEEPING_NS;
 
     /** Jobs share these threads, since they wait for the store half of the time. Tidying has one more. */
     private static final int SHARED_WORKERS = 2;

@@ -15,6 +15,7 @@ import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.ClusterView;
 import io.weft.protocol.net.Backoff;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
@@ -47,7 +48,6 @@ final class JobPlanner {
     private static final int MOST_GARBAGE = 2048;
     private static final int TOPICS_IN_A_TICK = 256;
     private static final Logger LOG = LoggerFactory.getLogger(JobPlanner.class);
-    private static final long TICK_NS = Archiver.TICK_NS / 20;
     private static final long SILENCE_NS = 10 * Archiver.TICK_NS;
 
     /** Trouble shows in the status once it has lasted this long. */
@@ -82,7 +82,7 @@ final class JobPlanner {
         this.staffedNs = loop.nowNs();
         this.dueTrimNs = staffedNs;
         leadership.every(Archiver.TICK_NS, this::review);
-        leadership.every(TICK_NS, this::plan);
+        leadership.every(Times.FAST_TICK_NS, this::plan);
     }
 
     /** Why the archive does not get on, for people, or empty. */
@@ -136,7 +136,7 @@ final class JobPlanner {
         Task task = lease.task();
         mayMend |= task.kind() == Task.Kind.EXPIRE && !cause.isPassing();
         Trouble last = troubles.get(task.track());
-        Backoff backoff = last == null ? new Backoff(TICK_NS, PATIENCE_NS) : last.backoff;
+        Backoff backoff = last == null ? new Backoff(Times.FAST_TICK_NS, PATIENCE_NS) : last.backoff;
         Failure named = new Failure(
                 cause.code(), "the archiver on node " + lease.assignment().node() + " has failed: " + cause.message());
         troubles.put(

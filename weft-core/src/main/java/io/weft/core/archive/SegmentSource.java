@@ -7,6 +7,7 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.record.Records;
 import io.weft.protocol.segment.Fetcher;
 import io.weft.protocol.segment.RecordRef;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
@@ -19,7 +20,6 @@ record SegmentSource(Loop loop, Fetcher fetcher, List<RecordRef> runs) implement
 
     private static final int RECORD_BYTES = Records.HEADER_BYTES + PAYLOAD_BYTES;
     private static final int RECORDS_AT_ONCE = 64;
-    private static final long TIMEOUT_NS = 10 * Archiver.TICK_NS;
 
     /** Whole records, of which the first begins at an offset of the file. */
     private record Piece(RecordRef records, long fileOffset) {}
@@ -77,7 +77,7 @@ record SegmentSource(Loop loop, Fetcher fetcher, List<RecordRef> runs) implement
                     copied.complete(new Done());
                 },
                 Steps.failing(copied));
-        Loop.Timer timeout = loop.every(TIMEOUT_NS, () -> {
+        Loop.Timer timeout = loop.every(Times.REQUEST_NS, () -> {
             if (!fetch.isProgressing()) {
                 fetch.cancel();
                 Steps.failing(copied)

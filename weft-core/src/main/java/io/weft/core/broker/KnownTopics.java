@@ -5,6 +5,7 @@ import io.weft.protocol.batch.BatchReader;
 import io.weft.protocol.net.Backoff;
 import io.weft.protocol.publish.BrokerOutcomes;
 import io.weft.protocol.publish.KeyedBatches;
+import io.weft.protocol.time.Times;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -28,8 +29,6 @@ final class KnownTopics {
     /** A request has the topics of whole batches, until it has this many. */
     private static final int TOPICS_AT_ONCE = 4096;
 
-    private static final long FULL_FOR_NS = 1_000_000_000L;
-
     /** Hears the root's answer for a batch that waited. */
     interface Listener {
         /** {@code refusedTopic} is the number in the batch of the topic that the refusal is for, or {@link #ALL_KNOWN}. */
@@ -48,7 +47,7 @@ final class KnownTopics {
     private final Map<String, Long> fullAtNs = new HashMap<>();
 
     private final Deque<Waiting> waiting = new ArrayDeque<>();
-    private final Backoff backoff = new Backoff(FULL_FOR_NS / 128, FULL_FOR_NS / 2);
+    private final Backoff backoff = new Backoff(Times.CACHED_NS / 128, Times.CACHED_NS / 2);
 
     /** Counts deletions and changes of the quota. An answer that was on its way during one is not remembered. */
     private long changes;
@@ -80,7 +79,7 @@ final class KnownTopics {
 
     boolean refuses(String user, String topic) {
         Long askedNs = fullAtNs.get(user);
-        return askedNs != null && cluster.loop().nowNs() - askedNs < FULL_FOR_NS && !registered.containsKey(topic);
+        return askedNs != null && cluster.loop().nowNs() - askedNs < Times.CACHED_NS && !registered.containsKey(topic);
     }
 
     /** Returns whether a batch's descriptor must wait. If so, the listener hears of its slot once, later. */
@@ -136,7 +135,7 @@ final class KnownTopics {
                     all.conditional().forEach(topic -> listed.put(topic, true));
                     all.deleted().forEach(listed::remove);
                     if (isCurrent) {
-                        fullAtNs.values().removeIf(askedNs -> nowNs - askedNs >= FULL_FOR_NS);
+                        fullAtNs.values().removeIf(askedNs -> nowNs - askedNs >= Times.CACHED_NS);
                         fullAtNs.compute(user, (same, before) -> all.hasRoom() ? null : nowNs);
                         registered.putAll(listed);
                     }

@@ -3,14 +3,13 @@ package io.weft.core.broker;
 import io.weft.core.cluster.Cluster;
 import io.weft.protocol.admin.SettingsMessages.ListSettings;
 import io.weft.protocol.admin.SettingsMessages.SettingsList;
+import io.weft.protocol.time.Times;
 
 /**
  * A lane's {@code batch.max.bytes}. A refusal is final, and a node that is paused or cut off misses changes. So a larger batch
  * is refused only for a moment after the root has confirmed the limit, and otherwise waits for that.
  */
 final class SizeLimit {
-    private static final long CONFIRMED_FOR_NS = 1_000_000_000L;
-
     private final Cluster cluster;
     private final Runnable onAsked;
     private long bytes;
@@ -51,7 +50,7 @@ final class SizeLimit {
         if (list.settings().stream()
                 .filter(setting -> setting.key().equals(BrokerSettings.BATCH_MAX_BYTES.key()))
                 .allMatch(setting -> BrokerSettings.BATCH_MAX_BYTES.parser().apply(setting.value()) <= bytes)) {
-            confirmedUntilNs = askedNs + CONFIRMED_FOR_NS;
+            confirmedUntilNs = askedNs + Times.CACHED_NS;
         }
         endAsking();
     }

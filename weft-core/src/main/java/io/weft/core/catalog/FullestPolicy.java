@@ -3,6 +3,7 @@ package io.weft.core.catalog;
 import io.weft.core.catalog.FreeSpace.Room;
 import io.weft.core.host.BackgroundBudget;
 import io.weft.core.view.Member;
+import io.weft.protocol.time.Times;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -47,7 +48,7 @@ final class FullestPolicy {
         double total = closedBytes.values().longStream().sum();
         double weights = rooms.stream().mapToDouble(FullestPolicy::weight).sum();
         pressed = rooms.stream().filter(Room::pressed).count();
-        bytesPerS += (total * 1e9 / Rebalancer.TICK_NS - bytesPerS) / LOAD_TICKS;
+        bytesPerS += (total * 1e9 / Times.FAST_TICK_NS - bytesPerS) / LOAD_TICKS;
         aheadBytes = rooms.stream()
                 .collect(Collectors.toMap(room -> room.broker().id(), room -> {
                     double ahead = ahead(room) + closedBytes.get(room.broker().id()) - total * weight(room) / weights;
@@ -91,7 +92,7 @@ final class FullestPolicy {
 
     /** What a broker takes before that shows here. Acting on smaller differences would only make the load swing. */
     long unseenBytes() {
-        return (long) (bytesPerS * LAG_TICKS * Rebalancer.TICK_NS / 1e9 / Math.max(1, aheadBytes.size()));
+        return (long) (bytesPerS * LAG_TICKS * Times.FAST_TICK_NS / 1e9 / Math.max(1, aheadBytes.size()));
     }
 
     private double ahead(Room room) {

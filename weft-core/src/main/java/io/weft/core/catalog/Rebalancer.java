@@ -11,6 +11,7 @@ import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.view.FullestBrokers;
 import io.weft.core.view.FullestBrokers.DeclareFullest;
 import io.weft.core.view.Member;
+import io.weft.protocol.time.Times;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -33,8 +34,6 @@ import java.util.stream.IntStream;
  * names the holder to replace. Each one narrows the gap between two brokers, so moves end when the load does. None begins while repair runs.
  */
 final class Rebalancer {
-    static final long TICK_NS = Repairs.PLAN_NS / 4;
-
     /** A broker gives up copies once only this fraction of its disks is left, or half as much of its limit. Until then the load may even things out for free. */
     private static final int SHORT_SHARE = 4;
 
@@ -104,7 +103,7 @@ final class Rebalancer {
 
     /** No broker reports its room before format 4, so nothing happens until then. */
     void start(BooleanSupplier mayMove) {
-        leadership.every(TICK_NS, () -> {
+        leadership.every(Times.FAST_TICK_NS, () -> {
             List<Room> all = freeSpace.all();
             policy.onTick(all, freeSpace.takeClosed());
             steer(all);

@@ -21,6 +21,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -40,8 +41,6 @@ public final class Retention {
 
     /** A trim is urgent once a broker is over its limit by this fraction. */
     private static final int SLACK_SHARE = 16;
-
-    private static final long NS_PER_MS = 1_000_000;
 
     private final RootState root;
     private final ClosedSegments closed;
@@ -180,7 +179,7 @@ public final class Retention {
     }
 
     long retentionMs() {
-        return inForce().get(StoreSettings.RETENTION_TIME) / NS_PER_MS;
+        return TimeUnit.NANOSECONDS.toMillis(inForce().get(StoreSettings.RETENTION_TIME));
     }
 
     long olderThan(long ageMs) {

@@ -8,16 +8,16 @@ import io.weft.core.root.Leadership;
 import io.weft.core.root.RootState;
 import io.weft.core.segment.StoreSettings;
 import io.weft.core.view.ArchiveBounds;
+import io.weft.protocol.time.Times;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
 /** The leader's work of advancing the log's clock. It reads the cluster's settings alone, never this node's. */
 final class RetentionClock {
-    private static final long NS_PER_MS = 1_000_000;
-    private static final long TICK_NS = 50 * NS_PER_MS;
-    private static final long LONGEST_PERIOD_NS = 200 * TICK_NS;
+    private static final long LONGEST_PERIOD_NS = 200 * Times.FAST_TICK_NS;
 
     /** A longer gap between ticks is a pause, in which the cluster may not have run. */
-    private static final long LONGEST_TICK_NS = 20 * TICK_NS;
+    private static final long LONGEST_TICK_NS = 20 * Times.FAST_TICK_NS;
 
     private final Leadership leadership;
     private final RootState root;
@@ -41,7 +41,7 @@ final class RetentionClock {
     void start() {
         SettingsInForce.Follower settings = new SettingsInForce.Follower(
                 new Settings(Map.of()), inForce -> retentionNs = inForce.get(StoreSettings.RETENTION_TIME));
-        leadership.every(TICK_NS, () -> {
+        leadership.every(Times.FAST_TICK_NS, () -> {
             boolean wasOn = isOn();
             settings.onView(root.view());
             tick(wasOn && isOn());
@@ -60,7 +60,10 @@ final class RetentionClock {
                 && root.end() > ArchiveBounds.logStart(root.view())
                 && nowNs - agedNs >= Math.min(retentionNs / 32, LONGEST_PERIOD_NS)) {
             agedNs = nowNs;
-            leadership.submit(new AgeLog(firstClockMs + countedNs / NS_PER_MS, root.end(), retentionNs / NS_PER_MS));
+            leadership.submit(new AgeLog(
+                    firstClockMs + TimeUnit.NANOSECONDS.toMillis(countedNs),
+                    root.end(),
+                    TimeUnit.NANOSECONDS.toMillis(retentionNs)));
         }
     }
 }

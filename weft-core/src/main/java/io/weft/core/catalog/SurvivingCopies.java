@@ -19,6 +19,7 @@ import io.weft.protocol.record.Records;
 import io.weft.protocol.segment.Fetcher;
 import io.weft.protocol.segment.Locate;
 import io.weft.protocol.segment.RecordRef;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import java.util.ArrayList;
@@ -38,7 +39,6 @@ import java.util.stream.Stream;
  * that some broker has undamaged. It changes nothing, and is used on one loop.
  */
 public final class SurvivingCopies {
-    private static final long TIMEOUT_NS = 30_000_000_000L;
     private static final int STEP_BYTES = 1 << 20;
 
     private final Cluster cluster;
@@ -189,7 +189,7 @@ public final class SurvivingCopies {
         CompletableFuture<R> reply = new CompletableFuture<>();
         requireOpen();
         brokers.to(new Endpoint(broker.address(), Service.STORE, StoreMessages.SYSTEM_LANE))
-                .call(request, TIMEOUT_NS, reply::complete, Steps.failing(reply));
+                .call(request, Times.RECOVERY_NS, reply::complete, Steps.failing(reply));
         return reply;
     }
 
@@ -221,7 +221,8 @@ public final class SurvivingCopies {
 
     private CompletableFuture<ByteBuf> fetch(long segment, int offset, int length, int end) {
         requireOpen();
-        return Steps.fetch(cluster.loop(), fetcher, new RecordRef(segment, offset, end - offset), length, TIMEOUT_NS);
+        return Steps.fetch(
+                cluster.loop(), fetcher, new RecordRef(segment, offset, end - offset), length, Times.RECOVERY_NS);
     }
 
     private void requireOpen() {

@@ -4,6 +4,7 @@ import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.Member;
 import io.weft.core.view.Upgrade;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
@@ -15,8 +16,6 @@ import io.weft.protocol.wire.Tag;
 @Tag(0x6D1F40C7)
 public record FewestDescriptors(int node, long limit) {
     public static final FewestDescriptors UNKNOWN = new FewestDescriptors(0, Long.MAX_VALUE);
-
-    private static final long PAUSE_NS = 1_000_000_000L;
 
     /** The root's command. */
     @Tag(0x3B82E95A)
@@ -59,7 +58,7 @@ public record FewestDescriptors(int node, long limit) {
         }
 
         private void rest() {
-            cluster.loop().schedule(PAUSE_NS, () -> {
+            cluster.loop().schedule(Times.HOUSEKEEPING_NS, () -> {
                 busy = false;
                 check();
             });

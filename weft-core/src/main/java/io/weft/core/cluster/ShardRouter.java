@@ -9,6 +9,7 @@ import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.History;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Session;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import java.util.List;
@@ -28,8 +29,6 @@ public final class ShardRouter {
             new Failure(Failure.Code.UNAVAILABLE, "the group's shard is not ready on this node");
 
     private static final int MAX_OPEN = 16_384;
-    private static final long TIMEOUT_NS = 2_000_000_000L;
-    private static final long PAUSE_NS = 20_000_000L;
 
     private final Cluster cluster;
     /** By the shard's generation, which names one owner of one range. */
@@ -61,7 +60,7 @@ public final class ShardRouter {
             open--;
             onFailure.accept(failure);
         };
-        attempt(bucket, request, history, cluster.loop().nowNs() + TIMEOUT_NS, replied, failed);
+        attempt(bucket, request, history, cluster.loop().nowNs() + Times.RELAYED_CALL_NS, replied, failed);
     }
 
     /** The same, for a request about a group or a publisher's name. */
@@ -83,9 +82,11 @@ public final class ShardRouter {
         Consumer<Failure> retry = failure -> {
             if (!failure.isPassing() || failure.equals(Shortage.REFUSAL)) {
                 onFailure.accept(failure);
-            } else if (cluster.loop().nowNs() + PAUSE_NS < deadlineNs) {
+            } else if (cluster.loop().nowNs() + Times.URGENT_RETRY_NS < deadlineNs) {
                 cluster.loop()
-                        .schedule(PAUSE_NS, () -> attempt(bucket, request, askedIn, deadlineNs, onReply, onFailure));
+                        .schedule(
+                                Times.URGENT_RETRY_NS,
+                                () -> attempt(bucket, request, askedIn, deadlineNs, onReply, onFailure));
             } else {
                 onFailure.accept(unavailable("the sequencer shard is not ready (" + failure.message() + ")"));
             }
@@ -99,9 +100,10 @@ public final class ShardRouter {
             cluster.loop().execute(() -> retry.accept(new Failure(Failure.Code.UNAVAILABLE, "it has no owner")));
             return;
         }
-        long timeoutNs = Math.max(PAUSE_NS, deadlineNs - cluster.loop().nowNs());
+        long timeoutNs =
+                Math.max(Times.URGENT_RETRY_NS, deadlineNs - cluster.loop().nowNs());
         session.call(request, timeoutNs, onReply, failure -> {
-            if (failure.code() == Failure.Code.UNREACHABLE && timeoutNs > TIMEOUT_NS / 2) {
+            if (failure.code() == Failure.Code.UNREACHABLE && timeoutNs > Times.RELAYED_CALL_NS / 2) {
                 session.close();
             }
             if (failure.isPassing() && !failure.equals(NOT_READY) && request.leavesDoubt()) {

@@ -8,18 +8,16 @@ import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Copies another voter's image a page at a time, on a connection of its own so that no append waits behind it. */
 final class ImageCopy {
-    private static final long PAGE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
-
     private final Session session;
     private final Consumer<@Nullable Image> onDone;
     private final List<Change> changes = new ArrayList<>();
@@ -50,7 +48,7 @@ final class ImageCopy {
     }
 
     private void next() {
-        session.call(new FetchImage(changes.size()), PAGE_TIMEOUT_NS, this::onPage, failure -> finish(null));
+        session.call(new FetchImage(changes.size()), Times.READING_CALL_NS, this::onPage, failure -> finish(null));
     }
 
     private void onPage(ImagePage page) {

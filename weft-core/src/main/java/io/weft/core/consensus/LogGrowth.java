@@ -2,6 +2,7 @@ package io.weft.core.consensus;
 
 import io.netty.buffer.Unpooled;
 import io.weft.core.host.Disk;
+import io.weft.protocol.time.Times;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.function.LongSupplier;
@@ -19,7 +20,6 @@ final class LogGrowth {
     /** Beyond the least, a file grows only if the disk has this many times as much free. */
     private static final int FREE_FOR_GROWTH = 16;
 
-    private static final long AFTER_FULL_NS = 10_000_000_000L;
     private static final byte[] ZEROS = new byte[64 << 10];
 
     private final LongSupplier clockNs;
@@ -42,7 +42,7 @@ final class LogGrowth {
         if (freeBytes / FREE_FOR_GROWTH >= wantedBytes - file.size()) {
             fill(file, wantedBytes);
         } else if (freeBytes < ZEROS.length) {
-            resumeNs = clockNs.getAsLong() + AFTER_FULL_NS;
+            resumeNs = clockNs.getAsLong() + Times.RECENT_FAILURE_NS;
         } else if (clockNs.getAsLong() - resumeNs >= 0) {
             fill(file, Math.min(wantedBytes, leastBytes));
         }

@@ -8,6 +8,7 @@ import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OneCall;
 import io.weft.protocol.net.Service;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
@@ -29,9 +30,6 @@ import org.jspecify.annotations.Nullable;
 public final class NewLog {
     static final Failure EXISTS =
             new Failure(Failure.Code.INVALID, "this cluster has formed already, so it gets no new log");
-
-    private static final long ANSWER_NS = 5_000_000_000L;
-    private static final long PAUSE_NS = 200_000_000L;
 
     private final Loop loop;
     private final List<String> seeds;
@@ -100,7 +98,7 @@ public final class NewLog {
                     loop,
                     new Endpoint(address, Service.RAFT),
                     new Declare(),
-                    ANSWER_NS,
+                    Times.LONG_CALL_NS,
                     done -> {
                         left.remove(address);
                         settle();
@@ -122,7 +120,7 @@ public final class NewLog {
         }
         refusals.sort(Comparator.comparing(Failure::isPassing));
         if (refusals.get(0).isPassing() && loop.nowNs() - deadlineNs < 0) {
-            loop.schedule(PAUSE_NS, this::tell);
+            loop.schedule(Times.RETRY_NS, this::tell);
         } else {
             onFailure.accept(refusals.get(0));
         }

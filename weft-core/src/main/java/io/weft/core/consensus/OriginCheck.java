@@ -13,6 +13,7 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
 import java.util.ArrayDeque;
@@ -20,7 +21,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,9 +31,6 @@ import org.jspecify.annotations.Nullable;
  * own cluster has given up. Otherwise it stops, with its log untouched. A {@link Roster} counts as a log.
  */
 final class OriginCheck {
-    /** The peer may have to replay its log. */
-    private static final long ANSWER_NS = TimeUnit.SECONDS.toNanos(3);
-
     enum Verdict {
         COMPARABLE,
         MISSING,
@@ -87,9 +84,10 @@ final class OriginCheck {
             onVerdict.accept(Verdict.COMPARABLE, null);
             return;
         }
+        // The peer may have to replay its log.
         session.call(
                 new AskOrigin(),
-                ANSWER_NS,
+                Times.READING_CALL_NS,
                 theirs -> onVerdict.accept(judge(address, peer, theirs.descent), theirs.descent),
                 failure -> {
                     session.close();

@@ -7,6 +7,7 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OneCall;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Service;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Guarded;
@@ -26,8 +27,6 @@ import org.jspecify.annotations.Nullable;
  * wait by a random number, and the revision is made of those. Consent therefore never reaches a later wait.
  */
 public final class ColdStarts {
-    private static final long TIMEOUT_NS = 1_000_000_000L;
-
     private static final Failure NOBODY_WAITS =
             new Failure(Failure.Code.INVALID, "no voter that this node can reach is waiting: see `weft status`");
     private static final Failure NO_ANSWER =
@@ -79,13 +78,13 @@ public final class ColdStarts {
     }
 
     private void askWaits(Consumer<Map<String, Wait>> onWaits) {
-        OneCall.sendToAll(loop, voters, Service.ROOT, new AskWait(), TIMEOUT_NS, onWaits);
+        OneCall.sendToAll(loop, voters, Service.ROOT, new AskWait(), Times.CALL_NS, onWaits);
     }
 
     /** Each voter must be told, since none passes this on. One that refuses joins the leader which the others elect. */
     private void skip(Map<String, Wait> waits, List<Integer> nodes, Runnable onTold, Consumer<Failure> onFailure) {
         SkipVoters request = new SkipVoters(List.copyOf(waits.values()), nodes);
-        OneCall.sendToAll(loop, List.copyOf(waits.keySet()), Service.ROOT, request, TIMEOUT_NS, answers -> {
+        OneCall.sendToAll(loop, List.copyOf(waits.keySet()), Service.ROOT, request, Times.CALL_NS, answers -> {
             List<Failure> refusals = answers.values().stream()
                     .flatMap(answer -> Stream.ofNullable(answer.refusal))
                     .toList();
@@ -102,7 +101,7 @@ public final class ColdStarts {
     /** One voter that waits is enough. */
     private void tell(Map<String, Wait> waits, Runnable onTold, Consumer<Failure> onFailure) {
         EndWaits request = new EndWaits(List.copyOf(waits.values()));
-        OneCall.sendToAll(loop, List.copyOf(waits.keySet()), Service.ROOT, request, TIMEOUT_NS, consenting -> {
+        OneCall.sendToAll(loop, List.copyOf(waits.keySet()), Service.ROOT, request, Times.CALL_NS, consenting -> {
             if (!consenting.isEmpty()) {
                 onTold.run();
             } else {

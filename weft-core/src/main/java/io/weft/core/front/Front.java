@@ -31,6 +31,7 @@ import io.weft.protocol.net.OneCall;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
@@ -42,8 +43,6 @@ import java.util.function.Predicate;
 
 /** The {@code FRONT} service, which every node runs from its start: a client's first stop, and the operator's. */
 public final class Front implements FrontRoutes {
-    private static final long RECOVER_NS = 1_000_000_000L;
-    private static final long PREVIEW_NS = 5_000_000_000L;
     /** Far below a frame, since a request grows when it is passed on: threefold if its text is not valid UTF-8. */
     private static final int MAX_REQUEST_BYTES = 2 << 20;
 
@@ -189,7 +188,7 @@ public final class Front implements FrontRoutes {
     }
 
     private void whenRestarted(List<String> voters, Reply<?> reply, Consumer<List<String>> task) {
-        OneCall.sendToAll(loop(), voters, Service.FRONT, new Describe(), RECOVER_NS, joined -> {
+        OneCall.sendToAll(loop(), voters, Service.FRONT, new Describe(), Times.CALL_NS, joined -> {
             if (joined.isEmpty()) {
                 task.accept(voters);
             } else {
@@ -207,7 +206,7 @@ public final class Front implements FrontRoutes {
                 voters,
                 Service.ROOT,
                 ask,
-                PREVIEW_NS,
+                Times.LONG_CALL_NS,
                 logs -> logs.values().stream()
                         .max(Comparator.comparingInt(RootRemains::term).thenComparingLong(RootRemains::index))
                         .ifPresentOrElse(

@@ -17,6 +17,7 @@ import io.weft.protocol.group.GroupMessages.LeaveGroup;
 import io.weft.protocol.group.GroupMessages.ReleaseSlots;
 import io.weft.protocol.group.GroupMessages.ResetGroup;
 import io.weft.protocol.group.GroupMessages.ShareFences;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.MalformedException;
 import io.weft.protocol.wire.Sized;
 import io.weft.protocol.wire.Wire;
@@ -28,6 +29,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +49,7 @@ public final class GroupTable implements Tenant.State<GroupTable> {
     private static final int ENTRY_BYTES = 96;
 
     /** Timeouts count the shard's ticks, so a pause of the shard itself drops nobody. */
-    private static final int TICK_MS = 100;
+    private static final int TICK_MS = (int) TimeUnit.NANOSECONDS.toMillis(Times.TICK_NS);
 
     /** A member hears that slots are revoked only at its next heartbeat, and has its whole timeout from then. */
     private static final int NOTICE_TICKS = 3;

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Done;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,7 +18,6 @@ import java.util.function.Supplier;
  */
 public record RetryingStore(Loop loop, FileStore store) implements FileStore {
     private static final int TRIES = 5;
-    private static final long FIRST_PAUSE_NS = 50_000_000;
 
     @Override
     public CompletableFuture<Done> put(String name, ByteBuf bytes) {
@@ -43,7 +43,7 @@ public record RetryingStore(Loop loop, FileStore store) implements FileStore {
         long beganNs = loop.nowNs();
         CompletableFuture<T> result = request.get();
         for (int failures = 0; failures < TRIES - 1; failures++) {
-            long pauseNs = FIRST_PAUSE_NS << failures;
+            long pauseNs = Times.SHORT_RETRY_NS << failures;
             Executor later = task -> loop.schedule(loop.random().nextLong(pauseNs / 2, pauseNs), task);
             result = result.exceptionallyCompose(
                     thrown -> Steps.cause(thrown).isPassing() && loop.nowNs() - beganNs < SILENCE.toNanos()

@@ -13,6 +13,7 @@ import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Sessions;
 import io.weft.protocol.segment.Fetcher;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import java.util.List;
 
@@ -25,7 +26,6 @@ import java.util.List;
  */
 final class EpochArchiver {
     static final int BLOCK_BYTES = 512 << 10;
-    static final long PERIOD_NS = 500_000_000;
 
     private static final long ALONE_NS = 5_000_000_000L;
 
@@ -62,7 +62,7 @@ final class EpochArchiver {
     void start() {
         // A shard's new owner may wait for the last leader's epochs, so the first block does not wait for a period.
         storeAll();
-        leadership.every(PERIOD_NS, () -> {
+        leadership.every(Times.SLOW_TICK_NS, () -> {
             storeAll();
             trim();
             if (writer.isFull()) {
@@ -113,7 +113,7 @@ final class EpochArchiver {
         StoreBlock block = new StoreBlock(
                 epochs.get(0).number(), epochs.get(epochs.size() - 1).number() + 1, closedSegment);
         sessions.to(new Endpoint(followers.get(failedFollowers % followers.size()), Service.ROOT))
-                .call(block, PERIOD_NS, span -> commit(span, List.of()), failure -> {
+                .call(block, Times.SHORT_CALL_NS, span -> commit(span, List.of()), failure -> {
                     sessions.close();
                     failedFollowers++;
                     aloneUntilNs = cluster.loop().nowNs() + ALONE_NS;

@@ -11,6 +11,7 @@ import io.weft.core.index.EpochMessages.Directory;
 import io.weft.core.view.Shortage;
 import io.weft.protocol.segment.Fetcher;
 import io.weft.protocol.segment.RecordRef;
+import io.weft.protocol.time.Times;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -20,7 +21,6 @@ import java.util.function.Predicate;
  * their place and look it up again after each sign of progress, so the tail and history are the same to them.
  */
 final class Epochs {
-    private static final long DIRECTORY_PAUSE_NS = 50_000_000;
     private static final int STEP_BYTES = 512 << 10;
 
     /** Of epochs with stored slices, beyond one that must wait. Each fetch that ends brings another look at them all. */
@@ -211,7 +211,7 @@ final class Epochs {
         }
         askingDirectory = true;
         long recoveries = lost.recoveries();
-        Runnable again = () -> cluster.loop().schedule(DIRECTORY_PAUSE_NS, () -> {
+        Runnable again = () -> cluster.loop().schedule(Times.SHORT_RETRY_NS, () -> {
             askingDirectory = false;
             onProgress.run();
         });

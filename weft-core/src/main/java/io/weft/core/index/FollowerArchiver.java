@@ -7,6 +7,7 @@ import io.weft.core.host.Host;
 import io.weft.core.index.EpochMessages.StoreBlock;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Reply;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +71,7 @@ final class FollowerArchiver {
         writer = used;
         // By then the leader has stored the block itself, and a second copy would take the room that a full disk
         // regains.
-        Loop.Timer giveUp = loop.schedule(EpochArchiver.PERIOD_NS, () -> {
+        Loop.Timer giveUp = loop.schedule(Times.SHORT_CALL_NS, () -> {
             used.close();
             writer = null;
             reply.fail(NOT_NOW);

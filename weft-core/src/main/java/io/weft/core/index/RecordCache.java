@@ -5,6 +5,7 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.record.Records;
 import io.weft.protocol.segment.Fetcher;
 import io.weft.protocol.segment.RecordRef;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -17,8 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Decoded records of segments, fetched once however many ask. The least recently used go when it is full. */
 final class RecordCache<T> {
-    private static final long RETRY_NS = 200_000_000;
-
     private final Loop loop;
     private final Fetcher fetcher;
     private final long mostBytes;
@@ -63,7 +62,7 @@ final class RecordCache<T> {
         if (failure.code() == Failure.Code.TRIMMED) {
             put(ref, Optional.empty());
         } else {
-            loop.schedule(RETRY_NS, () -> {
+            loop.schedule(Times.RETRY_NS, () -> {
                 underWay.remove(ref);
                 onProgress.run();
             });

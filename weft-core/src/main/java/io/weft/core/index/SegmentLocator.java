@@ -13,6 +13,7 @@ import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Sessions;
 import io.weft.protocol.segment.Fetcher;
 import io.weft.protocol.segment.Locate;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,12 +33,6 @@ final class SegmentLocator implements Fetcher.Locator {
     private static final int MOST_WAITING = 65_536;
 
     private static final int MOST_KNOWN = 8192;
-
-    /** An answer counts as fresh for this long, or overloaded replicas would send all their readers to the root. */
-    private static final long FRESH_NS = 100_000_000;
-
-    /** After this the next node up is asked. */
-    private static final long PARENT_TIMEOUT_NS = 500_000_000;
 
     private final Cluster cluster;
     private final Sessions parents;
@@ -90,7 +85,8 @@ final class SegmentLocator implements Fetcher.Locator {
             return addresses(view, unclosed);
         }
         Known last = known.get(request.segment());
-        return last != null && (!request.fresh() || cluster.loop().nowNs() - last.sinceNs < FRESH_NS)
+        // A recent answer counts as fresh, or overloaded replicas would send all their readers to the root.
+        return last != null && (!request.fresh() || cluster.loop().nowNs() - last.sinceNs < Times.FRESH_NS)
                 ? last.replicas
                 : null;
     }
@@ -102,8 +98,9 @@ final class SegmentLocator implements Fetcher.Locator {
             cluster.askRoot(request, onFound, onFailure);
             return;
         }
+        // After the timeout the next node up is asked.
         parents.to(new Endpoint(ancestors.get(0).address(), Service.INDEX))
-                .call(request, PARENT_TIMEOUT_NS, onFound, failure -> {
+                .call(request, Times.SHORT_CALL_NS, onFound, failure -> {
                     if (failure.isPassing()) {
                         askAbove(request, ancestors.subList(1, ancestors.size()));
                     } else {

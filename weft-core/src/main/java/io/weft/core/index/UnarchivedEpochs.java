@@ -4,6 +4,7 @@ import io.netty.buffer.Unpooled;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.epoch.Epoch;
 import io.weft.core.index.EpochMessages.AskUnarchived;
+import io.weft.protocol.time.Times;
 import java.util.List;
 
 /**
@@ -11,8 +12,6 @@ import java.util.List;
  * archive gets them after a trim, but a trim must first read what it takes.
  */
 final class UnarchivedEpochs {
-    private static final long PAUSE_NS = 20_000_000;
-
     private final Cluster cluster;
     private final Runnable onProgress;
     private List<Epoch> run = List.of();
@@ -46,7 +45,7 @@ final class UnarchivedEpochs {
     private void ask(AskUnarchived question) {
         asking = true;
         long clearingsBefore = clearings;
-        Runnable again = () -> cluster.loop().schedule(PAUSE_NS, () -> {
+        Runnable again = () -> cluster.loop().schedule(Times.URGENT_RETRY_NS, () -> {
             asking = false;
             onProgress.run();
         });

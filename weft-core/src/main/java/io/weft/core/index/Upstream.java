@@ -12,6 +12,7 @@ import io.weft.protocol.net.Patience;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
+import io.weft.protocol.time.Times;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -32,9 +33,8 @@ import org.jspecify.annotations.Nullable;
  * each would otherwise take all that its parent has cached.
  */
 final class Upstream {
-    private static final long CHECK_NS = 50_000_000;
     /** A name that leads to the wrong node can make followers a ring, in which a heartbeat would go round for ever. */
-    private static final long LEAST_HEARTBEAT_GAP_NS = CHECK_NS / 10;
+    private static final long LEAST_HEARTBEAT_GAP_NS = Times.FAST_TICK_NS / 10;
 
     private static final int SILENT_CHECKS = 4;
     private static final int CHECKS_BEFORE_RETURN = 200;
@@ -100,7 +100,7 @@ final class Upstream {
 
     void start() {
         cluster.onChange(this::onClusterChange);
-        cluster.loop().every(CHECK_NS, this::check);
+        cluster.loop().every(Times.FAST_TICK_NS, this::check);
         check();
     }
 

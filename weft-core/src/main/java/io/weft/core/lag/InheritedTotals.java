@@ -13,6 +13,7 @@ import io.weft.core.topicindex.IndexPlan;
 import io.weft.core.topicindex.Indexers;
 import io.weft.core.view.Upgrade;
 import io.weft.protocol.batch.Topics;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.topicindex.AskPlaces;
 import io.weft.protocol.topicindex.AskPlaces.Answer;
 import io.weft.protocol.topicindex.AskPlaces.Question;
@@ -37,8 +38,6 @@ import java.util.stream.IntStream;
  * where the log begins inside one of their runs. Then it is their total, less what the index counts in the ranges that they covered. The leader works it out once, and the summaries are then emptied.
  */
 public final class InheritedTotals implements RootPart {
-    private static final long TICK_NS = 100_000_000;
-
     /** Beyond this the totals stay inexact. */
     private static final int MAX_LOOKUPS = 4 * AskPlaces.MAX_LOOKUPS;
 
@@ -101,7 +100,7 @@ public final class InheritedTotals implements RootPart {
     }
 
     private void settle(Leadership leadership, TopicIndexClient index) {
-        Consumer<Failure> later = failure -> leadership.loop().schedule(TICK_NS, () -> settle(leadership, index));
+        Consumer<Failure> later = failure -> leadership.loop().schedule(Times.TICK_NS, () -> settle(leadership, index));
         IndexPlan plan = IndexPlan.in(root.view());
         if (!leadership.isActive()) {
             return;

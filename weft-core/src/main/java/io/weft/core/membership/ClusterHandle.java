@@ -9,6 +9,7 @@ import io.weft.core.view.Tree;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Service;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import java.util.ArrayList;
@@ -122,7 +123,7 @@ public final class ClusterHandle implements Cluster {
     public <R> void askRoot(Request<R> request, Consumer<R> onReply, Consumer<Failure> onFailure) {
         ClusterHandle via = shared;
         if (via == null || !Tree.mayBeLarge(view())) {
-            root.ask(request, RootCaller.PATIENCE_NS, onReply, onFailure);
+            root.ask(request, Times.LONG_CALL_NS, onReply, onFailure);
             return;
         }
         via.loop.execute(() -> via.askRoot(

@@ -10,6 +10,7 @@ import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OneCall;
 import io.weft.protocol.net.Service;
+import io.weft.protocol.time.Times;
 
 /**
  * Takes a node out before it stops, so that nobody has to detect its end: first its shards move, then the root's lead,
@@ -18,7 +19,6 @@ import io.weft.protocol.net.Service;
 final class GracefulShutdown {
     private static final long CALL_NS = 750_000_000L;
     private static final long SHARDS_NS = 4_000_000_000L;
-    private static final long POLL_NS = 10_000_000L;
     /** Lets publishers leave this broker and the new owners start, so that one step's stall does not add to the next. */
     private static final long SETTLE_NS = 400_000_000L;
 
@@ -54,7 +54,7 @@ final class GracefulShutdown {
         boolean hasHeir = view.members().values().stream().anyMatch(member -> member.takes(Role.SEQUENCER));
         boolean waits = !cluster.self().draining() || (ownsShards && hasHeir);
         if (waits && cluster.self().up() && deadlineNs - loop.nowNs() > 0) {
-            loop.schedule(POLL_NS, () -> awaitShards(deadlineNs));
+            loop.schedule(Times.FAST_POLL_NS, () -> awaitShards(deadlineNs));
         } else {
             loop.schedule(SETTLE_NS, this::handOverLead);
         }

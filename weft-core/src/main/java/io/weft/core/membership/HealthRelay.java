@@ -6,6 +6,7 @@ import io.weft.protocol.front.Status;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Session;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,9 +20,6 @@ import org.jspecify.annotations.Nullable;
  * scrapes of every node cost the root no more than those of one, and open no connection. See journal 340.
  */
 final class HealthRelay {
-    private static final long FRESH_NS = 100_000_000L;
-    private static final long PATIENCE_NS = 2_000_000_000L;
-
     private final Loop loop;
     private final ClusterHandle cluster;
     private final ViewFollower follower;
@@ -52,7 +50,7 @@ final class HealthRelay {
             return;
         }
         if (waiting.isEmpty()) {
-            deadlineNs = loop.nowNs() + PATIENCE_NS;
+            deadlineNs = loop.nowNs() + Times.RELAYED_CALL_NS;
         }
         waiting.add(onHealth);
         tick();
@@ -82,7 +80,7 @@ final class HealthRelay {
     private void onAnswer(Status.@Nullable Report health) {
         asking = false;
         latest = Optional.ofNullable(health);
-        freshUntilNs = loop.nowNs() + FRESH_NS;
+        freshUntilNs = loop.nowNs() + Times.FRESH_NS;
         waiting.forEach(asker -> asker.accept(latest));
         waiting.clear();
     }

@@ -10,6 +10,7 @@ import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OneCall;
 import io.weft.protocol.net.Service;
+import io.weft.protocol.time.Times;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -29,11 +30,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class LeaderFinder {
     private static final int ASKED_AT_ONCE = 3;
-
-    /** A long failure timeout is a wish not to be declared dead, and no reason to be slow in finding the leader. */
-    private static final long LONGEST_TIMEOUT_NS = 1_000_000_000L;
-
-    private static final long CALL_ABSENT_NS = 1_000_000_000L;
 
     private final Loop loop;
     private final List<String> seeds;
@@ -57,7 +53,8 @@ final class LeaderFinder {
         this.loop = loop;
         this.seeds = seeds;
         this.absent = new AbsentNodes(seeds);
-        this.timeoutNs = Math.min(timeoutNs, LONGEST_TIMEOUT_NS);
+        // A long failure timeout is a wish not to be declared dead, and no reason to be slow in finding the leader.
+        this.timeoutNs = Math.min(timeoutNs, Times.CALL_NS);
         this.backoff = new Backoff(this.timeoutNs / 8, 2 * this.timeoutNs);
         this.onChange = onChange;
         this.onEarlier = onEarlier;
@@ -131,7 +128,7 @@ final class LeaderFinder {
 
     /** Call it often while this node leads. */
     void keepAnnouncing(ClusterView view) {
-        if (loop.nowNs() - announcedNs >= CALL_ABSENT_NS) {
+        if (loop.nowNs() - announcedNs >= Times.HOUSEKEEPING_NS) {
             announcedNs = loop.nowNs();
             absent.next(view).forEach(address -> compareWith(address, () -> {}));
         }

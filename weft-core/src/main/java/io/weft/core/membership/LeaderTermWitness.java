@@ -10,14 +10,13 @@ import io.weft.protocol.net.History;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OneCall;
 import io.weft.protocol.net.Service;
+import io.weft.protocol.time.Times;
 
 /**
  * Nodes heed only the highest leader term. If the root has forgotten that one, and its clock is behind, nobody would hear of its
  * leader. So a node {@link LeaderTerms.Show shows} its view's term to a leader that has a lower one, which then passes it.
  */
 final class LeaderTermWitness {
-    private static final long ATTEMPT_NS = 1_000_000_000L;
-
     private final Loop loop;
     private boolean showing;
 
@@ -38,7 +37,7 @@ final class LeaderTermWitness {
                     loop,
                     new Endpoint(leader.address(), Service.ROOT, 0, History.FIRST_MET),
                     new LeaderTerms.Show(origin, lineage, view.leaderTerm()),
-                    ATTEMPT_NS,
+                    Times.CALL_NS,
                     done -> showing = false,
                     failure -> showing = false);
         }

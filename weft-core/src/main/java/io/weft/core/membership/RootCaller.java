@@ -6,6 +6,7 @@ import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Session;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import java.util.LinkedHashSet;
@@ -19,9 +20,6 @@ import org.jspecify.annotations.Nullable;
  * The connection is closed when idle, so the leader does not hold one for each loop of the cluster.
  */
 final class RootCaller {
-    static final long PATIENCE_NS = 5_000_000_000L;
-
-    private static final long ATTEMPT_NS = 2_000_000_000L;
     private static final long IDLE_NS = 2_000_000_000L;
     /** A loop that has not asked for long is not likely to ask again soon. */
     private static final long IDLE_AFTER_ONE_NS = 100_000_000L;
@@ -112,9 +110,9 @@ final class RootCaller {
                 session = Session.connect(loop, leader, new Routes());
             }
             Session used = session;
-            long timeoutNs = Math.min(ATTEMPT_NS, Math.max(FIRST_PAUSE_NS, deadlineNs - loop.nowNs()));
+            long timeoutNs = Math.min(Times.RELAYED_CALL_NS, Math.max(FIRST_PAUSE_NS, deadlineNs - loop.nowNs()));
             used.call(request, timeoutNs, reply -> onAnswered(attempt, reply), failure -> {
-                if (failure.code() == Failure.Code.UNREACHABLE && timeoutNs == ATTEMPT_NS) {
+                if (failure.code() == Failure.Code.UNREACHABLE && timeoutNs == Times.RELAYED_CALL_NS) {
                     used.close();
                 }
                 onFailed(attempt, failure);

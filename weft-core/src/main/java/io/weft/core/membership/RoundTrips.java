@@ -10,6 +10,7 @@ import io.weft.protocol.net.OneCall;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
@@ -39,9 +40,6 @@ public final class RoundTrips {
     public static final int WINDOWS = 2;
 
     private static final int PINGS_IN_WINDOW = 100;
-
-    /** A new connection gets through as soon as a link heals, where the old one waits out TCP's back-off. */
-    private static final long ABANDON_NS = 1_000_000_000L;
 
     private final Loop loop;
     private final Map<Long, Target> targets = new TreeMap<>();
@@ -158,7 +156,8 @@ public final class RoundTrips {
         Delay endWindow() {
             if (waiting) {
                 countWait();
-                if (!session.isOpen() || loop.nowNs() - sentNs > ABANDON_NS) {
+                // A new connection gets through as soon as a link heals, where the old one waits out TCP's back-off.
+                if (!session.isOpen() || loop.nowNs() - sentNs > Times.CALL_NS) {
                     session.close();
                     session = connect();
                     send(loop.nowNs());

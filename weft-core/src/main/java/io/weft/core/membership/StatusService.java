@@ -13,6 +13,7 @@ import io.weft.protocol.net.OneCall;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.SharedQuestion;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import java.util.LinkedHashSet;
@@ -29,7 +30,7 @@ import java.util.function.Consumer;
  * voters say that they wait for. Requests that arrive during one inquiry share the next, so clients cannot load the root.
  */
 public final class StatusService {
-    private static final long LEADER_NS = 1_200_000_000L;
+    private static final long LEADER_NS = Times.RELAYED_CALL_NS * 3 / 5;
     private static final long VOTERS_NS = 300_000_000L;
 
     /** Beyond this, a request is refused as unavailable. */

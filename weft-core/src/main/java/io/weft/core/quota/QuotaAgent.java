@@ -1,7 +1,5 @@
 package io.weft.core.quota;
 
-import static io.weft.core.quota.ShareMessages.TICK_NS;
-
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.host.Host;
@@ -10,6 +8,7 @@ import io.weft.core.quota.ShareMessages.Claim;
 import io.weft.core.quota.ShareMessages.QuotasChanged;
 import io.weft.core.quota.ShareMessages.Shares;
 import io.weft.core.view.ClusterView;
+import io.weft.protocol.memory.Pace;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.quota.Accounts;
 import io.weft.protocol.quota.Accounts.Account;
@@ -28,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A node without users runs no timer, and one without quotas sends nothing. While there is no leader, the last rates hold.
  */
 public final class QuotaAgent {
-    private static final long IDLE_NS = 2400 * TICK_NS;
+    private static final long IDLE_NS = 2400 * Pace.TICK_NS;
 
     /** Until the root has said more, a new user gets its first batch through. */
     private static final double FIRST_BYTES_PER_S = 1;
@@ -40,7 +39,7 @@ public final class QuotaAgent {
     private @Nullable Cluster cluster;
     private Object facts = List.of();
     private volatile @Nullable QuotasChanged changed;
-    private long periodNs = TICK_NS;
+    private long periodNs = Pace.TICK_NS;
     private long ticks;
     private boolean ticking;
     private boolean asking;
@@ -137,7 +136,7 @@ public final class QuotaAgent {
     private void onOpened(Account account) {
         if (changed != null) {
             Stream.of(Direction.values())
-                    .forEach(direction -> account.of(direction).setRate(FIRST_BYTES_PER_S, TICK_NS, loop.nowNs()));
+                    .forEach(direction -> account.of(direction).setRate(FIRST_BYTES_PER_S, Pace.TICK_NS, loop.nowNs()));
         } else {
             account.known().complete(null);
         }
@@ -167,7 +166,7 @@ public final class QuotaAgent {
     private void keepTicking() {
         if (!ticking && !meters.isEmpty()) {
             ticking = true;
-            loop.schedule(TICK_NS, this::onTick);
+            loop.schedule(Pace.TICK_NS, this::onTick);
         }
     }
 
@@ -182,7 +181,7 @@ public final class QuotaAgent {
                 accounts.close(account);
             }
         }
-        ask(++ticks * TICK_NS >= periodNs);
+        ask(++ticks * Pace.TICK_NS >= periodNs);
         keepTicking();
     }
 

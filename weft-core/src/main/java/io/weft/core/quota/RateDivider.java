@@ -1,6 +1,7 @@
 package io.weft.core.quota;
 
 import io.weft.core.quota.ShareMessages.Claim;
+import io.weft.protocol.memory.Pace;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -62,8 +63,7 @@ final class RateDivider {
         if (claim.isIdle()) {
             return (double) bytesPerS / members;
         }
-        double usedBytesPerS =
-                Math.max(0, claim.paidBytes()) * 1e9 / Math.max(ShareMessages.TICK_NS, claim.elapsedNs());
+        double usedBytesPerS = Math.max(0, claim.paidBytes()) * 1e9 / Math.max(Pace.TICK_NS, claim.elapsedNs());
         double demand = usedBytesPerS * (1 + claim.throttled())
                 + bytesPerS * Math.max(claim.throttled() / (throttled + 1), HEADROOM / nodes);
 

@@ -1,6 +1,5 @@
 package io.weft.core.quota;
 
-import io.weft.protocol.memory.Pace;
 import io.weft.protocol.quota.Direction;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Sized;
@@ -9,9 +8,6 @@ import java.util.List;
 
 /** What nodes and the root's leader say to each other about quotas. */
 final class ShareMessages {
-    /** How often a node reports, unless the leader asks for less. */
-    static final long TICK_NS = Pace.TICK_NS;
-
     private ShareMessages() {}
 
     /** A fact of the view. Without it no quota has ever been set, and nodes ask nothing. */

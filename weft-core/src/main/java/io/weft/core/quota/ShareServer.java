@@ -5,6 +5,7 @@ import io.weft.core.quota.ShareMessages.AskShares;
 import io.weft.core.quota.ShareMessages.Claim;
 import io.weft.core.quota.ShareMessages.Share;
 import io.weft.core.quota.ShareMessages.Shares;
+import io.weft.protocol.memory.Pace;
 import io.weft.protocol.quota.Allowance;
 import io.weft.protocol.quota.Direction;
 import java.util.HashMap;
@@ -26,7 +27,7 @@ final class ShareServer {
     private final LongSupplier clockNs;
     private final Map<Key, RateDivider> dividers = new HashMap<>();
     private final Set<Integer> reporters = new HashSet<>();
-    private long periodNs = ShareMessages.TICK_NS;
+    private long periodNs = Pace.TICK_NS;
     private long sweptNs;
 
     private record Key(String user, Direction direction) {}
@@ -67,7 +68,7 @@ final class ShareServer {
     private void sweep(long nowNs) {
         dividers.values().removeIf(divider -> divider.expire(periodNs, nowNs));
         long claims = dividers.values().stream().mapToLong(RateDivider::nodes).sum();
-        periodNs = ShareMessages.TICK_NS * (1 + Math.max(reporters.size() / REPORTS_IN_TICK, claims / CLAIMS_IN_TICK));
+        periodNs = Pace.TICK_NS * (1 + Math.max(reporters.size() / REPORTS_IN_TICK, claims / CLAIMS_IN_TICK));
         reporters.clear();
         sweptNs = nowNs;
     }

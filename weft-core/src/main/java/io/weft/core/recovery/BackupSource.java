@@ -15,6 +15,7 @@ import io.weft.protocol.admin.RecoveryMessages.SegmentCopy;
 import io.weft.protocol.admin.RecoveryMessages.Snapshot;
 import io.weft.protocol.admin.RecoveryMessages.SnapshotPage;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Wire;
 import java.util.Arrays;
@@ -25,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 /** Hands out the leader's state to backups, a page at a time. It keeps one snapshot, so backups take turns. */
 public final class BackupSource {
     private static final int PAGE_BYTES = 1 << 20;
-    private static final long KEPT_NS = 5_000_000_000L;
 
     private final Root root;
     private final Catalog catalog;
@@ -61,7 +61,7 @@ public final class BackupSource {
         if (expiry != null) {
             expiry.cancel();
         }
-        expiry = root.loop().schedule(to == bytes.length ? 0 : KEPT_NS, () -> bytes = new byte[0]);
+        expiry = root.loop().schedule(to == bytes.length ? 0 : Times.IDLE_NS, () -> bytes = new byte[0]);
         return page;
     }
 

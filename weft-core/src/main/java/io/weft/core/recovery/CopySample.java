@@ -14,11 +14,11 @@ import io.weft.core.store.SegmentStore;
 import io.weft.protocol.record.Records;
 import io.weft.protocol.segment.Fetcher;
 import io.weft.protocol.segment.RecordRef;
+import io.weft.protocol.time.Times;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -30,9 +30,6 @@ import java.util.stream.LongStream;
 final class CopySample {
     private static final int MOST_ASKED = 4096;
     private static final int MOST_COMPARED = 8;
-
-    /** The other holders may be down, or be making this very check. */
-    private static final long PATIENCE_NS = TimeUnit.SECONDS.toNanos(1);
 
     /** In rising order of weight. */
     enum Finding {
@@ -84,7 +81,8 @@ final class CopySample {
 
     private CompletableFuture<Finding> compare(Fetcher fetcher, long segment, boolean hasBatches) {
         RecordRef start = new RecordRef(segment, 0, Records.MAX_BYTES);
-        return Steps.fetch(cluster.loop(), fetcher, start, Records.HEADER_BYTES, PATIENCE_NS)
+        // The wait is short, since the other holders may be down, or be making this very check.
+        return Steps.fetch(cluster.loop(), fetcher, start, Records.HEADER_BYTES, Times.CALL_NS)
                 .handle((theirs, thrown) ->
                         thrown == null ? compareStart(segment, theirs, hasBatches) : Finding.NOTHING);
     }

@@ -14,9 +14,9 @@ import io.weft.core.timeline.Origin;
 import io.weft.core.timeline.Rollback;
 import io.weft.core.timeline.SkippedSegments;
 import io.weft.core.view.ClusterView;
+import io.weft.protocol.time.Times;
 import java.io.IOException;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,9 +32,6 @@ import org.slf4j.LoggerFactory;
 public final class FolderCheck {
     private static final Logger LOG = LoggerFactory.getLogger(FolderCheck.class);
     private static final String UNMARKED = "another cluster, which an earlier release ran";
-    private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(50);
-    private static final long WAIT_NS = TimeUnit.MILLISECONDS.toNanos(500);
-    private static final long MARK_AGAIN_NS = TimeUnit.SECONDS.toNanos(2);
 
     private final Host host;
     private final Cluster cluster;
@@ -74,7 +71,7 @@ public final class FolderCheck {
                 .compare()
                 .whenComplete((found, thrown) -> cluster.loop().execute(() -> {
                     if (thrown != null) {
-                        cluster.loop().schedule(RETRY_NS, this::start);
+                        cluster.loop().schedule(Times.SHORT_RETRY_NS, this::start);
                     } else if (found == CopySample.Finding.FOREIGN) {
                         refuse(UNMARKED, origin);
                     } else {
@@ -115,7 +112,7 @@ public final class FolderCheck {
         boolean rolledBack = forgotten.length > 0 || seen.isForgottenBy(view);
         if (accepted && lineage != null && (rolledBack || Rollback.in(view) != null)) {
             // The new history has every forgotten id below its first, so the keeper finds those segments gone.
-            Runnable again = () -> cluster.loop().schedule(RETRY_NS, this::start);
+            Runnable again = () -> cluster.loop().schedule(Times.SHORT_RETRY_NS, this::start);
             cluster.askRoot(
                     new AcceptRollback(
                             lineage.history(), cluster.loop().random().nextLong(1, Long.MAX_VALUE)),
@@ -130,7 +127,7 @@ public final class FolderCheck {
                 waiting = true;
                 LOG.warn("This broker serves nothing while the log is stopped for a rollback: see `weft status`");
             }
-            cluster.loop().schedule(WAIT_NS, this::start);
+            cluster.loop().schedule(Times.SLOW_TICK_NS, this::start);
         } else if (!rolledBack) {
             mark(origin, seen);
         } else if (accepted) {
@@ -170,7 +167,7 @@ public final class FolderCheck {
                 if (disks.leaveOut(store, e)) {
                     onPassed.run();
                 } else {
-                    cluster.loop().schedule(MARK_AGAIN_NS, this::start);
+                    cluster.loop().schedule(Times.LONG_RETRY_NS, this::start);
                 }
                 return;
             }

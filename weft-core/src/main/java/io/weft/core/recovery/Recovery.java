@@ -35,6 +35,7 @@ import io.weft.protocol.admin.RecoveryMessages.RecoveryPlan;
 import io.weft.protocol.admin.RecoveryMessages.RecoveryState;
 import io.weft.protocol.net.History;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
@@ -60,9 +61,6 @@ public final class Recovery implements RootPart {
     private static final Failure CHANGED =
             new Failure(Failure.Code.FENCED, "the cluster has changed since the plan was made");
     private static final long TIDY_NS = 10_000_000_000L;
-
-    /** An inquiry that nobody has asked about for this long makes way for another. */
-    private static final long ABANDONED_NS = 5_000_000_000L;
 
     private final Host host;
     private final Agent agent;
@@ -208,7 +206,8 @@ public final class Recovery implements RootPart {
             // A plan could not name what the root has forgotten.
             throw new Refusal(Failure.Code.INVALID, "the cluster waits for " + rollback.waitingFor());
         }
-        if (job != null && job.isWorking() && nowNs - job.askedNs < ABANDONED_NS) {
+        // A plan that nobody asks about any more makes way for another.
+        if (job != null && job.isWorking() && nowNs - job.askedNs < Times.IDLE_NS) {
             return "another planner to end";
         }
         Member self = state.view().members().get(state.view().leader());

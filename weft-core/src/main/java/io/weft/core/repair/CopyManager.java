@@ -19,6 +19,7 @@ import io.weft.core.store.DiskSet;
 import io.weft.core.timeline.Rollback;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.Tree;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -44,10 +45,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class CopyManager {
     private static final Logger LOG = LoggerFactory.getLogger(CopyManager.class);
-    private static final long TICK_NS = 50_000_000;
-    private static final long ASK_AGAIN_NS = 40 * TICK_NS;
     /** So the leader gets as many questions a second in a large cluster as in a middling one. */
-    private static final long ASK_GAP_FOR_A_MEMBER_NS = TICK_NS / 32;
+    private static final long ASK_GAP_FOR_A_MEMBER_NS = Times.FAST_TICK_NS / 32;
 
     private static final int MAX_ASKED = 4096;
 
@@ -107,7 +106,7 @@ public final class CopyManager {
         this.nextShedNs = nextFloorsNs;
         this.askedFatesNs = nextFloorsNs;
         this.nextWarningNs = nextFloorsNs;
-        cluster.loop().every(TICK_NS, this::tick);
+        cluster.loop().every(Times.FAST_TICK_NS, this::tick);
         tick();
     }
 
@@ -220,7 +219,7 @@ public final class CopyManager {
         } else if (!unlisted.isEmpty()
                 && nowNs - nextShedNs >= 0
                 && !cluster.self().departing()) {
-            nextShedNs = nowNs + ASK_AGAIN_NS;
+            nextShedNs = nowNs + Times.LONG_RETRY_NS;
             sortUnlisted();
         } else if (!Tree.mayBeLarge(view)
                 || nowNs - askedFatesNs >= view.members().size() * ASK_GAP_FOR_A_MEMBER_NS) {
@@ -229,7 +228,7 @@ public final class CopyManager {
                     id -> id < view.nextSegment() && !view.unclosedSegments().containsKey(id));
             if (closed.length > 0 || (listed.hasSystemSegments() && nowNs - nextFloorsNs >= 0)) {
                 askedFatesNs = nowNs;
-                nextFloorsNs = nowNs + ASK_AGAIN_NS;
+                nextFloorsNs = nowNs + Times.LONG_RETRY_NS;
                 ask(
                         new AskFates(self.node(), closed, deletions),
                         fates -> confirm(
@@ -419,7 +418,7 @@ public final class CopyManager {
     private void warn(IOException failure) {
         long nowNs = cluster.loop().nowNs();
         if (nowNs - nextWarningNs >= 0) {
-            nextWarningNs = nowNs + 5 * ASK_AGAIN_NS;
+            nextWarningNs = nowNs + 5 * Times.LONG_RETRY_NS;
             LOG.warn("Cannot tend the segment files, and will try again: {}", failure.toString());
         }
     }

@@ -3,6 +3,7 @@ package io.weft.core.repair;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.membership.MemberMessages.DeclareDead;
 import io.weft.core.store.DiskSet;
+import io.weft.protocol.time.Times;
 
 /**
  * Ends a broker's incarnation when one of its disks fails, hangs or works again. That closes its open segments, and the next
@@ -10,8 +11,6 @@ import io.weft.core.store.DiskSet;
  * other roles go on, and a disk that recovers has lost nothing.
  */
 public final class DiskWatch {
-    private static final long RETRY_NS = 500_000_000;
-
     private final Cluster cluster;
     private final DiskSet disks;
     private boolean worked;
@@ -22,7 +21,7 @@ public final class DiskWatch {
     public DiskWatch(Cluster cluster, DiskSet disks) {
         this.cluster = cluster;
         this.disks = disks;
-        cluster.loop().every(RETRY_NS, this::endCondemned);
+        cluster.loop().every(Times.SLOW_TICK_NS, this::endCondemned);
     }
 
     public void onHealthChange() {

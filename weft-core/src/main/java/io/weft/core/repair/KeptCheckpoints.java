@@ -15,6 +15,7 @@ import io.weft.core.store.SegmentStore;
 import io.weft.core.timeline.Lineage;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.record.Records;
+import io.weft.protocol.time.Times;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.NavigableSet;
@@ -31,8 +32,6 @@ import org.jspecify.annotations.Nullable;
  * segment, and a recovery can read them.
  */
 public final class KeptCheckpoints {
-    private static final long ASK_AGAIN_NS = 2_000_000_000L;
-
     private final Cluster cluster;
     private final SegmentStore store;
     private final NavigableSet<Long> kept = new ConcurrentSkipListSet<>();
@@ -63,7 +62,7 @@ public final class KeptCheckpoints {
         }
         if (!watching) {
             watching = true;
-            cluster.loop().every(ASK_AGAIN_NS, this::release);
+            cluster.loop().every(Times.LONG_RETRY_NS, this::release);
         }
         Set<Long> asked = Arrays.stream(segments)
                 .filter(segment -> segment >= oldestNeeded)

@@ -8,6 +8,7 @@ import io.weft.core.host.Settings;
 import io.weft.core.segment.StoreSettings;
 import io.weft.core.store.DiskLoops;
 import io.weft.core.store.SegmentStore;
+import io.weft.protocol.time.Times;
 
 /**
  * Keeps room for publishers on a broker that repair has taken beyond its {@code retention.bytes}. Once they have used half of
@@ -16,11 +17,6 @@ import io.weft.core.store.SegmentStore;
 public final class RepairHeadroom {
     /** Repair leaves room for this fraction of what the broker holds. */
     static final int SHARE = 16;
-
-    static final long TICK_NS = 50_000_000;
-
-    /** A trim has freed its files by then. */
-    private static final long AFTER_ASKING_NS = 200_000_000;
 
     private final Cluster cluster;
     private final SegmentStore store;
@@ -47,22 +43,23 @@ public final class RepairHeadroom {
     private void check() {
         long heldBytes = manager.listed().batchBytes();
         if (heldBytes <= limitBytes) {
-            checkAfter(TICK_NS);
+            checkAfter(Times.FAST_TICK_NS);
             return;
         }
         disk.submit(
                 () -> store.hasSpare(heldBytes / SHARE / 2),
                 spare -> {
                     if (spare) {
-                        checkAfter(TICK_NS);
+                        checkAfter(Times.FAST_TICK_NS);
                     } else {
+                        // A trim has freed its files by the next check.
                         cluster.askRoot(
                                 new CountCopies(cluster.self().id()),
-                                done -> checkAfter(AFTER_ASKING_NS),
-                                failure -> checkAfter(AFTER_ASKING_NS));
+                                done -> checkAfter(Times.RETRY_NS),
+                                failure -> checkAfter(Times.RETRY_NS));
                     }
                 },
-                failure -> checkAfter(TICK_NS));
+                failure -> checkAfter(Times.FAST_TICK_NS));
     }
 
     private void checkAfter(long delayNs) {

@@ -19,6 +19,7 @@ import io.weft.core.store.SegmentStore.Use;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.segment.Fetcher;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import java.io.IOException;
@@ -38,7 +39,6 @@ import org.jspecify.annotations.Nullable;
 public final class Repairer {
     private static final int LEAST_STEP_BYTES = 64 << 10;
     private static final int MOST_STEP_BYTES = 2 << 20;
-    private static final long FETCH_TIMEOUT_NS = 5_000_000_000L;
     private static final long SLOWEST_LINK_BYTES_PER_S = 256 << 10;
 
     private final Cluster cluster;
@@ -183,7 +183,7 @@ public final class Repairer {
 
         /** A record comes whole or not at all, so a large one gets the time that it takes on a slow link. */
         private void await(Fetcher.Fetch fetch, int offset, long sinceNs) {
-            timeout = loop.schedule(FETCH_TIMEOUT_NS, () -> {
+            timeout = loop.schedule(Times.LONG_CALL_NS, () -> {
                 if (loop.nowNs() - sinceNs < fetch.awaitedBytes() * 1_000_000_000L / SLOWEST_LINK_BYTES_PER_S) {
                     await(fetch, offset, sinceNs);
                 } else {

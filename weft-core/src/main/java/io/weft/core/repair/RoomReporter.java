@@ -5,6 +5,7 @@ import io.weft.core.cluster.Cluster;
 import io.weft.core.host.BackgroundBudget;
 import io.weft.core.store.DiskLoops;
 import io.weft.core.store.SegmentStore;
+import io.weft.protocol.time.Times;
 
 /** Tells the root's leader how much room this broker's disks have: once in each leader term, and whenever that has changed by a step. */
 public final class RoomReporter {
@@ -32,7 +33,7 @@ public final class RoomReporter {
 
     /** It looks as often as a gigabyte a second could fill a step. Random waits keep a new leader from hearing all brokers at once. */
     public void start() {
-        long periodNs = Math.max(RepairHeadroom.TICK_NS, Math.min(stepBytes, 100 * RepairHeadroom.TICK_NS));
+        long periodNs = Math.max(Times.FAST_TICK_NS, Math.min(stepBytes, 100 * Times.FAST_TICK_NS));
         cluster.loop().schedule(periodNs / 2 + cluster.loop().random().nextLong(periodNs), () -> {
             if (cluster.view().hasFormat(4) && manager.isInventoried()) {
                 disk.submit(store::spareBytes, this::onMeasured, failure -> start());

@@ -6,6 +6,7 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Session;
 import io.weft.protocol.segment.FetchMessages;
 import io.weft.protocol.segment.FetchMessages.DefineFilter;
+import io.weft.protocol.time.Times;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +21,6 @@ final class DefinedFilters {
 
     /** The same for a busy session, and for an idle one while there is room. */
     private static final int MOST_LOOKS = 60;
-
-    private static final long LOOK_NS = 1_000_000_000;
 
     private final Loop loop;
     private final Session session;
@@ -47,7 +46,7 @@ final class DefinedFilters {
         }
         bytes += filter.memoryBytes();
         if (looks == null) {
-            looks = loop.every(LOOK_NS, this::look);
+            looks = loop.every(Times.HOUSEKEEPING_NS, this::look);
         }
         return true;
     }

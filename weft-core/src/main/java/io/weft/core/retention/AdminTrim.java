@@ -7,6 +7,7 @@ import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.RequestedTrim;
 import io.weft.protocol.admin.AdminMessages.Trim;
 import io.weft.protocol.admin.AdminMessages.Trimmed;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 
 /**
@@ -14,8 +15,6 @@ import io.weft.protocol.wire.Failure;
  * should. So a request that is noted already waits here for the start to move.
  */
 record AdminTrim(Cluster cluster, Trim request, PendingChange<Trimmed> change, long startBefore) {
-    private static final long TICK_NS = 10_000_000;
-
     /** Less than a client waits for one node. */
     private static final int TICKS = 100;
 
@@ -42,7 +41,7 @@ record AdminTrim(Cluster cluster, Trim request, PendingChange<Trimmed> change, l
         } else if (ticksLeft == 0) {
             change.fail(WAITING);
         } else {
-            cluster.loop().schedule(TICK_NS, () -> await(ticksLeft - 1));
+            cluster.loop().schedule(Times.FAST_POLL_NS, () -> await(ticksLeft - 1));
         }
     }
 }

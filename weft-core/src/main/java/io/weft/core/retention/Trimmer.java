@@ -9,6 +9,7 @@ import io.weft.core.root.RootState;
 import io.weft.core.view.RequestedTrim;
 import io.weft.core.view.Shortage;
 import io.weft.protocol.admin.AdminMessages.Trimmed;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import java.util.LinkedHashMap;
@@ -39,7 +40,7 @@ final class Trimmer {
     private static final long DEFERRAL_NS = 10 * PERIOD_NS;
 
     /** Less than an admin's client waits. Groups that take longer to be looked at get bounds for their losses. */
-    private static final long ADMIN_PATIENCE_NS = 200 * TICK_NS;
+    private static final long ADMIN_PATIENCE_NS = Times.REQUEST_NS * 2 / 5;
 
     private static final long PATIENCE_NS = 1_500 * TICK_NS;
 

@@ -3,6 +3,7 @@ package io.weft.core.root;
 import io.weft.core.view.GatheredShards;
 import io.weft.core.view.Member;
 import io.weft.protocol.net.Sessions;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
 import java.util.function.Consumer;
@@ -13,13 +14,15 @@ import java.util.function.Consumer;
  */
 @Tag(0x38BF347E)
 public record AskWarm(int shard, int firstBucket, int endBucket, long sinceEpoch) implements Request<AskWarm.Warm> {
-    private static final long TIMEOUT_NS = 500_000_000L;
-
     public record Warm(boolean warm) {}
 
     /** A node that does not answer counts as cold. */
     void send(Sessions sessions, Member node, boolean gathered, Consumer<Boolean> onAnswer) {
         sessions.to(GatheredShards.endpoint(node, shard, gathered))
-                .call(this, TIMEOUT_NS, answer -> onAnswer.accept(answer.warm), failure -> onAnswer.accept(false));
+                .call(
+                        this,
+                        Times.SHORT_CALL_NS,
+                        answer -> onAnswer.accept(answer.warm),
+                        failure -> onAnswer.accept(false));
     }
 }

@@ -15,8 +15,6 @@ import org.jspecify.annotations.Nullable;
  * a broker sends all shards one frame. It is no part of the replicated state.
  */
 final class GatherPolicy {
-    static final long PERIOD_NS = 1_000_000_000L;
-
     /** About what an ordered batch takes of a slice. */
     private static final int BATCH_BYTES = 24;
 

@@ -10,6 +10,7 @@ import io.weft.core.timeline.SkippedSegments;
 import io.weft.core.view.Upgrade;
 import io.weft.core.view.ViewChange;
 import io.weft.protocol.net.History;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
@@ -23,8 +24,6 @@ import java.util.Objects;
  * them must lose to the new history.
  */
 final class Histories implements RootPart {
-
-    private static final long RETRY_NS = 100_000_000;
 
     /** Serials have 37 bits. A cluster starts anywhere in the first quarter, above any that release 0.1 has reached. */
     private static final long FIRST_SERIALS = 1L << 35;
@@ -135,7 +134,7 @@ final class Histories implements RootPart {
             }
         };
         check.run();
-        leadership.every(RETRY_NS, check);
+        leadership.every(Times.TICK_NS, check);
     }
 
     private boolean isNew() {

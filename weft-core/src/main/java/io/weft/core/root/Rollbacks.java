@@ -16,6 +16,7 @@ import io.weft.core.view.ShardInfo;
 import io.weft.core.view.Upgrade;
 import io.weft.core.view.ViewChange;
 import io.weft.protocol.net.History;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
@@ -30,8 +31,6 @@ import org.jspecify.annotations.Nullable;
 final class Rollbacks implements RootPart {
     /** A leader term skips this many ids or up to twice as many, which is more than an earlier one is likely to have used. */
     private static final long LEAST_SKIPPED = 1L << 26;
-
-    private static final long NOTE_NS = 1_000_000_000L;
 
     @Tag(0x5A3E08F1)
     record SkipSegments(long count) implements Request<Done>, Upgrade.Format3 {}
@@ -76,7 +75,7 @@ final class Rollbacks implements RootPart {
     @Override
     public void lead(Leadership leadership) {
         leadership.submit(new SkipSegments(leadership.loop().random().nextLong(LEAST_SKIPPED, 2 * LEAST_SKIPPED)));
-        leadership.every(NOTE_NS, () -> {
+        leadership.every(Times.HOUSEKEEPING_NS, () -> {
             if (lastFilledEpoch >= NotedEpoch.in(state.view())) {
                 leadership.submit(new NoteEpoch());
             }

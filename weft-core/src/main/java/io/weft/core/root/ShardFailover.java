@@ -8,6 +8,7 @@ import io.weft.core.view.ClusterView;
 import io.weft.core.view.Member;
 import io.weft.core.view.ShardInfo;
 import io.weft.core.view.SlowNodes;
+import io.weft.protocol.time.Times;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -24,7 +25,6 @@ import org.slf4j.LoggerFactory;
  */
 final class ShardFailover {
     private static final Logger LOG = LoggerFactory.getLogger(ShardFailover.class);
-    private static final long MEMORY_NS = 10_000_000_000L;
 
     /** Of one shard, within that memory. */
     private static final int MOST_MOVES_IN_VAIN = 2;
@@ -126,7 +126,7 @@ final class ShardFailover {
                     done -> {
                         moving.remove(shard.generation());
                         moved.add(shard);
-                        leadership.loop().schedule(MEMORY_NS, () -> moved.remove(shard));
+                        leadership.loop().schedule(Times.RECENT_FAILURE_NS, () -> moved.remove(shard));
                         LOG.info(
                                 "Moved shard {} to its standby, because node {} is silent or slow",
                                 shard.id(),

@@ -10,6 +10,7 @@ import io.weft.protocol.net.Backoff;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Sessions;
+import io.weft.protocol.time.Times;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,9 +27,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ShardPlanner {
     private static final Logger LOG = LoggerFactory.getLogger(ShardPlanner.class);
-    private static final long TICK_NS = 100_000_000L;
     private static final long ARRIVING_NS = 300_000_000L;
-    private static final long POLL_NS = 10_000_000L;
 
     /** How long a node must have been up to be balanced onto, and how long the first shards wait for nodes. */
     private static final long STEADY_NS = 2_000_000_000L;
@@ -86,8 +85,8 @@ final class ShardPlanner {
         shards.loads().forget();
         leadership.every(ShardLoads.PERIOD_NS, shards.loads()::endPeriod);
         leadership.every(
-                GatherPolicy.PERIOD_NS, () -> policy.endPeriod(shards.loads().totalBytes()));
-        leadership.every(TICK_NS, this::plan);
+                Times.HOUSEKEEPING_NS, () -> policy.endPeriod(shards.loads().totalBytes()));
+        leadership.every(Times.TICK_NS, this::plan);
         leadership.onViewChange(() -> {
             if (state.view().members() != members) {
                 plan();
@@ -227,7 +226,7 @@ final class ShardPlanner {
                 calmUntilNs = loop.nowNs() + calm.nextNs();
                 drop();
             } else {
-                loop.schedule(POLL_NS, this::ask);
+                loop.schedule(Times.FAST_POLL_NS, this::ask);
             }
         }
 

@@ -8,6 +8,7 @@ import io.weft.protocol.front.Buckets;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OneCall;
 import io.weft.protocol.publish.ClosePublisher;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,8 +24,6 @@ import java.util.function.Consumer;
 final class ShardProbe {
     private static final long FRESH_NS = 500_000_000L;
     private static final long PATIENCE_NS = 600_000_000L;
-    private static final long POLL_NS = 20_000_000L;
-    private static final long CALL_NS = 2_000_000_000L;
 
     private final Loop loop;
     private final RootState state;
@@ -58,7 +57,7 @@ final class ShardProbe {
         judge();
         if (!askers.isEmpty() && !polling) {
             polling = true;
-            loop.schedule(POLL_NS, () -> {
+            loop.schedule(Times.URGENT_RETRY_NS, () -> {
                 polling = false;
                 if (!askers.isEmpty()) {
                     poll();
@@ -115,7 +114,7 @@ final class ShardProbe {
                     GatheredShards.endpoint(
                             owner, shard.id(), GatheredShards.in(state.view()).includes(shard)),
                     new ShardRequests.Close(0, new ClosePublisher(Buckets.publisher(shard.firstBucket(), 0), 0)),
-                    CALL_NS,
+                    Times.RELAYED_CALL_NS,
                     done -> {
                         isOpen = false;
                         isRefused = false;

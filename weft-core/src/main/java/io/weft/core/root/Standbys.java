@@ -5,13 +5,12 @@ import io.weft.core.view.Member;
 import io.weft.core.view.ShardInfo;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Sessions;
+import io.weft.protocol.time.Times;
 import java.util.HashSet;
 import java.util.Set;
 
 /** Knows which standbys have caught up. A new one can take seconds to, and is asked until it has. */
 final class Standbys {
-    private static final long POLL_NS = 200_000_000L;
-
     private final RootState state;
     private final Set<ShardInfo> warm = new HashSet<>();
     private final Sessions sessions;
@@ -21,7 +20,7 @@ final class Standbys {
         this.state = state;
         this.sinceEpoch = state.nextEpoch() - 1;
         this.sessions = new Sessions(leadership.loop(), new Routes());
-        leadership.every(POLL_NS, this::poll);
+        leadership.every(Times.POLL_NS, this::poll);
         leadership.onEnd(sessions::close);
     }
 

@@ -9,18 +9,16 @@ import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
+import io.weft.protocol.time.Times;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 
 /**
  * The leader's part in an {@link Upgrade}. It pings each member, since only
  * the process with that incarnation answers, and its connection tells its release.
  */
 final class Upgrader {
-    private static final long RETRY_NS = TimeUnit.SECONDS.toNanos(1);
-
     /** The others wait for their turn. */
     private static final int MAX_ASKING = 64;
 
@@ -41,7 +39,7 @@ final class Upgrader {
             return;
         }
         leadership.onViewChange(this::advance);
-        leadership.every(RETRY_NS, () -> {
+        leadership.every(Times.HOUSEKEEPING_NS, () -> {
             stopAsking();
             advance();
         });

@@ -6,6 +6,7 @@ import io.weft.core.consensus.Consensus.Voter;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.timeline.Rollback;
 import io.weft.core.view.Member;
+import io.weft.protocol.time.Times;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -19,8 +20,6 @@ import java.util.Optional;
  * that has a majority acknowledges entries that nobody else has.
  */
 final class VoterReplacer {
-    private static final long TICK_NS = 500_000_000L;
-
     /** A spare that has no seat this long after it was called may have no disk to store the log on. */
     private static final long ATTEMPT_NS = 15_000_000_000L;
 
@@ -59,7 +58,7 @@ final class VoterReplacer {
     }
 
     void start() {
-        leadership.every(TICK_NS, this::tick);
+        leadership.every(Times.SLOW_TICK_NS, this::tick);
     }
 
     void setReplaceAfter(long delayNs) {

@@ -21,6 +21,7 @@ import io.weft.protocol.admin.SettingsMessages.ListSettings;
 import io.weft.protocol.admin.SettingsMessages.SettingText;
 import io.weft.protocol.admin.SettingsMessages.SettingsList;
 import io.weft.protocol.net.Reply;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import java.util.HashMap;
 import java.util.List;
@@ -32,7 +33,6 @@ import org.slf4j.LoggerFactory;
 /** A node's part in the cluster's settings: it reports its file to the root, logs what is in force, and serves admins. */
 public final class SettingsAgent {
     private static final Logger LOG = LoggerFactory.getLogger(SettingsAgent.class);
-    private static final long RETRY_NS = 200_000_000;
 
     /** Every node's view holds the texts. */
     private static final int MAX_TEXT = 32;
@@ -125,7 +125,7 @@ public final class SettingsAgent {
     }
 
     private void retry(Cluster cluster) {
-        cluster.loop().schedule(RETRY_NS, () -> {
+        cluster.loop().schedule(Times.RETRY_NS, () -> {
             reporting = false;
             report(cluster);
         });

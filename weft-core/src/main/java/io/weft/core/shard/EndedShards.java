@@ -1,17 +1,15 @@
 package io.weft.core.shard;
 
+import io.weft.protocol.time.Times;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 
 /**
  * One loop's generations that have been followed by another on the same node. If that cannot load, they have the only state of
  * their buckets that a recovery can get. Each is kept until a later generation has stored a checkpoint, which is soon if it can.
  */
 final class EndedShards {
-    private static final long CHECK_NS = TimeUnit.SECONDS.toNanos(1);
-
     private final SequencerContext context;
     private final Map<Integer, Shard> byId = new LinkedHashMap<>();
 
@@ -33,7 +31,7 @@ final class EndedShards {
     }
 
     private void checkLater(int id, long generation) {
-        context.loop().schedule(CHECK_NS, () -> {
+        context.loop().schedule(Times.HOUSEKEEPING_NS, () -> {
             Shard shard = byId.get(id);
             if (shard != null && shard.info.generation() == generation) {
                 check(shard);

@@ -7,6 +7,7 @@ import io.weft.core.epoch.EpochSource;
 import io.weft.core.epoch.Granted;
 import io.weft.protocol.record.Records;
 import io.weft.protocol.segment.Fetcher;
+import io.weft.protocol.time.Times;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;
@@ -24,7 +25,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Follower {
     private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
-    private static final long RETRY_NS = 50_000_000;
     private static final int MAX_FETCHES = 8;
 
     private final SequencerContext context;
@@ -88,7 +88,7 @@ final class Follower {
                         .askRoot(
                                 new Checkpoints.AskCheckpoints(firstBucket, endBucket),
                                 this::onLatest,
-                                failure -> context.loop().schedule(RETRY_NS, this::start));
+                                failure -> context.loop().schedule(Times.SHORT_RETRY_NS, this::start));
             }
         }
 
@@ -170,7 +170,7 @@ final class Follower {
             LOG.info("Loading buckets {} to {} again: {}", firstBucket, endBucket, reason);
             end();
             attempt = new Attempt();
-            context.loop().schedule(RETRY_NS, attempt::start);
+            context.loop().schedule(Times.SHORT_RETRY_NS, attempt::start);
         }
     }
 }

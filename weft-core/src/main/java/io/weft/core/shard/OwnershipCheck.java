@@ -4,6 +4,7 @@ import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.ConfirmShard;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.SharedQuestion;
+import io.weft.protocol.time.Times;
 import java.util.function.Consumer;
 
 /**
@@ -13,7 +14,7 @@ import java.util.function.Consumer;
  */
 final class OwnershipCheck {
     private static final int PATIENCE_TICKS = 1;
-    private static final long REST_NS = Shard.TICK_NS / 2;
+    private static final long REST_NS = Times.TICK_NS / 2;
 
     private final Cluster cluster;
     private final long generation;

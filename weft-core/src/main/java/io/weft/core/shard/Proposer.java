@@ -12,6 +12,7 @@ import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Session;
 import io.weft.protocol.segment.RecordRef;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,10 +31,6 @@ import org.jspecify.annotations.Nullable;
  * up, even when it is told that it is fenced: only the view ends a generation.
  */
 final class Proposer {
-    private static final long TIMEOUT_NS = 1_000_000_000;
-    private static final long FIRST_PAUSE_NS = 2_000_000;
-    private static final long LONGEST_PAUSE_NS = 20_000_000;
-
     /** For all spread shards together. The leader sends each inline byte eight times, so this is a twentieth of 10 Gbit/s. */
     private static final double INLINE_BYTES_PER_NS = 0.008;
 
@@ -64,7 +61,7 @@ final class Proposer {
     private long paidUntilNs;
 
     private boolean pausing;
-    private final Backoff backoff = new Backoff(FIRST_PAUSE_NS, LONGEST_PAUSE_NS);
+    private final Backoff backoff = new Backoff(Times.FIRST_RETRY_NS, Times.URGENT_RETRY_NS);
     private boolean stopped;
 
     private static final class Pending {
@@ -221,7 +218,7 @@ final class Proposer {
         if (session == null || !session.isOpen()) {
             session = Session.connect(cluster.loop(), to, new Routes());
         }
-        session.call(proposal, TIMEOUT_NS, granted, failed);
+        session.call(proposal, Times.CALL_NS, granted, failed);
     }
 
     private void onGrant(Pending granted, Propose.Grant grant) {

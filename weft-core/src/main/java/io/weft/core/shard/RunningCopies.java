@@ -16,14 +16,12 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Sessions;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Request;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
 /** Asks the running sequencers, for a recovery, what they have of a bucket in memory. */
 final class RunningCopies {
-    private static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
-
     private final ClusterView view;
     private final Sessions sessions;
 
@@ -61,7 +59,7 @@ final class RunningCopies {
 
     private <R> CompletableFuture<R> ask(Endpoint endpoint, Request<R> request) {
         CompletableFuture<R> reply = new CompletableFuture<>();
-        sessions.to(endpoint).call(request, TIMEOUT_NS, reply::complete, Steps.failing(reply));
+        sessions.to(endpoint).call(request, Times.LONG_CALL_NS, reply::complete, Steps.failing(reply));
         return reply;
     }
 }

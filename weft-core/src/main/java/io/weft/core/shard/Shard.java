@@ -8,6 +8,7 @@ import io.weft.core.cluster.ShardRequests.OwnedCopy;
 import io.weft.core.view.ShardInfo;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Reply;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 
 /**
@@ -17,8 +18,6 @@ import io.weft.protocol.wire.Failure;
  * know whether it has been deposed: everything final that it says waits for a grant, and the root gives it none then.
  */
 final class Shard {
-    static final long TICK_NS = 100_000_000;
-
     final ShardInfo info;
     final BucketRange buckets;
     final Orderer orderer;
@@ -46,7 +45,7 @@ final class Shard {
         this.identities = new Identities(context, buckets, memory, slices, startNs);
         this.orderer = new Orderer(context, buckets, memory, slices, segments, identities, startNs);
         this.checkpointer = new Checkpointer(context, info, buckets, slices, identities, follower.stalestBucket());
-        this.ticks = context.loop().every(TICK_NS, this::onTick);
+        this.ticks = context.loop().every(Times.TICK_NS, this::onTick);
         context.metrics().gauges().show(info.id(), info.generation(), orderer::holds, identities::publishers);
         // Segments may have begun to close since the generation began.
         slices.want();

@@ -9,6 +9,7 @@ import io.weft.core.view.Member;
 import io.weft.core.view.ShardInfo;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.time.Times;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -31,7 +32,6 @@ import org.slf4j.LoggerFactory;
  */
 final class ShardRunner {
     private static final Logger LOG = LoggerFactory.getLogger(ShardRunner.class);
-    private static final long ASKED_FOR_NS = 10_000_000_000L;
 
     private final SequencerContext context;
     private final Loop loop;
@@ -72,7 +72,7 @@ final class ShardRunner {
     /** Follows a range for a while, and says whether it is ready to be taken over. */
     boolean warm(AskWarm ask) {
         Range range = new Range(ask.firstBucket(), ask.endBucket());
-        Loop.Timer earlier = askedFor.put(range, loop.schedule(ASKED_FOR_NS, () -> {
+        Loop.Timer earlier = askedFor.put(range, loop.schedule(Times.LONG_IDLE_NS, () -> {
             askedFor.remove(range);
             reconcile();
         }));

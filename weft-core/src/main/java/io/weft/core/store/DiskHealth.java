@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Timer;
 import io.netty.buffer.Unpooled;
 import io.weft.core.host.Disk;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.time.Times;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -18,7 +19,6 @@ import org.slf4j.LoggerFactory;
 final class DiskHealth {
     private static final Logger LOG = LoggerFactory.getLogger(DiskHealth.class);
     private static final String FILE = "write-test";
-    private static final long TICK_NS = 500_000_000;
     private static final int TICKS_BETWEEN_TESTS = 10;
     private static final int TICKS_FOR_A_STALL = 4;
     private static final int TICKS_FOR_A_HANG = 60;
@@ -58,7 +58,7 @@ final class DiskHealth {
     /** Begins to test the disk. {@code onChange} runs on the loop when the state has changed. */
     void watch(Loop loop, DiskLoops tester, Timer testTime, Runnable onChange) {
         Watch watch = new Watch(loop, tester, testTime, onChange);
-        loop.every(TICK_NS, watch::tick);
+        loop.every(Times.SLOW_TICK_NS, watch::tick);
         watch.startTest();
     }
 
@@ -143,7 +143,9 @@ final class DiskHealth {
             lookForStall();
             ticksSinceTestBegan++;
             if (testing && ticksSinceTestBegan >= TICKS_FOR_A_HANG) {
-                become(State.FAILED, "a write has not ended for " + TICKS_FOR_A_HANG * TICK_NS / 1_000_000_000 + " s");
+                become(
+                        State.FAILED,
+                        "a write has not ended for " + TICKS_FOR_A_HANG * Times.SLOW_TICK_NS / 1_000_000_000 + " s");
             } else if (!testing && (failures > 0 || doubted || ticksSinceTestBegan >= TICKS_BETWEEN_TESTS)) {
                 startTest();
             }

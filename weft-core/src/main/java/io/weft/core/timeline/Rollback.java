@@ -6,10 +6,10 @@ import io.weft.protocol.net.History;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OneCall;
 import io.weft.protocol.net.Service;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,10 +25,6 @@ public record Rollback(History history, int witness, boolean accepted) {
     public static final String FURTHER_COST =
             ". That can cost what is older too: messages that have been trimmed since,"
                     + " and groups and names unless a broker has their later checkpoints. See docs/recovery.md first";
-
-    private static final long ATTEMPT_NS = TimeUnit.SECONDS.toNanos(1);
-    private static final long PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(50);
-    private static final long PATIENCE_NS = TimeUnit.SECONDS.toNanos(10);
 
     /**
      * It counts for nothing in another cluster, or once a history with a higher {@link Lineage#number} has begun. It waits for no
@@ -68,7 +64,7 @@ public record Rollback(History history, int witness, boolean accepted) {
         if (report == null) {
             onDone.run();
         } else {
-            send(loop, report, leader, loop.nowNs() + PATIENCE_NS, onDone);
+            send(loop, report, leader, loop.nowNs() + Times.REQUEST_NS, onDone);
         }
     }
 
@@ -84,11 +80,11 @@ public record Rollback(History history, int witness, boolean accepted) {
                 loop,
                 new Endpoint(known.address(), Service.ROOT, 0, History.FIRST_MET),
                 report,
-                ATTEMPT_NS,
+                Times.CALL_NS,
                 done -> onDone.run(),
                 failure -> {
                     if (failure.isPassing()) {
-                        loop.schedule(PAUSE_NS, () -> send(loop, report, leader, deadlineNs, onDone));
+                        loop.schedule(Times.SHORT_RETRY_NS, () -> send(loop, report, leader, deadlineNs, onDone));
                     } else {
                         onDone.run();
                     }

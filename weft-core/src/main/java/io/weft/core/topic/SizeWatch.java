@@ -7,6 +7,7 @@ import io.weft.client.Weft;
 import io.weft.core.root.Leadership;
 import io.weft.core.topic.TopicRetention.Shrink;
 import io.weft.core.topic.TopicRetention.ShrinkTopics;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topicindex.AskPlaces;
 import io.weft.protocol.topicindex.AskPlaces.Answer;
@@ -47,7 +48,7 @@ final class SizeWatch {
     }
 
     private void askLater(long tookNs) {
-        long pauseNs = PAUSE_MULTIPLE * tookNs + (round.isEmpty() ? 2 * TopicRetention.TICK_NS : 0);
+        long pauseNs = PAUSE_MULTIPLE * tookNs + (round.isEmpty() ? 2 * Times.SLOW_TICK_NS : 0);
         leadership.loop().schedule(pauseNs, this::ask);
     }
 
@@ -69,7 +70,7 @@ final class SizeWatch {
                     if (answers != null) {
                         answers.ifPresent(all -> shrink(asked, all));
                     }
-                    askLater(Math.min(TopicRetention.TICK_NS, leadership.loop().nowNs() - askedNs));
+                    askLater(Math.min(Times.SLOW_TICK_NS, leadership.loop().nowNs() - askedNs));
                 });
     }
 

@@ -13,6 +13,7 @@ import io.weft.core.segment.StoreSettings;
 import io.weft.core.topic.AgeMarks.SavedMarks;
 import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.Upgrade;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
@@ -30,8 +31,6 @@ import java.util.concurrent.TimeUnit;
  * {@code retention.time}. So a message may be hidden late, but never early. Each command goes by the settings that it finds.
  */
 public final class TopicRetention implements RootPart {
-    static final long TICK_NS = 500_000_000L;
-
     private final RootState root;
     private final TopicRegistry topics;
     private final String address;
@@ -78,7 +77,7 @@ public final class TopicRetention implements RootPart {
 
     @Override
     public void lead(Leadership leadership) {
-        leadership.every(TICK_NS, new Clock(leadership)::tick);
+        leadership.every(Times.SLOW_TICK_NS, new Clock(leadership)::tick);
         new SizeWatch(leadership, topics, address).start();
     }
 
@@ -140,7 +139,7 @@ public final class TopicRetention implements RootPart {
             if (topics.withRetention().stream()
                     .anyMatch(topic ->
                             topic.settings().retentionMs(logMs) != UNLIMITED || due(topic, logMs) > topic.floor())) {
-                clockNs += Math.min(nowNs - tickedNs, 2 * TICK_NS);
+                clockNs += Math.min(nowNs - tickedNs, 2 * Times.SLOW_TICK_NS);
                 leadership.submit(new AgeTopics(TimeUnit.NANOSECONDS.toMillis(clockNs), root.end()));
             }
             tickedNs = nowNs;

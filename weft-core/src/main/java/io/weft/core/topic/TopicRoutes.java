@@ -26,6 +26,7 @@ import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Principal.Right;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.publish.ListTopics;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topic.TopicFollower;
 import io.weft.protocol.topic.TopicMessages.AskTopics;
@@ -47,11 +48,10 @@ import org.jspecify.annotations.Nullable;
 /** Has any node show and change topics, on its front's loop. The node that leads the root also has it adopt them. */
 public final class TopicRoutes {
     private static final int DESCRIBED_AT_ONCE = 64;
-    private static final long LONGEST_PAUSE_NS = 1_000_000_000L;
 
     private final Settings own;
     private final EarlierFloors floors = new EarlierFloors();
-    private final Backoff backoff = new Backoff(LONGEST_PAUSE_NS / 256, LONGEST_PAUSE_NS);
+    private final Backoff backoff = new Backoff(Times.LONGEST_BACKOFF_NS / 256, Times.LONGEST_BACKOFF_NS);
     private @Nullable ShardRouter router;
     private @Nullable TopicFollower follower;
     private boolean adopting;

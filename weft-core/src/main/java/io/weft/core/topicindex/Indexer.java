@@ -13,6 +13,7 @@ import io.weft.core.topicindex.IndexMessages.IndexState;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.segment.Fetcher;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topicindex.AskPlaces.Answer;
 import io.weft.protocol.topicindex.AskPlaces.Question;
@@ -35,10 +36,8 @@ import org.slf4j.LoggerFactory;
  * an empty epoch, at which the feed stands until the root has been asked. Nothing that orders or reads messages waits for it.
  */
 final class Indexer {
-    static final long TICK_NS = 100_000_000L;
-
     /** For an answer, a sample or a step of a replay. */
-    static final long PATIENCE_NS = 40 * TICK_NS;
+    static final long PATIENCE_NS = 40 * Times.TICK_NS;
 
     static final Failure STOPPED = new Failure(Failure.Code.UNAVAILABLE, "the topic's indexer is moving: try again");
 
@@ -274,7 +273,7 @@ final class Indexer {
                     },
                     failure -> {
                         LOG.debug("The topic index will store its samples again: {}", failure.message());
-                        loop.schedule(TICK_NS, () -> running = false);
+                        loop.schedule(Times.TICK_NS, () -> running = false);
                     });
         }
     }

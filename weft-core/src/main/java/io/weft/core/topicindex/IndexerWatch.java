@@ -8,6 +8,7 @@ import io.weft.core.topicindex.IndexMessages.CheckStoring;
 import io.weft.core.view.Member;
 import io.weft.protocol.net.OneCall;
 import io.weft.protocol.net.Service;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.topicindex.AskPlaces;
 import io.weft.protocol.wire.Request;
 import java.util.List;
@@ -41,7 +42,7 @@ final class IndexerWatch {
         this.leadership = leadership;
         this.root = root;
         this.plan = plan;
-        leadership.every(Indexer.TICK_NS, this::onTick);
+        leadership.every(Times.TICK_NS, this::onTick);
     }
 
     /** One late answer may come from a failover, so it takes two. */

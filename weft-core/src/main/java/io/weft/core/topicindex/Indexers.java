@@ -20,6 +20,7 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.topic.TopicFollower;
 import io.weft.protocol.topicindex.AskIndexers.Owner;
 import io.weft.protocol.topicindex.AskIndexers.Owners;
@@ -168,7 +169,7 @@ public final class Indexers {
         position = -1;
         memory.count(0);
         root = owned.isEmpty() ? null : new RootSync(cluster, topics, owned, this::onState);
-        ticks = owned.isEmpty() ? null : cluster.loop().every(Indexer.TICK_NS, this::onTick);
+        ticks = owned.isEmpty() ? null : cluster.loop().every(Times.TICK_NS, this::onTick);
         followRoot();
     }
 

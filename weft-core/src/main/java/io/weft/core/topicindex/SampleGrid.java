@@ -1,12 +1,14 @@
 package io.weft.core.topicindex;
 
+import io.weft.protocol.time.Times;
+
 /**
  * Where an indexer takes its samples: at the multiples of a power of two, which it adjusts to get a few a second. Indexers follow
  * one log, so they come to the same positions, and a trim to one of those needs no replay.
  */
 final class SampleGrid {
-    private static final long SHORTEST_NS = 2 * Indexer.TICK_NS;
-    private static final long LONGEST_NS = 5 * Indexer.TICK_NS;
+    private static final long SHORTEST_NS = 2 * Times.TICK_NS;
+    private static final long LONGEST_NS = 5 * Times.TICK_NS;
 
     /** Large samples are taken less often, so that they come to about this much. */
     private static final int BYTES_A_POSITION = 2;

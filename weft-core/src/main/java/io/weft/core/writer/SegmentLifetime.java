@@ -1,11 +1,12 @@
 package io.weft.core.writer;
 
+import io.weft.protocol.time.Times;
+
 /**
  * When a writer ends a segment that is not full. Every closed segment takes room in the catalog, however little it holds. So idleness
  * ends only a few small ones in a row, and then one for each longest age.
  */
 final class SegmentLifetime {
-    private static final long IDLE_NS = 10_000_000_000L;
     private static final long MAX_AGE_NS = 600_000_000_000L;
     private static final int SMALL_IN_A_ROW = 2;
     private static final int SMALL_SHARE = 16;
@@ -28,7 +29,8 @@ final class SegmentLifetime {
     /** The caller must end the segment if this is true. */
     boolean ends(OpenSegment segment, long nowNs) {
         return nowNs - segment.openedNs > maxAgeNs
-                || (nowNs - segment.lastAppendNs > IDLE_NS && (segment.length >= smallBytes || payForSmall(nowNs)));
+                || (nowNs - segment.lastAppendNs > Times.LONG_IDLE_NS
+                        && (segment.length >= smallBytes || payForSmall(nowNs)));
     }
 
     private boolean payForSmall(long nowNs) {

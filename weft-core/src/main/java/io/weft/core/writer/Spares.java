@@ -7,6 +7,7 @@ import io.weft.core.segment.SegmentInfo;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.segment.SegmentInfo.Replica;
 import io.weft.core.view.ClusterView;
+import io.weft.protocol.time.Times;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -19,8 +20,6 @@ import org.jspecify.annotations.Nullable;
  * that avoids it. So there are at most f+4, and neither filling a segment nor losing a replica waits for the root.
  */
 public final class Spares {
-    private static final long RETRY_NS = 50_000_000;
-
     private final Cluster cluster;
     private final Peers peers;
     private final Kind kind;
@@ -119,7 +118,7 @@ public final class Spares {
             cluster.askRoot(
                     new RetireSegments(segments),
                     done -> {},
-                    failure -> cluster.loop().schedule(10 * RETRY_NS, () -> retire(segments)));
+                    failure -> cluster.loop().schedule(10 * Times.SHORT_RETRY_NS, () -> retire(segments)));
         }
     }
 
@@ -168,7 +167,7 @@ public final class Spares {
                         onRegistered.run();
                     }
                 },
-                failure -> cluster.loop().schedule(RETRY_NS, () -> {
+                failure -> cluster.loop().schedule(Times.SHORT_RETRY_NS, () -> {
                     if (failure.isPassing()) {
                         // It may have been registered, so only the same request can find out.
                         register(request);

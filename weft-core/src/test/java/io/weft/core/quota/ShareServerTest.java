@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weft.core.quota.ShareMessages.AskShares;
 import io.weft.core.quota.ShareMessages.Claim;
 import io.weft.core.quota.ShareMessages.Shares;
+import io.weft.protocol.memory.Pace;
 import io.weft.protocol.quota.Allowance;
 import io.weft.protocol.quota.Direction;
 import java.util.List;
@@ -30,8 +31,8 @@ class ShareServerTest {
         ShareServer leader = new ShareServer((user, direction) -> QUOTA, () -> nowNs);
         SplittableRandom random = new SplittableRandom(1);
         List<Allowance> nodes = Stream.generate(Allowance::new).limit(NODES).toList();
-        nodes.forEach(node -> node.setRate(1, ShareMessages.TICK_NS, 0));
-        long[] dueNs = random.longs(NODES, 0, ShareMessages.TICK_NS).toArray();
+        nodes.forEach(node -> node.setRate(1, Pace.TICK_NS, 0));
+        long[] dueNs = random.longs(NODES, 0, Pace.TICK_NS).toArray();
         long[] askedNs = new long[NODES];
         long bytes = 0;
         long reports = 0;

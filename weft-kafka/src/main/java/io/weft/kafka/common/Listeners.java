@@ -7,6 +7,7 @@ import io.weft.protocol.batch.Routing;
 import io.weft.protocol.front.Describe;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.netty.Addresses;
+import io.weft.protocol.time.Times;
 import java.net.InetSocketAddress;
 import java.util.Collections;
 import java.util.Comparator;
@@ -20,7 +21,6 @@ import org.apache.kafka.common.Node;
  * Two listeners may disagree for a moment. That costs time and never safety, which rests on fences in the cluster.
  */
 public final class Listeners {
-    private static final long REFRESH_NS = 200_000_000;
     /** How much sooner a client may hear of a change than a listener that was up throughout. */
     private static final long SKEW_NS = 2_000_000_000;
 
@@ -126,7 +126,7 @@ public final class Listeners {
 
     private void refresh() {
         weft.describeAsync().whenComplete((topology, thrown) -> {
-            loop.schedule(REFRESH_NS, this::refresh);
+            loop.schedule(Times.POLL_NS, this::refresh);
             if (thrown == null) {
                 List<Node> now = topology.servers().stream()
                         .filter(server -> !server.kafkaAddress().isEmpty())

@@ -7,6 +7,7 @@ import io.weft.protocol.memory.MemoryBudget;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.time.Times;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -29,8 +30,6 @@ public final class BlockCache {
     private static final int MOST_SCANS = 32;
     /** Moving a scan wastes what it has read ahead, so it stays at one place for at least this long. */
     private static final long STAY_NS = 500_000_000;
-
-    private static final long IDLE_NS = 5_000_000_000L;
 
     final Interests interests;
     final SearchCache searchCache;
@@ -192,7 +191,7 @@ public final class BlockCache {
     /** Looks for work for a scan that has had none for a moment, and returns whether it should end instead. */
     synchronized boolean onIdle(Scan scan) {
         pendingReads.forEach(pending -> read(pending.position));
-        boolean ends = !scan.busy && nowNs() - scan.usedNs > IDLE_NS && scans.remove(scan);
+        boolean ends = !scan.busy && nowNs() - scan.usedNs > Times.IDLE_NS && scans.remove(scan);
         if (scans.isEmpty()) {
             List.copyOf(byAge).forEach(this::drop);
         }

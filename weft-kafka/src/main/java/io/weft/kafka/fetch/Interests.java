@@ -5,6 +5,7 @@ import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Partitions;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.memory.MemoryShare;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.topic.Topic;
 import java.util.HashMap;
 import java.util.List;
@@ -22,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  * one that nobody holds can be forgotten. That is done early when they outgrow their memory.
  */
 final class Interests {
-    private static final long FORGET_NS = 60_000_000_000L;
     private static final int ENTRY_BYTES = 160;
 
     private final Map<Key, Entry> entries = new HashMap<>();
@@ -104,7 +104,7 @@ final class Interests {
     }
 
     synchronized Selection selection() {
-        if (clockNs.getAsLong() - sweptNs > FORGET_NS) {
+        if (clockNs.getAsLong() - sweptNs > Times.FORGET_NS) {
             sweep(false);
         }
         if (selection == null || selection.version() != version) {

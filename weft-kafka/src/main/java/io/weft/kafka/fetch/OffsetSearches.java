@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.weft.kafka.fetch.OffsetSearch.ByTime;
 import io.weft.kafka.offset.PartitionExtents.Query;
 import io.weft.protocol.net.Principal;
+import io.weft.protocol.time.Times;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +22,7 @@ import org.apache.kafka.common.protocol.Errors;
  */
 final class OffsetSearches implements ArchiveWalk.Owner<Partition> {
     /** Below the 30 s that most clients wait for an answer. */
-    private static final long PATIENCE_NS = 25_000_000_000L;
+    private static final long PATIENCE_NS = Times.CLIENT_TIMEOUT_NS - Times.LONG_CALL_NS;
 
     /** How often progress is noted, for a client that has less patience and asks again meanwhile. */
     private static final long ROUND_MS = 2_000;

@@ -16,6 +16,7 @@ import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.net.HistoryGate;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal.Right;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import java.util.HashMap;
 import java.util.List;
@@ -51,7 +52,6 @@ public final class KafkaCoordinator {
     private static final int MAX_GROUPS = 10_000;
     private static final int LEAST_SESSION_MS = 1_000;
     private static final int LONGEST_SESSION_MS = 1_800_000;
-    private static final long TICK_NS = 100_000_000;
     private static final long IDLE_NS = 300_000_000_000L;
 
     private final Loop loop;
@@ -71,7 +71,7 @@ public final class KafkaCoordinator {
         this.store = store;
         this.listeners = listeners;
         this.process = loop.random().nextLong();
-        loop.execute(() -> loop.every(TICK_NS, this::tick));
+        loop.execute(() -> loop.every(Times.TICK_NS, this::tick));
     }
 
     public CompletableFuture<JoinGroupResponseData> join(Caller caller, JoinGroupRequestData request) {

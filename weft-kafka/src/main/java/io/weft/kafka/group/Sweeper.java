@@ -6,6 +6,7 @@ import io.weft.client.Groups;
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.SharedSettings;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.time.Times;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
@@ -19,7 +20,6 @@ import java.util.function.ToLongFunction;
  * waits a period between sweeps. A visit that fails is left to the next sweep.
  */
 public final class Sweeper {
-    private static final long LEAST_PERIOD_NS = TimeUnit.SECONDS.toNanos(1);
     private static final long MOST_PERIOD_NS = TimeUnit.HOURS.toNanos(1);
 
     private final Loop loop;
@@ -39,16 +39,16 @@ public final class Sweeper {
 
     /** On the loop. */
     public void sweepLater() {
-        await(LEAST_PERIOD_NS);
+        await(Times.HOUSEKEEPING_NS);
     }
 
     /** Waits in short steps, since the expiry time can change meanwhile. */
     private void await(long waitedNs) {
-        loop.schedule(LEAST_PERIOD_NS, () -> {
+        loop.schedule(Times.HOUSEKEEPING_NS, () -> {
             long expiryNs = shared.get().groupExpiryNs();
-            long periodNs = Math.max(LEAST_PERIOD_NS, Math.min(MOST_PERIOD_NS, expiryNs / 16));
+            long periodNs = Math.max(Times.HOUSEKEEPING_NS, Math.min(MOST_PERIOD_NS, expiryNs / 16));
             if (waitedNs < periodNs) {
-                await(waitedNs + LEAST_PERIOD_NS);
+                await(waitedNs + Times.HOUSEKEEPING_NS);
             } else {
                 sweep(waitedNs);
             }

@@ -6,6 +6,7 @@ import io.weft.client.Groups;
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.Listeners;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.time.Times;
 import java.util.Iterator;
 import java.util.List;
 import org.apache.kafka.common.Node;
@@ -15,8 +16,6 @@ import org.apache.kafka.common.Node;
  * their coordinator would never ask for that, and so would be shown as live. It visits one group at a time, on the control loop.
  */
 public final class Takeovers {
-    private static final long PERIOD_NS = 1_000_000_000;
-
     private final Loop loop;
     private final Groups store;
     private final KafkaCoordinator coordinator;
@@ -32,7 +31,7 @@ public final class Takeovers {
 
     /** On the loop. */
     public void start() {
-        loop.schedule(PERIOD_NS, () -> {
+        loop.schedule(Times.HOUSEKEEPING_NS, () -> {
             List<Node> now = listeners.all();
             if (now == visited) {
                 start();

@@ -11,6 +11,7 @@ import io.weft.protocol.batch.Topics;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Principal.Right;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topic.TopicFollower;
 import io.weft.protocol.topic.TopicSettings;
@@ -34,10 +35,9 @@ public final class TopicTable {
     public static final String WHOLE_LOG = KafkaGroups.WHOLE_LOG;
 
     private static final Topic WHOLE = Topic.of(WHOLE_LOG, 0, Topic.NO_BASE, 1, TopicSettings.NONE);
-    private static final long POLL_NS = 200_000_000;
 
     /** Before the root has adopted the topics, each answer has them all. */
-    private static final long WHOLE_POLL_NS = 5 * POLL_NS;
+    private static final long WHOLE_POLL_NS = 5 * Times.POLL_NS;
 
     private final Loop loop;
     private final TopicAdmin admin;
@@ -137,7 +137,7 @@ public final class TopicTable {
     /** On the control loop. It never fails, and waits no longer than a poll would take to come. */
     CompletableFuture<Void> refreshIfQuick() {
         CompletableFuture<Void> done = new CompletableFuture<>();
-        Loop.Timer late = loop.schedule(POLL_NS, () -> done.complete(null));
+        Loop.Timer late = loop.schedule(Times.POLL_NS, () -> done.complete(null));
         refresh().whenComplete((fresh, thrown) -> done.complete(null));
         return done.thenRun(late::cancel);
     }
@@ -181,7 +181,7 @@ public final class TopicTable {
 
     private void poll() {
         refresh()
-                .whenComplete(
-                        (done, thrown) -> loop.schedule(follower.version() == 0 ? WHOLE_POLL_NS : POLL_NS, this::poll));
+                .whenComplete((done, thrown) ->
+                        loop.schedule(follower.version() == 0 ? WHOLE_POLL_NS : Times.POLL_NS, this::poll));
     }
 }

@@ -13,6 +13,7 @@ import io.weft.node.SeedCheck;
 import io.weft.node.SettingsFile;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.net.netty.Credentials;
+import io.weft.protocol.time.Times;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -59,7 +60,6 @@ public final class LocalCluster implements AutoCloseable {
     private static final Duration QUIET_WAIT = Duration.ofSeconds(10);
     private static final Duration ASK_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
-    private static final long POLL_NS = 50_000_000;
 
     private final Path folder;
     private final boolean temporary;
@@ -186,7 +186,7 @@ public final class LocalCluster implements AutoCloseable {
                 System.err.println("weft: " + late + ": see `weft status`");
                 return;
             }
-            LockSupport.parkNanos(POLL_NS);
+            LockSupport.parkNanos(Times.SHORT_RETRY_NS);
         }
     }
 
@@ -281,7 +281,7 @@ public final class LocalCluster implements AutoCloseable {
                         System.err.println("weft: not ready yet: " + obstacle);
                         tellNs += 3 * QUIET_WAIT.toNanos();
                     }
-                    LockSupport.parkNanos(POLL_NS);
+                    LockSupport.parkNanos(Times.SHORT_RETRY_NS);
                 }
             }
         }

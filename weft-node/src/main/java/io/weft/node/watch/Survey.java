@@ -14,6 +14,7 @@ import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Sessions;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Request;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -37,8 +38,7 @@ final class Survey {
     private static final int MAX_TOPIC_BYTES = 4 << 20;
 
     private static final int GROUPS_AT_ONCE = 32;
-    private static final long STATUS_NS = 2_500_000_000L;
-    private static final long VITALS_NS = 500_000_000;
+    private static final long STATUS_NS = Times.RELAYED_CALL_NS + Times.SHORT_CALL_NS;
 
     private final Loop loop;
     private final String ownAddress;
@@ -146,7 +146,7 @@ final class Survey {
         return gather(report.stream()
                         .flatMap(known -> known.nodes().stream())
                         .filter(Status.Node::up)
-                        .map(node -> ask(node.address(), new Vitals.AskVitals(), VITALS_NS))
+                        .map(node -> ask(node.address(), new Vitals.AskVitals(), Times.SHORT_CALL_NS))
                         .toList())
                 .thenApply(nodes -> new Sample(atMs, nodes));
     }

@@ -1,5 +1,6 @@
 package io.weft.protocol.memory;
 
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -17,7 +18,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class MemoryShare {
     private static final Logger LOG = LoggerFactory.getLogger(MemoryShare.class);
-    private static final long WARNING_PAUSE_NS = 60_000_000_000L;
 
     private final MemoryUse use;
     private final long limitBytes;
@@ -129,7 +129,7 @@ public final class MemoryShare {
     public void noteShortage() {
         shortages.incrementAndGet();
         if (System.nanoTime() - nextWarningNs >= 0) {
-            nextWarningNs = System.nanoTime() + WARNING_PAUSE_NS;
+            nextWarningNs = System.nanoTime() + Times.WARNING_PAUSE_NS;
             LOG.warn(
                     "The {} MiB for {} are in use, so more must wait or be refused. {} gives this node more",
                     limitBytes >> 20,

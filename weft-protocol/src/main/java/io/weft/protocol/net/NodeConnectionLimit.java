@@ -1,5 +1,6 @@
 package io.weft.protocol.net;
 
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -32,7 +33,6 @@ public final class NodeConnectionLimit {
     private static final int LEAST_PLACES = 64;
 
     private static final long TURN_NS = 1_000_000_000L;
-    private static final long WARNING_PAUSE_NS = 60_000_000_000L;
 
     /** Each connection by what ends it, oldest first, with the time at which it came. */
     private final Map<Runnable, Long> root = new LinkedHashMap<>();
@@ -89,7 +89,7 @@ public final class NodeConnectionLimit {
     }
 
     private Failure refusal(long nowNs) {
-        if (warnedNs == null || nowNs - warnedNs > WARNING_PAUSE_NS) {
+        if (warnedNs == null || nowNs - warnedNs > Times.WARNING_PAUSE_NS) {
             warnedNs = nowNs;
             LOG.warn("Other nodes must take turns, since few file descriptors are left. Raise `ulimit -n`");
         }

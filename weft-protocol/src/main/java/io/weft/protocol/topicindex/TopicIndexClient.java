@@ -8,6 +8,7 @@ import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
 import io.weft.protocol.net.SharedQuestion;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.topicindex.AskIndexers.Owners;
 import io.weft.protocol.topicindex.AskPlaces.Answer;
 import io.weft.protocol.topicindex.AskPlaces.Question;
@@ -28,8 +29,6 @@ import org.jspecify.annotations.Nullable;
  * an answer is overdue it keeps asking where the indexers are, so a silent one is left as soon as it has been replaced.
  */
 public final class TopicIndexClient {
-    private static final long TICK_NS = 100_000_000L;
-    private static final long FIRST_PAUSE_NS = TICK_NS / 50;
     private static final Failure NO_INDEXER =
             new Failure(Failure.Code.UNAVAILABLE, "the topic has no indexer now: try again, or check `weft status`");
     private static final Failure TOO_MANY =
@@ -112,7 +111,7 @@ public final class TopicIndexClient {
         private final Consumer<List<Answer>> onAnswers;
         private final Consumer<Failure> onFailure;
         private final List<Answer> answers;
-        private final Backoff backoff = new Backoff(FIRST_PAUSE_NS, TICK_NS);
+        private final Backoff backoff = new Backoff(Times.FIRST_RETRY_NS, Times.TICK_NS);
         private Loop.@Nullable Timer watch;
         private int unanswered;
         private boolean ended;
@@ -133,7 +132,7 @@ public final class TopicIndexClient {
         }
 
         void start() {
-            watch = loop.every(TICK_NS, () -> {
+            watch = loop.every(Times.TICK_NS, () -> {
                 if (lookUpOwners.waiting() == 0) {
                     lookUpOwners.ask(ignored -> {});
                 }

@@ -1,6 +1,7 @@
 package io.weft.testing.process;
 
 import io.weft.cli.local.Layout;
+import io.weft.protocol.time.Times;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -28,7 +29,6 @@ final class Links implements AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(Links.class);
     private static final int BACKLOG = 1024;
-    private static final long POLL_NS = 10_000_000;
     private static final int BUFFER_BYTES = 64 << 10;
 
     private record Direction(int from, int to) {}
@@ -124,7 +124,7 @@ final class Links implements AutoCloseable {
 
     private void awaitOpen(Direction direction) {
         while (cuts.contains(direction)) {
-            LockSupport.parkNanos(POLL_NS);
+            LockSupport.parkNanos(Times.FAST_POLL_NS);
         }
     }
 }

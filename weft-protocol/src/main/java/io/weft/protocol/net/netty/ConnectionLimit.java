@@ -3,6 +3,7 @@ package io.weft.protocol.net.netty;
 import io.netty.channel.Channel;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.net.NodeConnectionLimit;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,6 @@ public final class ConnectionLimit {
     private static final Logger LOG = LoggerFactory.getLogger(ConnectionLimit.class);
     private static final int PLAIN_BYTES = 8 << 10;
     private static final int TLS_BYTES = 48 << 10;
-    private static final long WARNING_PAUSE_NS = 60_000_000_000L;
 
     private final NodeConnectionLimit nodes = new NodeConnectionLimit();
     private final int maxClients;
@@ -86,7 +86,7 @@ public final class ConnectionLimit {
             return memory.refusal(Failure.Code.UNAVAILABLE, "use another");
         }
         if (System.nanoTime() - nextWarningNs >= 0) {
-            nextWarningNs = System.nanoTime() + WARNING_PAUSE_NS;
+            nextWarningNs = System.nanoTime() + Times.WARNING_PAUSE_NS;
             LOG.warn("Turning clients away: {}", why);
         }
         return new Failure(Failure.Code.UNAVAILABLE, why);

@@ -13,6 +13,7 @@ import io.weft.protocol.net.Receiver;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -31,7 +32,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Listener {
     private static final Logger LOG = LoggerFactory.getLogger(Listener.class);
-    private static final long ACCEPT_PAUSE_NS = 200_000_000;
     private static final int HTTP_READ_BYTES = 16 << 10;
 
     private final NettyLoop loop;
@@ -166,7 +166,7 @@ public final class Listener {
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
             LOG.warn("Cannot accept a connection: {}. If files ran out, raise `ulimit -n`", cause.toString());
             socket.config().setAutoRead(false);
-            loop.schedule(ACCEPT_PAUSE_NS, () -> socket.config().setAutoRead(true));
+            loop.schedule(Times.RETRY_NS, () -> socket.config().setAutoRead(true));
         }
     }
 }

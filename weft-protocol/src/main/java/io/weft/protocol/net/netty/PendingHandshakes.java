@@ -2,6 +2,7 @@ package io.weft.protocol.net.netty;
 
 import io.netty.channel.Channel;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.time.Times;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -15,10 +16,6 @@ public final class PendingHandshakes {
     public static final int SPARE_SOCKETS = 64;
 
     private static final long STAY_NS = 1_000_000_000;
-    private static final long CROWDED_PAUSE_NS = 2_000_000;
-
-    /** Clients of another port can use up the room meanwhile. */
-    private static final long WATCH_NS = 100_000_000;
 
     private final Loop loop;
     private final Channel port;
@@ -36,7 +33,8 @@ public final class PendingHandshakes {
         this.loop = loop;
         this.port = port;
         this.clients = clients;
-        loop.execute(() -> loop.every(WATCH_NS, this::check));
+        // Clients of another port can use up the room meanwhile.
+        loop.execute(() -> loop.every(Times.TICK_NS, this::check));
     }
 
     /** The socket must have been given its loop. It leaves when it closes. */
@@ -84,7 +82,7 @@ public final class PendingHandshakes {
         crowded = !hasRoom();
         port.config().setAutoRead(!crowded);
         if (crowded) {
-            loop.schedule(CROWDED_PAUSE_NS, this::makeRoom);
+            loop.schedule(Times.FIRST_RETRY_NS, this::makeRoom);
         }
     }
 

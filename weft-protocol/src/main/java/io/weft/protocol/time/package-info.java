@@ -1,0 +1,2 @@
+/** The times that many parts share. */
+package io.weft.protocol.time;
