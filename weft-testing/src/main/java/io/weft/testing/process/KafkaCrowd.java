@@ -24,7 +24,7 @@ import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
-/** Kafka's Java clients with the largest records that docs/kafka.md allows, and consumers at many places. */
+/** Kafka's Java clients with the largest records that docs/kafka-limits.md allows, and consumers at many places. */
 final class KafkaCrowd {
     private static final int RECORD_BYTES = 8_000_000;
     private static final int MOST_HEADERS = 800_000;

@@ -35,7 +35,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** The loops of docs/reading.md, with their blocking calls, on a real node. Each test has a topic and a group of its own. */
+/** The loops of docs/reading.md and groups.md, with their blocking calls, on a real node. Each test has a topic and a group of its own. */
 @Timeout(180)
 class ReadingManualTest {
     private static final Duration SECOND = Duration.ofSeconds(1);
