@@ -124,6 +124,7 @@ public final class Bench {
         try (InputStream in = Files.newInputStream(file)) {
             HistoryReader.replay(in, checker);
         }
+        conductor.tally().countUndelivered(checker);
         return Results.of(run, conductor.tally(), conductor.overview(), checker.finish());
     }
 }

@@ -151,9 +151,8 @@ final class CheckingReader implements Driver.Deliveries {
         onUndelivered(missed, System.nanoTime() - Math.max(lastDeliveryNs, window.startNs()));
     }
 
-    private void onUndelivered(long count, long waitedAtLeastNs) {
-        tally.undelivered += count;
-        Tally.record(tally.delivery, waitedAtLeastNs, count);
+    private void onUndelivered(long positions, long waitedAtLeastNs) {
+        tally.gaps.add(new Tally.Gap(subscription, reader, positions, waitedAtLeastNs));
     }
 
     private void endRun() {

@@ -1,8 +1,11 @@
 package io.weft.cli.bench;
 
+import io.weft.cli.check.Checker;
+import io.weft.cli.check.History;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -14,6 +17,7 @@ final class Tally {
     final Histogram delivery = new Histogram(3);
     final Histogram sendLag = new Histogram(3);
     final List<Fairness.Account> accounts = new ArrayList<>();
+    final List<Gap> gaps = new ArrayList<>();
     long offered;
     long acked;
     long ackedBytes;
@@ -25,6 +29,9 @@ final class Tally {
     long clientErrors;
     long publisherStallNs;
     long readerStallNs;
+
+    /** Positions that a member of a reader lost to retention, or had not reached at the end. */
+    record Gap(Driver.Subscription subscription, long reader, long positions, long waitedAtLeastNs) {}
 
     static void record(Histogram histogram, long latencyNs, long messages) {
         histogram.recordValueWithCount(Math.max(0, latencyNs) / 1000, messages);
@@ -42,10 +49,26 @@ final class Tally {
         deliveredBytes += other.deliveredBytes;
         unsent += other.unsent;
         unanswered += other.unanswered;
-        undelivered += other.undelivered;
+        gaps.addAll(other.gaps);
         clientErrors += other.clientErrors;
         publisherStallNs = Math.max(publisherStallNs, other.publisherStallNs);
         readerStallNs = Math.max(readerStallNs, other.readerStallNs);
+    }
+
+    /**
+     * Counts and times the messages in the gaps. Only the history shows how many of them passed a reader's filter, or were not
+     * read by another member. It knows this process's messages alone, so a reader with a gap is at least one short.
+     */
+    void countUndelivered(Checker history) {
+        gaps.stream().collect(Collectors.groupingBy(Gap::subscription)).forEach((subscription, its) -> {
+            long positions = Math.max(1, its.stream().mapToLong(Gap::positions).sum());
+            boolean wantsAll = subscription.tags() == History.ALL_TAGS && subscription.members() == 1;
+            long messages = wantsAll ? positions : Math.max(1, history.missedBy(its.get(0).reader));
+            undelivered += messages;
+            for (Gap gap : its) {
+                record(delivery, gap.waitedAtLeastNs, Math.round((double) gap.positions / positions * messages));
+            }
+        });
     }
 
     /** The run second by second, by when things finished. Shared by all threads. A second costs about 20 KiB. */

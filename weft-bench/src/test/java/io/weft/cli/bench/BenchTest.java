@@ -12,6 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Runs the benchmark against a log that misbehaves. The assertions on time are lower bounds that follow from the
@@ -147,6 +149,23 @@ class BenchTest {
         assertThat(result.messages().undelivered()).isPositive();
         assertThat(result.deliveryMs().p50()).isGreaterThanOrEqualTo(1000);
         assertThat(result.readerStallMs()).isGreaterThanOrEqualTo(1000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"TRIMS_UNREAD_MESSAGES, 1", "TRIMS_UNREAD_MESSAGES, 3", "STOPS_DELIVERING, 1"})
+    void onlyMessagesThatAReaderAskedForCountAsUndelivered(Flaw flaw, int members) {
+        Workload eachMessageHasOneReader = SMALL.with("topics", 4)
+                .with("read-topics", 1)
+                .with("readers", 4)
+                .with("read", "shares")
+                .with("members", members);
+
+        Result result = run(flaw, eachMessageHasOneReader.with("drain", 1));
+
+        assertThat(result.messages().undelivered())
+                .isPositive()
+                .isEqualTo(4000 - result.messages().delivered());
+        assertThat(result.histogram("delivery_us").getTotalCount()).isBetween(3990L, 4010L);
     }
 
     @Test

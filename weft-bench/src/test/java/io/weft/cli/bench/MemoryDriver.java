@@ -23,12 +23,14 @@ final class MemoryDriver implements Driver {
         ENDS_A_PUBLISHER,
         REFUSES_EVERYTHING,
         NEVER_ANSWERS,
-        STOPS_DELIVERING
+        STOPS_DELIVERING,
+        TRIMS_UNREAD_MESSAGES
     }
 
     private record Entry(int tag, byte[] key, byte[] value) {}
 
     private static final int FLAWED_BATCH = 10;
+    private static final int FIRST_KEPT = 2000;
 
     private final Flaw flaw;
     private final List<Entry> log = new ArrayList<>();
@@ -108,6 +110,12 @@ final class MemoryDriver implements Driver {
             @Override
             public void poll(Duration timeout, Deliveries deliveries) {
                 for (Entry entry : MemoryDriver.this.from(next)) {
+                    if (flaw == Flaw.TRIMS_UNREAD_MESSAGES && next < FIRST_KEPT) {
+                        if (++next == FIRST_KEPT) {
+                            deliveries.onTrimmed(FIRST_KEPT, FIRST_KEPT);
+                        }
+                        continue;
+                    }
                     if ((subscription.tags() >>> entry.tag & 1) != 0
                             && next % subscription.members() == member
                             && !(flaw == Flaw.HIDES_A_MESSAGE && next == FLAWED_BATCH)) {

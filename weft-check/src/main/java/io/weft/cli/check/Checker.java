@@ -166,6 +166,11 @@ public final class Checker implements History {
                 delivered);
     }
 
+    /** How many acknowledged messages a reader, or its group, asked for and never got. */
+    public long missedBy(long reader) {
+        return reader(reader).consumer.missed(acknowledgedByTag);
+    }
+
     private void claim(String witness, long position, int count, long message) {
         require(position >= 0 && position < POSITIONS, "a position is out of range");
         long conflict = log.claim(position, count, message);

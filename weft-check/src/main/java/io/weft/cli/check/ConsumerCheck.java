@@ -65,6 +65,14 @@ final class ConsumerCheck {
         }
     }
 
+    long missed(Map<Integer, PositionSet> acknowledgedByTag) {
+        return acknowledgedByTag.entrySet().stream()
+                .filter(tagged -> tags == History.ALL_TAGS || wants(tagged.getKey()))
+                .map(Map.Entry::getValue)
+                .mapToLong(wanted -> wanted.size() - delivered.sharedWith(wanted))
+                .sum();
+    }
+
     private boolean wants(int tag) {
         int bit = tag - firstTag;
         return bit >= 0 && bit < Long.SIZE && (tags >>> bit & 1) != 0;

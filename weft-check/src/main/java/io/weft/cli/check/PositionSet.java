@@ -71,6 +71,10 @@ final class PositionSet {
         return Math.min(to, run == sorted || starts.getLong(run) > from ? from : ends.getLong(run));
     }
 
+    long size() {
+        return sharedWith(this);
+    }
+
     long sharedWith(PositionSet other) {
         sort();
         other.sort();
