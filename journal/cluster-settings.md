@@ -70,7 +70,7 @@ of the whole JVM. Weft's own processes set it to 1 s, and the client library lea
 ### Timeouts
 
 `failure.timeout=unlimited` and `root.election.timeout=unlimited` were accepted, and the node then never worked. To find the rest
-of the kind, `ExtremeDurationsTest` takes every duration setting at the least and the most that it accepts, starts a cluster and
+of the kind, `ClusterSettingsTest.withExtremeDurationsTheClusterStartsAndOutlivesANode` takes every duration setting at the least and the most that it accepts, starts a cluster and
 restarts a node. Before the change it did not end within 100 s, and its log showed the lead being handed round and round.
 
 Four settings got bounds. The search for a leader was paced by `failure.timeout` too, and is now capped at 1 s, which lets that

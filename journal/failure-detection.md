@@ -126,7 +126,7 @@ They now pass over a broker that brings no outcome while others do. In the simul
 cost 0.4 to 0.7 s. A node that cannot hear still costs up to 1.3 s. The 3.3 s case is unchanged: there the leader keeps a
 majority but cannot reach three of six nodes, so it has neither a second witness nor a standby that answers.
 
-`TwoFaultsTest` stages every pair of the soak's faults that leave the disk alone. The longest wait in 216 runs was 1.7 s, so
+`StallTest.noPublisherWaitsForTwoFaultsToEnd` stages every pair of the soak's faults that leave the disk alone. The longest wait in 216 runs was 1.7 s, so
 the soak's 9.6 s remains unexplained. A soak now lists its long waits beside its faults. Our own attempt to repeat it hung:
 on JDK 25 the soak's JVM froze while it read its own heap's histogram through a pipe. It now uses a file.
 
@@ -178,7 +178,7 @@ up to one window for each connection. The second copy takes disk space and no po
 
 A soak had one acknowledgement of 2,007 ms after the root's leader stopped hearing the other nodes
 ([111](groups.md#111-groups-that-skipped-or-stayed-and-a-search-that-guessed)). We suspected the timeouts of `ShardRouter` and `Peers`. Neither showed up.
-`TwoFaultsTest` with `-Dweft.seeds=12` failed once in 432, at 2,378 ms, and traces of single publishers showed three causes,
+`StallTest.noPublisherWaitsForTwoFaultsToEnd` with `-Dweft.seeds=12` failed once in 432, at 2,378 ms, and traces of single publishers showed three causes,
 all in the client. We cannot tell which of them the soak met.
 
 1. The root stalls for about 600 ms. Every healthy broker then brings one slow outcome, and is left out for 2 s. The deaf
@@ -196,7 +196,7 @@ Simulated, six nodes, 280 seeds, a deaf leader alone or with any second fault. T
 | Ranking alone | 859 | 1,251 | 1,774 | 1,717 |
 | All three | 656 | 1,120 | 1,406 | 1,524 |
 
-The worst of `TwoFaultsTest`'s 432 is now 1,404 ms. A deaf leader is still heard, so it holds up the election for the 500 ms that it
+The worst of `StallTest.noPublisherWaitsForTwoFaultsToEnd`'s 432 is now 1,404 ms. A deaf leader is still heard, so it holds up the election for the 500 ms that it
 takes to step down.
 
 Our first test of "overtaken" was a fixed 200 ms. In the overload of `UnevenBrokersTest`, over 12 seeds, it raised the

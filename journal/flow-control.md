@@ -17,7 +17,7 @@ the ring, and hits the heaviest first. The same rule keeps a dead shard from tak
 
 ### Steering the window
 
-`PushbackTest.row16...`, simulated: a ring of 64, syncs of 4 ms, 20 heavy and 10 quiet publishers. With shared connections
+`PushbackTest.atThreeTimesCapacityMostOfItIsUsedAndQuietPublishersGetThrough`, simulated: a ring of 64, syncs of 4 ms, 20 heavy and 10 quiet publishers. With shared connections
 nothing was ever refused. With a connection each, the test's bound of 10% resends failed:
 
 | Window | Resends for each batch, in overload |
@@ -212,7 +212,7 @@ So the idle cluster does worse than the busy one.
 **The patch** ([grace-after-needless-resends](alternatives/grace-after-needless-resends.patch)) adds 125 ms to that wait, up to 2 s, whenever a broker answers soon after one of its
 batches was sent elsewhere. The grace fades by 125 ms a second. Its run with 968 brokers was not finished.
 
-**Why it is left out.** Partitions get dearer. In `TwoFaultsTest`, 12 of 37 waits rose by more than 100 ms and one fell. A kill and a partition went from 137 to 423 ms, and a partition
+**Why it is left out.** Partitions get dearer. In `StallTest.noPublisherWaitsForTwoFaultsToEnd`, 12 of 37 waits rose by more than 100 ms and one fell. A kill and a partition went from 137 to 423 ms, and a partition
 and a pause from 172 to 829. Counting only prompt answers, as the patch does, hardly helped. We think that the healthy brokers whose replica is cut off answer late,
 and so earn a grace that the cut-off broker then enjoys. Partitions happen in clusters of every size, and this collapse needed links that were 95% full or more.
 
@@ -226,7 +226,7 @@ earns nothing, which is what the patch above lacked.
 | --- | --- | --- | --- |
 | 16 of 64 brokers full: sent again | 3.7% | 0.1% | 0.5% |
 | Its longest wait, ms | 1,233 | 861 | 909 |
-| `TwoFaultsTest`, the sum of 37 waits, ms | 11,259 | 11,429 | 11,289 |
+| `StallTest.noPublisherWaitsForTwoFaultsToEnd`, the sum of 37 waits, ms | 11,259 | 11,429 | 11,289 |
 | A leader cut off from half of the nodes, 30 seeds: waits over 1 s | 2 | 3 | 3 |
 | The worst of those, ms | 1,405 | 1,538 | 1,528 |
 

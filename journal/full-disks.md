@@ -3,7 +3,7 @@
 ## 151. Owning the space to vote, start, read and trim
 
 At 2a076a4, groups' commits used up the reserve about 200 s after publishes were refused. The voters then stopped on a failed
-write and could not start again, so nobody could trim. Every `FullDisksTest.row24` test failed before this change.
+write and could not start again, so nobody could trim. Every `FullDisksTest` test failed before this change.
 
 ### Causes
 
@@ -73,7 +73,7 @@ is void once any broker has started since. To give up a journal that can never b
 
 ### Voters took what a trim freed
 
-`FullDisksTest.row24AnotherProgramTakesTheLastBytesEarly` fills the disks after 5 s of load, and a trim did not end the shortage.
+`FullDisksTest.anotherProgramTakesTheLastBytesEarly` fills the disks after 5 s of load, and a trim did not end the shortage.
 It freed 300 to 700 KiB on each node, for a reserve of 256 KiB. But each voter had used some of its headroom meanwhile, and at once
 grew its log and its spare by up to 256 KiB each. That left 27 to 198 kB.
 

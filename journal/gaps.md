@@ -57,7 +57,7 @@ A batch's bytes count as extra units of the ring until they are synced. One numb
 
 ### The check
 
-`PushbackTest.row1AWithheldBatchDoesNotSlowOthers`, simulated: every copy of a first batch is dropped for 3 s, for one
+`PushbackTest.aWithheldBatchDoesNotSlowOthers`, simulated: every copy of a first batch is dropped for 3 s, for one
 publisher and then 1,000, while each broker takes over 8,192 other batches. The others' p99 stays within 20%. The simulator
 charges no CPU time, so this shows that nothing queues behind a gap, and not what parking costs.
 

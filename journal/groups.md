@@ -118,7 +118,7 @@ when its worker finishes message 199 of the first round. Storing 200 for all slo
 beyond that round makes up for it. The one rule for users is to commit in the order in which messages were returned.
 
 With the check of passes taken out of `Share.finishUpTo`, which is the first option,
-`RebalanceTest.row18LaggingCommitsSkipNothingWhileMembersComePauseAndDie` skips messages on all four of its seeds.
+`RebalanceTest.laggingCommitsSkipNothingWhileMembersComePauseAndDie` skips messages on all four of its seeds.
 
 ### The listener
 

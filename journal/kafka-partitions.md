@@ -158,7 +158,7 @@ Topics now keep in step with the next one, and a short range leaves the step alo
 
 ## 300. Telling Kafka's consumers of a new history
 
-**Problem.** A consumer with no group went on at its offset after a restore. In `KafkaHistoryTest.row21AConsumerWithNoGroup...` it had
+**Problem.** A consumer with no group went on at its offset after a restore. In `KafkaHistoryTest.aConsumerWithNoGroup...` it had
 read three records, the restored log got `a b c` from offset 1, and it was given only `c`.
 
 **What the clients do**, from their sources (Java's `Metadata` and `SubscriptionState`, librdkafka's `rdkafka_topic.c`, `rdkafka_offset.c`

@@ -73,7 +73,7 @@ batch again has sent it after the open, and any other listener that takes it lat
 filter is never cleared, so after some millions of expired names most first batches cost one retry. A client that itself retries
 for longer than `name.expiry` cannot be told from a new one.
 
-`KafkaAgedClusterTest` runs Java's producer with every filter full. On such a cluster, kcat with `enable.idempotence=true` also
+`KafkaNamesRoomTest.aNewProducerOfOldRecordsCarriesOnInOrder` runs Java's producer with every filter full. On such a cluster, kcat with `enable.idempotence=true` also
 produced 2,000 records, which were read once and in order.
 
 ## 85. Three ways in which the Kafka listener gave a wrong answer or lost records

@@ -8,7 +8,7 @@ A request of 13 bytes can ask for an answer of megabytes: `ListTopics`, `ListGro
 passed up to 16,384 requests on at once, so the shard or the root built that many answers for a connection between nodes,
 which has no bound. And each client connection could leave 64 MiB unread, checked only at the end of a turn.
 
-`LargeAnswersTest` sends 30,000 such requests to three nodes with 256 MiB each, and reads nothing. Before 36247d2 the
+`UnreadAnswersTest` sends 30,000 such requests to three nodes with 256 MiB each, and reads nothing. Before 36247d2 the
 cluster then answered nobody.
 
 ### Options

@@ -47,4 +47,4 @@ Four pools among 2,500 connections were 26 KB each, less than a batch. We had gu
 **Cost.** A crowd that wakes together may upload 4 s of a lane's load. Where outcomes are slow, a silent broker is left up to a third later.
 
 **The pool's start.** With the new timers, one seed of the burst of 1,500 uploaded 1.22 times. One lane's pool had never closed, so it called for hundreds of batches at once. A pool now starts at 4 MiB.
-`FlowControlTest.row26` with a starved processor fails two seeds of eight, before and after: the broker still counts as healthy.
+`FlowControlTest.aSlowBrokerIsRoutedAround` with a starved processor fails two seeds of eight, before and after: the broker still counts as healthy.

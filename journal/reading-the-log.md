@@ -292,7 +292,7 @@ This was worked out from the code and the lag's slope.
 
 **Fix.** A window counts for what is still to come. The reader's buffer of 64 MiB is now the bound.
 
-`ManyBrokersTest`, simulated, has one loop, 12 brokers, and one answer in 20 late by 80 ms. It read 181 MB/s before and reads 327.
+`OverloadedReadersTest.aClientWithOneLoopReadsOnWhileAFewFetchesAreLate`, simulated, has one loop, 12 brokers, and one answer in 20 late by 80 ms. It read 181 MB/s before and reads 327.
 
 A larger limit for each loop would do the same here, but 24 MiB in flight was [slower on one machine](reading-the-log.md), where nothing is late.
 

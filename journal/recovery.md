@@ -149,7 +149,7 @@ cluster cannot have prepared the reader, since it ran 0.1.
 | Give each history a huge stripe size of its own, which the end of every pull then repeats | It needs the old cluster to run this release, fails for a reader with an end, and sends each reader's whole log through one cache |
 | Begin a new history at a position far ahead | Positions are dense from 0 |
 
-`HistoryTest.row21ReadersThatNameNoHistoryFailWithTheCause` stages both checks.
+`HistoryTest.readersThatNameNoHistoryFailWithTheCause` stages both checks.
 
 ## 311. A trim that restarts a stopped log
 

@@ -54,7 +54,7 @@ a healthy simulated writer finds a replica late about twice a second.
 Hedging takes the hurry out of the verdict. A replica is avoided when a running sum of *its time less twice its rival's* passes 100 ms, as in
 a CUSUM test. Noise drifts that sum down, and a lasting difference drifts it up.
 
-`SlowReplicaTest -Dweft.seeds=30`, at 2507281: four writers, syncs of 0.3 ms, and a root that notices nothing. The usual p99 from append to report is 3.0 to 3.5 ms.
+`SegmentWriterTest -Dweft.seeds=30`, at 2507281: four writers, syncs of 0.3 ms, and a root that notices nothing. The usual p99 from append to report is 3.0 to 3.5 ms.
 
 | Fault on one replica | Worst p99 from 1 s on, over the usual | Longest wait, ms | Most moves in 15 s |
 | --- | --- | --- | --- |

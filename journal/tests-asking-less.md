@@ -69,7 +69,7 @@ These were checked by a third.
 | `KafkaJsUpgradeTest`, the home's close | Tried, and it fails for an idempotent producer, since it sent on a connection that the home had closed. The new form **asks less** of progress, by one try: see [the open bug](bugs/kafkajs/kafkajs-runs-out-of-retries-after-upgrade.md). The case without idempotence needed no change, and is restored. A retry that comes first after the close has a case again |
 | `history` and `quiet` in the interop check | As strict, by reading. The conditions are the same, and a consumer that dies now fails the check at once |
 | `spec/journal.pml` | As strict. It has the code's new order, commit before page cache. It holds, and all six removed guards are still found. It does not model garbled blocks |
-| `KafkaBoundsTest`, `KafkaOutageTest`, `KafkaSecurityTest`, `KafkaEmptyBatchTest`, `KafkaTopicTableTest` | Stricter |
+| `KafkaBoundsTest`, `KafkaOutageTest`, `KafkaSecurityTest`, `KafkaEmptyBatchTest`, `KafkaMemoryTest.aTableThatIsFullOfLongNamesRefusesMoreForGood` | Stricter |
 | `Line`, `LoneRoot` | `Line` gained options. `LoneRoot` now ignores queries that are registered, and has no limit on shards. No assertion rests on either |
 | `HealthSummaryTest` | It failed without three of the eight conditions that were taken out in turn. Now it does without each. Nothing failed if the page's survey took no answer for good disks, or if `weft status` listed no failed disk in an upgrade: `SurveyTest` and `StatusInAnUpgradeTest` now do |
 | `UpgradeStepsTest.whichDisksHaveFailedIsNotKnownUntilThen`, `VoterChangesTest.aColdStartThatWaitsForAVoterWithoutItsRoleNamesTheRole` | Each fails without its fix |
@@ -98,7 +98,7 @@ An independent review read every test that changed or went since release 0.3. "T
 | `RetentionPaceTest.aLoadThatOutrunsTheLeader`, with restarts | Tried. It kept under 12,000 messages, by slowing publishers, which is gone. With the leader restarted after each second of load, 27,800 of 30,000 are kept, since [each restart ends an indexer's work](one-trim.md#slow-fetches) |
 | `RetentionPaceTest`, the cases in which nothing can be read | The promise went with the slowing of publishers. Only full disks bound such a log now |
 | `CrowdedReadersTest.soItDoesIfTheNodesLinksAreThin` | New, and loosened after it failed. Its 2 s are back after a fix, and a relay's 1.5 copies are not. [The cause](frames-take-turns.md) is known |
-| `CrowdedReadersTest.fewCrossItTwice`, `SlowConsumersTest`, `SlowUploadsTest` | New, and each loosened after it failed, with nothing to show that it was wrong: from 1.05 to 1.2 copies, from 400 records to over 200, and without its case of a new client |
+| `CrowdedReadersTest.fewCrossItTwice`, `KafkaFetchTest.onceHalfIsSpentOnlyThoseThatReadQuicklyGetLargeResponses`, `FlowControlTest.aQuickClientDoesNotWaitForSlowUploads` | New, and each loosened after it failed, with nothing to show that it was wrong: from 1.05 to 1.2 copies, from 400 records to over 200, and without its case of a new client |
 | `KafkaOffsetsTest.afterARecovery` | It makes a new plan if running shards have outdated the first, which the recovery is meant to refuse. Its first form waited 10 s, which hid two faults of planning |
 | `WakingTest.itStillServesTheWholeOfAnIdleLog` | Eight readers for four. Each picks a server at random, and at its seed all four missed the leaves. Over eight other seeds, 25 of 31 servers were leaves, against 26 of 32 on release 0.3 |
 | `LateCopiesTest` | `UseTopics` has no case, and no guard. A late copy creates a deleted topic again, as a late message does |
@@ -120,8 +120,8 @@ An independent review read every test that changed or went since release 0.3. "T
 
 | Test | What had gone |
 | --- | --- |
-| `TrimmedBeforeAnUpgradeTest`, `RestoreOfFormat2Test` | Data and a backup of formats 1 and 2. Their files were written by the earlier tests on release 0.3's code, which held a cluster in those formats |
-| `DrainInAnUpgradeTest`, `MembersInAnUpgradeTest`, `RollbackInAnUpgradeTest` | They now run in the upgrade from 0.3. The last no longer asks for an era, which only format 2 needed |
+| `TrimmedBeforeAnUpgradeTest`, `BackupTest.aBrokerThatStartsLateCostsNoMessage` | Data and a backup of formats 1 and 2. Their files were written by the earlier tests on release 0.3's code, which held a cluster in those formats |
+| `UpgradeStepsTest.aDrainThatCountsOnAFullDiskIsRefused`, `UpgradeStepsTest.aMemberKeepsItsPlaceThroughTheUpgradeAndASilentOneIsDropped`, `UpgradeStepsTest.aRollbackInAnUpgradeCanBeAccepted` | They now run in the upgrade from 0.3. The last no longer asks for an era, which only format 2 needed |
 | `SlowTrimTest` | Thin links, brokers that come back empty, and other segments that are lost |
 | `CountsAfterFaultsTest` | Three cases on totals after kills, which needed nothing that was deleted |
 | `LateCopiesTest`, `LargeTopicTableTest` | A late deletion by a client of 0.3, and a question about 20,000 long names |

@@ -11,7 +11,7 @@ since it is the true epoch of a cluster that release 0.1 created, and a consumer
 
 Nor does it count as none [where an earlier history had that epoch](commit-with-epoch-0-skips-after-recovery.md).
 
-**Test.** `KafkaCommitEpochTest`.
+**Test.** `KafkaCommitsTest.onlyAnEpochThatIsMeantIsChecked`.
 
 **Cost.** A program on those clients that stores epochs itself, and brings one from a cluster of release 0.1 to a newly created cluster, is not stopped. It is then as one that sends a bare offset.
 The two clients no longer get the three answers that are chosen for librdkafka, but Kafka's own.

@@ -14,7 +14,7 @@ for `OffsetFetch`. Metadata that looks like such a mark gets a mark of its own. 
 it reads back the same. Letting Weft's groups keep negative offsets would have changed the outcome of stored records, and could
 not have worked until an upgrade was finished.
 
-**Test.** `KafkaNegativeOffsetsTest`.
+**Test.** `KafkaCommitsTest.aCommitReadsBackFromEveryListener`.
 
 **Cost** (reasoned). No new record or request. Weft's own tools show such a commit as 0, with the mark in its note. So does a
 listener of an older release during an upgrade, so its consumers may read again, and skip nothing.

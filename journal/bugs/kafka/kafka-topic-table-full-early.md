@@ -9,6 +9,6 @@
 **Fix.** The table has a quota of its own, 3 MiB, which holds 10,000 names of 249 characters. So a user's group in its bucket can no longer keep topics out, nor the
 table that group's offsets. A refusal is `POLICY_VIOLATION`, with the advice to delete topics.
 
-**Test.** `PartitionTableRoomTest`, both of whose cases failed, and `KafkaTopicTableTest`.
+**Test.** `PartitionTableRoomTest`, both of whose cases failed, and `KafkaMemoryTest.aTableThatIsFullOfLongNamesRefusesMoreForGood`.
 
 **Cost.** With such names, each reading of the table and each checkpoint of its bucket is up to three times as large.

@@ -8,6 +8,6 @@
 
 **Fix.** `SizeLimit` refuses only within a second of the root's word that the limit is no higher. Otherwise the batch is answered `BUSY` while the root is asked, so it goes to another broker or waits.
 
-**Test.** `StaleSizeLimitTest`.
+**Test.** `RefusalTest.aBrokerThatIsCutOffRefusesNothingByALimitThatHasBeenRaised`.
 
 **Cost.** The first oversized batch in each second waits for a question to the root. With no root it is lost at its timeout and not at once. A Kafka listener still checks by its own view, until it closes its connections after 5 s of being cut off.

@@ -8,6 +8,6 @@
 
 **Fix.** The broker keeps the batch's answer back until the root has answered or failed to, and refuses it then (`AwaitingRoot`). So no second copy is needed.
 
-**Test.** Both cases of `SlowRefusalTest` failed before.
+**Test.** Both cases of `RefusalTest.aSlowUploadIsRefusedAtItsFirstCopyAndCostsOnlyItself` failed before.
 
 **Cost.** Up to 1,024 small records for each lane. A broker that is cut off from the root sends such a batch back after a few seconds, and not at once.

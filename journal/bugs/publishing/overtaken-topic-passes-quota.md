@@ -16,4 +16,4 @@ on resends in a healthy cluster, and so did one of `SlowSourceTest`.
 
 **Left.** A message that is on its way while its topic is deleted [brings the topic back](../../root-topics.md#deletion), even beyond the quota. It is listed.
 
-**Test.** `TopicFloodTest.norDoesOneWhoseLaneIsOvertaken`.
+**Test.** `TopicQuotaTest.norDoesOneWhoseLaneIsOvertaken`.

@@ -10,7 +10,7 @@
 **Fix.** `Names.requireWhole` refuses such a name of a publisher, a header or a named offset. Groups' names were checked already.
 The timeout starts when the linger ends, so any linger works.
 
-**Test.** `FailedPublishTest.namesWithHalfACharacterAreRefused` and `WholeTimeoutTest.lingeringTakesNothingFromTheTimeout`.
+**Test.** `FailedPublishTest.namesWithHalfACharacterAreRefused` and `FailedPublishTest.lingeringTakesNothingFromTheTimeout`.
 
 **Cost.** A program that used such a name now gets `IllegalArgumentException`. Its count is under the name with `?` in that place.
 It needs a new client.

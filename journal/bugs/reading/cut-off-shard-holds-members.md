@@ -10,7 +10,7 @@
 
 A client whose other questions the node still answered stayed there even so. A call that has failed on one connection for a second now leaves the node.
 
-**Test.** `MemberLifeTest.membersLeaveANode` and `MemberLifeTest.aBusyClientLeavesANode`. `MemberLifeTest.aMemberIsNotDropped`, `MemberLifeTest.idleMembersCauseNoEpochs` and `MembersInAnUpgradeTest` guard the fix's side effects.
+**Test.** `MemberLifeTest.membersLeaveANode` and `MemberLifeTest.aBusyClientLeavesANode`. `MemberLifeTest.aMemberIsNotDropped`, `MemberLifeTest.idleMembersCauseNoEpochs` and `UpgradeStepsTest.aMemberKeepsItsPlaceThroughTheUpgradeAndASilentOneIsDropped` guard the fix's side effects.
 
 **Cost.** A heartbeat takes a round trip to the root, which stores nothing for it. Members return no messages once the root has been away for `sessionTimeout`. `ConfirmShard` is a new request between nodes, used from format 3 on. Until then a heartbeat commits an empty slice. Old clients gain from all but the last part of the fix. Reasoned, not measured.
 

@@ -12,7 +12,7 @@ of the root's answer, and the margin below the quota allowed for only a few lane
 A listener acknowledges a record only while it has a lease on the partitions that the record was sent to (`DeletionFence`). Then any deletion that ends later sees
 the record. Without one it reads the table, and brings a deleted topic back as it was. If the name has other partitions by then, the batch fails with `UNKNOWN_SERVER_ERROR`.
 
-**Test.** `TopicFloodTest`, and `DeletionFenceTest`, which stages the late record in the simulator. Its first three cases fail if the fence mends nothing. No test holds a record up inside a real listener, so none fails if the listener does not use the fence.
+**Test.** `TopicQuotaTest`, and `DeletionFenceTest`, which stages the late record in the simulator. Its first three cases fail if the fence mends nothing. No test holds a record up inside a real listener, so none fails if the listener does not use the fence.
 
 **Cost.** In a large cluster, a new topic's first batch more often waits for the root. After an outage of over 5 s, answers to producers wait for one reading of the table.
 A topic that comes back so has lost its `max.message.bytes`.

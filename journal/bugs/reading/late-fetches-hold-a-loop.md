@@ -1,6 +1,6 @@
 # Fetches that waited for late brokers kept a reader from asking the others
 
-**Found by** `ManyBrokersTest`, when other changes shifted its timing.
+**Found by** `OverloadedReadersTest.aClientWithOneLoopReadsOnWhileAFewFetchesAreLate`, when other changes shifted its timing.
 
 **How it showed.** It read 263 MB/s, where it must read 270. Over twelve seeds it read 263 to 731, and release 0.2 read 326 to 817, with the same code for this.
 

@@ -7,4 +7,4 @@
 **Why it does not happen.** That seek keeps progress only if the last poll threw `TrimmedException` and no seek has moved a slot since. A poll with a slot past the end throws `INVALID` first.
 So after a seek past the end it is an ordinary seek, which moves every slot.
 
-**Test.** `SeekPastTheEndTest`. It fails, with skipped messages, if a seek does not clear `keptPosition`.
+**Test.** `RewoundCommitTest.aSeekToWhatIsKeptTakesBackASeekPastTheEnd`. It fails, with skipped messages, if a seek does not clear `keptPosition`.

@@ -11,7 +11,7 @@ recovery took out of the count, and these hid as many lost ones. By reading, a c
 **Fix.** A count goes back to the higher of two numbers, each of which is surely low enough. One counts the name's messages between the earlier recovery and the first doubt.
 The other takes from the count all that can have come since the doubt began. A set-back that is still to be applied is taken off first. This replaces a special case for forgotten checkpoints.
 
-**Test.** `SecondRecoveryTest`.
+**Test.** `RecoveredNamesTest`.
 
 **Cost.** Until the log has been trimmed past one recovery, the next can set a name back further than it must, and so repeat messages. The plan lists the name and its count.
 To be exact, each name would have to store how far it has gone back.

@@ -8,6 +8,6 @@
 
 **Fix.** The id is checked first.
 
-**Test.** `RefusedRestoreTest`, on real processes.
+**Test.** `OperatorAdviceTest.aWrongIdLeavesTheFolderFitForTheRightOne`, on real processes.
 
 **Cost.** The manifest is read twice.

@@ -8,6 +8,6 @@
 
 **Fix.** One release restores all nodes, and only this one can run a root that it has restored. So a member that has not joined since the restore does not hold up the new format.
 
-**Test.** `RestoreOfFormat2Test`.
+**Test.** `BackupTest.aBrokerThatStartsLateCostsNoMessage`.
 
 **Cost.** A node of such a cluster that is started with release 0.2 is refused sooner. A rolling upgrade still has the limit, since its voters of 0.2 must apply every command alike.

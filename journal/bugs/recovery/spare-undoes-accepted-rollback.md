@@ -13,7 +13,7 @@ to its forgotten view.
 it follows another's, and stops if the leader's `LeaderTerms` rule that view out.
 
 **Test.** `TwoTimelinesTest.aLogThatAnAcceptedRollbackHasGivenUpNeverComesBack`, `aNodeThatSleptThroughItStopsHoweverFarTheRootHasGone`
-and `RollbackInAnUpgradeTest`.
+and `UpgradeStepsTest.aRollbackInAnUpgradeCanBeAccepted`.
 
 **Cost.** Accepting takes one election. Format 2 cannot record an acceptance, so during an upgrade the era begins as after a recovery, and
 every node stops once. That needs a leader of this release. A node that sleeps through more than 64 elections is not told by its view.

@@ -9,6 +9,6 @@ An accepted rollback does that too, since the old root names checkpoints that ha
 
 **Fix.** No epoch is trimmed until the log has been. That only keeps more, and is the leader's choice, so no format changes. Epochs that an earlier release has trimmed are gone.
 
-**Test.** `LostCheckpointsTest`.
+**Test.** `RecoveredNamesTest.groupsAndNamesAreKept`.
 
 **Cost.** A log with no message keeps its epochs too, [up to 16 MiB](../retention/empty-log-fills-disks-for-good.md).

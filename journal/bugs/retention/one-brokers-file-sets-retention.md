@@ -17,4 +17,4 @@ waiting publisher cannot win a race with a report.
 **Cost.** The rule is part of format 3, and the old one stays for replaying logs of format 2. A new cluster's first message can wait for one more commit.
 
 **Tried and failed.** Letting every missing line count is simpler. It was dropped on paper: one spare that joins an empty cluster without the line would
-end retention for all, which `OddNodeTest.row22_trimmingGoesOn` forbids.
+end retention for all, which `OddNodeTest.trimmingGoesOnUnderANewNodeWithoutTheSetting` forbids.

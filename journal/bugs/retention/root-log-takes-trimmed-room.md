@@ -1,6 +1,6 @@
 # The root's log took the room that a trim had freed
 
-**Found by** `FullDisksTest.row24NoStreamOfRequestsOutgrowsTheRootsFiles`, when other changes shifted its timing.
+**Found by** `FullDisksTest.noStreamOfRequestsOutgrowsTheRootsFiles`, when other changes shifted its timing.
 
 **How it showed.** On disks that were full to the last byte, a trim of the whole log freed about 8 MiB on each. Status said ready, and the next publish was lost as full.
 

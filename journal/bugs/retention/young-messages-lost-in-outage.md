@@ -10,7 +10,7 @@ early.
 **Fix.** A batch's timeout runs from its last message, or from the end of its linger if that is later. So that its first message
 does not wait twice as long, a batch takes no more messages a thirty-second of the timeout after its linger.
 
-**Test.** `WholeTimeoutTest.anOutageLosesOnlyTheMessagesThatHaveWaitedThatLong`.
+**Test.** `FailedPublishTest.anOutageLosesOnlyTheMessagesThatHaveWaitedThatLong`.
 
 **Cost.** One reading of the monotonic clock for each single message, not measured. A loss can be reported about 1 s later than
 before. It needs a new client.

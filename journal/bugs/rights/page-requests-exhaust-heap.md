@@ -11,6 +11,6 @@ may use only half, so metrics get through. The page shows 16 topics of a wider g
 answer near 5 MB. `Survey` keeps no offsets or notes, and 4 MiB of topics' names. Beyond that a wide group's lag is shown only to
 those who may watch it or see every topic.
 
-**Test** `UnreadPagesTest`. The refusal was seen on real processes, with 250 unread answers of 4.3 MB.
+**Test** `UnreadAnswersTest.aPageIsSmallAndNoNodeStops`. The refusal was seen on real processes, with 250 unread answers of 4.3 MB.
 
 **Cost** The other shares of buffers are 3% smaller.

@@ -8,6 +8,6 @@
 
 **Fix.** It asks for the unfit brokers as `weft status` does, through `BrokerDisks`, so the two agree. If the answer cannot be had, it says so, and still succeeds, since the drain is done.
 
-**Test.** `DrainWarningTest`.
+**Test.** `OperatorAdviceTest.aFullBrokerDoesNotCountTowardsWhatTheClusterSurvives`.
 
 **Cost.** One more request after a drain.

@@ -8,6 +8,6 @@
 
 **Fix.** Once repair has gone on for 10 s, a broker and a group of holders may each have eight orders, of 16 MiB together (`RepairLoad`). They share `repair.rate` and the background budget. A segment larger than that still goes alone, in steps of up to 2 MiB, which bounds the memory.
 
-**Test.** `StarvedRepairTest`, whose repair now ends in 25 s. The audit's run on an overloaded machine was not repeated for this entry.
+**Test.** `BackgroundWorkTest.manySmallSegmentsAreRepairedWithinAMinute`, whose repair now ends in 25 s. The audit's run on an overloaded machine was not repeated for this entry.
 
 **Cost.** A long repair can have eight steps under way, so its bursts are larger, and it can pass a broker's `retention.bytes` by the orders under way. Reasoned, not measured. Short repairs are as before. It starts at format 3, since older brokers refuse a second order, so a repair during an upgrade is still slow.

@@ -8,7 +8,7 @@
 
 **Fix.** `SegmentLifetime` lets idleness end two small segments in a row, and then one in ten minutes. The others stay open until they are ten minutes old.
 
-**Test.** `TrickleTest`.
+**Test.** `SegmentWriterTest.aMessageEveryTwelveSecondsDoesNotTakeASegmentEach`.
 
 **Cost.** A writer that is never idle for long still takes a segment every ten minutes, and up to two with the idle ones. That fills the same catalog in over two years
 for one writer, if nothing is ever trimmed. Closed segments are not merged.

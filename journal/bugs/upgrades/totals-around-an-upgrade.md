@@ -11,6 +11,6 @@ So the answers for a cluster without summaries were never used.
 **Fix.** Every listed topic has a total, here "at least 0". A client whose last answer came from a node of 0.1 asks again which release it runs, and does not ask for summaries while that is 0.1.
 The cluster cannot have any while one of its nodes runs that release.
 
-**Test.** `TotalsInAnUpgradeTest`. `process.RetentionWordsTest` has the words for retention that is behind. Those for totals that are not exact were checked only in one run, in the command, the metrics and the data of the page.
+**Test.** `TotalsInAnUpgradeTest`. `process.OperatorAdviceTest` has the words for retention that is behind. Those for totals that are not exact were checked only in one run, in the command, the metrics and the data of the page.
 
 **Cost.** A round trip for each such question while the client talks to a node of 0.1.

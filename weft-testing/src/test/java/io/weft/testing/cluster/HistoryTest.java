@@ -45,7 +45,7 @@ class HistoryTest {
 
     @ParameterizedTest
     @EnumSource
-    void row21EveryKindOfClientFailsWithTheCause(Ending ending) {
+    void everyKindOfClientFailsWithTheCause(Ending ending) {
         Weft weft = cluster.client("survivor");
         Weft idle = cluster.client("idle");
         String before = cluster.await(idle.historyAsync());
@@ -81,7 +81,7 @@ class HistoryTest {
     /** A client that names no history in its greeting is what release 0.1 has. */
     @ParameterizedTest
     @EnumSource
-    void row21AClientThatNamesNoHistoryIsNeverAcknowledgedFalsely(Ending ending) {
+    void aClientThatNamesNoHistoryIsNeverAcknowledgedFalsely(Ending ending) {
         Weft unbound = Weft.inNode(
                 List.of(cluster.clientMachine("old").newLoop()),
                 cluster.machine(1).address());

@@ -90,12 +90,12 @@ class RestartRuleTest {
     }
 
     @RepeatedTest(20)
-    void row10AVoterWithAnEmptyDiskDoesNotVote(RepetitionInfo info) {
+    void aVoterWithAnEmptyDiskDoesNotVote(RepetitionInfo info) {
         forgetWhileTheLeaderIsCutOff(threeOrFive(info), disk -> disk::wipe);
     }
 
     @RepeatedTest(20)
-    void row10AVoterWithAnOldDiskDoesNotVote(RepetitionInfo info) {
+    void aVoterWithAnOldDiskDoesNotVote(RepetitionInfo info) {
         forgetWhileTheLeaderIsCutOff(threeOrFive(info), disk -> {
             SimDisk.Backup old = disk.backUp();
             return () -> disk.restore(old);
@@ -133,7 +133,7 @@ class RestartRuleTest {
     }
 
     @RepeatedTest(20)
-    void row11PowerCutsEverywhereNeedNoOperator(RepetitionInfo info) {
+    void powerCutsEverywhereNeedNoOperator(RepetitionInfo info) {
         Group group = Group.running(info.getCurrentRepetition(), 5, 0);
         for (int cut = 0; cut < 6; cut++) {
             group.nodes.forEach(node ->
@@ -149,7 +149,7 @@ class RestartRuleTest {
     }
 
     @RepeatedTest(20)
-    void row12DamageOnAMinorityIsDetectedAndRepaired(RepetitionInfo info) {
+    void damageOnAMinorityIsDetectedAndRepaired(RepetitionInfo info) {
         Group group = Group.running(info.getCurrentRepetition(), 5, 0);
         group.world.run(Duration.ofSeconds(1));
         group.nodes.forEach(node -> node.machine.kill());

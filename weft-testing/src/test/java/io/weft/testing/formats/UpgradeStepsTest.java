@@ -3,20 +3,30 @@ package io.weft.testing.formats;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weft.client.Admin;
+import io.weft.client.GroupInfo;
+import io.weft.client.Groups;
+import io.weft.client.Reader;
+import io.weft.client.Weft;
 import io.weft.protocol.net.Service;
 import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.sim.SimDisk;
 import io.weft.testing.sim.SimMachine;
 import io.weft.testing.sim.SimNetwork.Verdict;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.SortedMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** When a cluster begins to use the newest format. */
+/** When a cluster begins to use the newest format, and what works until then. */
 class UpgradeStepsTest {
+    private static final List<Integer> VOTERS = List.of(1, 2, 3);
+
     private static List<Integer> formats(SimCluster cluster) {
         return cluster.ids().stream().map(id -> cluster.node(id).format()).toList();
     }
@@ -95,5 +105,91 @@ class UpgradeStepsTest {
             StoredCluster.check(cluster);
             assertThat(formats(cluster)).containsOnly(4);
         }
+    }
+
+    /** Node 3 still runs release 0.3. */
+    @Test
+    void aDrainThatCountsOnAFullDiskIsRefused() throws IOException {
+        SimCluster cluster = StoredCluster.load(StoredCluster.files(StoredCluster.FOLDER.resolve("0.3.0.zip")));
+        int full = cluster.addNode("broker");
+        cluster.machine(3).speakRelease(3);
+        cluster.ids().forEach(cluster::start);
+        cluster.awaitHealthy();
+        Admin admin = Weft.on(List.of(cluster.clientMachine("operator").newLoop()), List.of("n1:7400"))
+                .admin();
+        cluster.await(admin.drain(3));
+        cluster.world().run(Duration.ofSeconds(15));
+        SimDisk disk = cluster.machine(full).disk();
+        disk.setCapacity(disk.usedBytes());
+        cluster.world().run(Duration.ofSeconds(2));
+
+        assertThat(cluster.node(1).format()).isEqualTo(3);
+        assertThatThrownBy(() -> cluster.await(admin.drain(2))).hasMessageContaining("[" + full + "]");
+    }
+
+    /** Node 3 still runs release 0.3. */
+    @Test
+    void aMemberKeepsItsPlaceThroughTheUpgradeAndASilentOneIsDropped() throws IOException {
+        SimCluster cluster = StoredCluster.load(StoredCluster.files(StoredCluster.FOLDER.resolve("0.3.0.zip")));
+        cluster.machine(3).speakRelease(3);
+        cluster.ids().forEach(cluster::start);
+        cluster.awaitHealthy();
+        Groups groups = cluster.client("admin").groups();
+        Reader reader =
+                cluster.await(cluster.client("stays").reader().group("moving").openAsync());
+        List<GroupInfo.Member> first =
+                cluster.await(groups.describeAsync("moving")).members();
+        cluster.await(cluster.client("dies").reader().group("moving").openAsync());
+        cluster.clientMachine("dies").kill();
+
+        cluster.world().run(Duration.ofSeconds(10));
+        assertThat(cluster.node(1).format()).isEqualTo(3);
+        assertThat(cluster.await(groups.describeAsync("moving")).members()).isEqualTo(first);
+        assertThat(reader.poll(Duration.ZERO, 1)).hasSize(1);
+
+        cluster.stop(3);
+        cluster.machine(3).speakRelease(4);
+        cluster.start(3);
+        cluster.world().run(Duration.ofSeconds(15));
+        assertThat(cluster.node(1).format()).isEqualTo(4);
+        assertThat(cluster.await(groups.describeAsync("moving")).members()).isEqualTo(first);
+        assertThat(reader.poll(Duration.ZERO, 1)).hasSize(1);
+    }
+
+    /** Node 3 still runs release 0.3. */
+    @Test
+    void aRollbackInAnUpgradeCanBeAccepted() throws IOException {
+        SimCluster cluster = StoredCluster.load(StoredCluster.files(StoredCluster.FOLDER.resolve("0.3.0.zip")));
+        List<SimDisk.Backup> old = VOTERS.stream()
+                .map(node -> cluster.machine(node).disk().backUp())
+                .toList();
+        int broker = cluster.addNode("broker");
+        cluster.machine(3).speakRelease(3);
+        cluster.ids().forEach(cluster::start);
+        cluster.awaitHealthy();
+        // The broker gets segments with ids that the old disks do not reach by themselves.
+        for (int round = 0; round < 3; round++) {
+            cluster.machines().forEach(machine -> machine.kill());
+            cluster.ids().forEach(cluster::start);
+            cluster.awaitHealthy();
+        }
+        StoredCluster.check(cluster);
+        cluster.machines().forEach(machine -> machine.kill());
+        VOTERS.forEach(node -> cluster.machine(node).disk().restore(old.get(node - 1)));
+
+        cluster.set(broker, "accept.root.loss", "true");
+        cluster.machines().forEach(machine -> machine.expectHalt());
+        cluster.ids().forEach(cluster::start);
+        // As after any recovery, the nodes stop once: the voters first, and the broker when it meets them again.
+        for (int round = 0; round < 2; round++) {
+            cluster.world().run(ofSeconds(15));
+            cluster.ids().stream()
+                    .filter(node -> !cluster.machine(node).isRunning())
+                    .forEach(cluster::start);
+        }
+
+        cluster.awaitHealthy();
+        assertThat(cluster.node(1).format()).isEqualTo(3);
+        StoredCluster.check(cluster);
     }
 }

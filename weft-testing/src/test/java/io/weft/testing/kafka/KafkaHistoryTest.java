@@ -51,7 +51,7 @@ class KafkaHistoryTest {
     private Path folder;
 
     @Test
-    void row21AProducerAndAMemberThatOutliveARestoreFailAndNewOnesWork() throws Exception {
+    void aProducerAndAMemberThatOutliveARestoreFailAndNewOnesWork() throws Exception {
         try (KafkaCluster cluster = new KafkaCluster(folder, 1, new Layout());
                 KafkaProducer<String, String> producer = cluster.producer();
                 KafkaConsumer<String, String> member = cluster.consumer("group.id=g", "heartbeat.interval.ms=200")) {
@@ -81,7 +81,7 @@ class KafkaHistoryTest {
     }
 
     @Test
-    void row21AConsumerWithNoGroupIsToldWhereItsHistoryEnded() throws Exception {
+    void aConsumerWithNoGroupIsToldWhereItsHistoryEnded() throws Exception {
         try (KafkaCluster cluster = new KafkaCluster(folder, 1, new Layout());
                 KafkaConsumer<String, String> strict = cluster.consumer("auto.offset.reset=none");
                 KafkaConsumer<String, String> lenient = cluster.consumer("auto.offset.reset=latest")) {
@@ -123,7 +123,7 @@ class KafkaHistoryTest {
     }
 
     @Test
-    void row21SoIsOneThatResumedFromACommitAndHasReadNothing() throws Exception {
+    void soIsOneThatResumedFromACommitAndHasReadNothing() throws Exception {
         try (KafkaCluster cluster = new KafkaCluster(folder, 1, new Layout());
                 KafkaConsumer<String, String> idle = cluster.consumer("group.id=g", "enable.auto.commit=false")) {
             Cli weft = Cli.at(cluster.nodes.servers());

@@ -21,9 +21,13 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
@@ -137,6 +141,33 @@ class KafkaMemoryTest {
             }
             assertThat(line.append("first", one)).isEqualTo(1L);
             assertThat(cluster.weft.log().bounds().end()).isEqualTo(10_002);
+        }
+    }
+
+    @Test
+    void aTableThatIsFullOfLongNamesRefusesMoreForGood(@TempDir Path folder) throws Exception {
+        try (KafkaCluster cluster = new KafkaCluster(folder, 1, false);
+                Line line = new Line(cluster.port(1))) {
+            int asked = 0;
+            Errors error = Errors.NONE;
+            while (error == Errors.NONE) {
+                CreateTopicsRequestData request = new CreateTopicsRequestData();
+                for (int i = 0; i < 500; i++) {
+                    request.topics()
+                            .add(new CreatableTopic()
+                                    .setName("t".repeat(240) + asked++)
+                                    .setNumPartitions(1)
+                                    .setReplicationFactor((short) -1));
+                }
+                error = Errors.forCode(line.call(request, 6, CreateTopicsResponseData.class)
+                        .topics()
+                        .iterator()
+                        .next()
+                        .errorCode());
+            }
+
+            assertThat(error).isEqualTo(Errors.POLICY_VIOLATION);
+            assertThat(asked).isGreaterThan(10_000);
         }
     }
 

@@ -12,11 +12,13 @@ import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a slow broker, a lost one or overload costs a {@link LoadedCluster}. Times are simulated. */
 class FlowControlTest {
     private static final long MS = 1_000_000;
     private static final int BUFFER_BYTES = 32 << 20;
+    private static final int QUICK_BYTES = 3 << 20;
 
     enum Slowness {
         DISK,
@@ -28,7 +30,7 @@ class FlowControlTest {
 
     @ParameterizedTest
     @MethodSource
-    void row26ASlowBrokerIsRoutedAround(Slowness slowness, long seed) {
+    void aSlowBrokerIsRoutedAround(Slowness slowness, long seed) {
         LoadedCluster loaded = new LoadedCluster(seed);
         List<Sender> senders = loaded.open(100, BUFFER_BYTES);
         loaded.offer(senders, 0.7, ofSeconds(6));
@@ -71,7 +73,7 @@ class FlowControlTest {
 
     @ParameterizedTest
     @MethodSource("seeds")
-    void row16OverloadWaitsInTheClientsAndQuietPublishersHardlyNotice(long seed) {
+    void overloadWaitsInTheClientsAndQuietPublishersHardlyNotice(long seed) {
         LoadedCluster loaded = new LoadedCluster(seed);
         List<Sender> quiet = loaded.open(20, BUFFER_BYTES);
         List<Sender> heavy = loaded.open(20, 256 << 10);
@@ -120,11 +122,35 @@ class FlowControlTest {
         Sender.assertAllOrdered(loaded.cluster, senders);
     }
 
+    /** A crowd on thin links uploads large batches to an idle cluster. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aQuickClientDoesNotWaitForSlowUploads(boolean isNew) {
+        ThinCluster thin = new ThinCluster(1, 1, 0);
+        Sender quick = thin.open(1, machine -> {}, builder -> builder.maxMessageBytes(8 << 20))
+                .get(0);
+        List<Sender> slow = thin.open(
+                80,
+                machine -> thin.world.network().shape(machine, 1_000_000),
+                builder -> builder.maxMessageBytes(8 << 20));
+        if (!isNew) {
+            quick.send(QUICK_BYTES);
+        }
+        thin.world.run(ofSeconds(2));
+        slow.forEach(sender -> sender.send(6 << 20));
+        thin.world.run(ofSeconds(3));
+
+        quick.send(QUICK_BYTES);
+        thin.world.run(ofSeconds(2));
+
+        assertThat(quick.outstanding()).isZero();
+    }
+
     static LongStream seeds() {
         return LoadedCluster.seeds();
     }
 
-    static Stream<Arguments> row26ASlowBrokerIsRoutedAround() {
+    static Stream<Arguments> aSlowBrokerIsRoutedAround() {
         return seeds().boxed()
                 .flatMap(seed -> Stream.of(Slowness.values()).map(slowness -> Arguments.of(slowness, seed)));
     }

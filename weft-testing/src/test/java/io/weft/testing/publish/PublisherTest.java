@@ -337,7 +337,7 @@ class PublisherTest {
     }
 
     @Test
-    void row20AMalformedFrameClosesOnlyItsOwnConnection() {
+    void aMalformedFrameClosesOnlyItsOwnConnection() {
         cluster.world().network().expectMalformedFrames();
         Sender sender = Sender.open(cluster, weft.publisher());
         List<ByteBuf> frames = new ArrayList<>();

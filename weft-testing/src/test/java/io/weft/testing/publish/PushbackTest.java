@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PushbackTest {
     @ParameterizedTest
     @CsvSource({"1, 3000, 1", "1000, 20, 1", "1000, 20, 2"})
-    void row1AWithheldBatchDoesNotSlowOthers(int victimCount, int batchesEach, int faults) {
+    void aWithheldBatchDoesNotSlowOthers(int victimCount, int batchesEach, int faults) {
         SimCluster cluster =
                 new SimCluster(1, faults).set("segment.bytes", "8MiB").start();
         List<Sender> others = Sender.open(cluster, cluster.client("others").publisher(), 100);
@@ -62,7 +62,7 @@ class PushbackTest {
     /** Every connection may send one batch whatever its window, so here only admission guards the ring. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
-    void row1ARingTakesNoMoreThanItsSlotsFromACrowd(int faults) {
+    void aRingTakesNoMoreThanItsSlotsFromACrowd(int faults) {
         SimCluster cluster = new SimCluster(2, faults).set("ring.slots", "8").start();
         List<Sender> crowd =
                 Sender.open(cluster, cluster.client("crowd").publisher().ownConnections(), 200);
@@ -104,7 +104,7 @@ class PushbackTest {
 
     @ParameterizedTest
     @CsvSource({"false, 1", "true, 1", "false, 2", "true, 2"})
-    void row16AtThreeTimesCapacityMostOfItIsUsedAndQuietPublishersGetThrough(boolean ownConnections, int faults) {
+    void atThreeTimesCapacityMostOfItIsUsedAndQuietPublishersGetThrough(boolean ownConnections, int faults) {
         SimCluster cluster = new SimCluster(3, faults).set("ring.slots", "64").set("segment.bytes", "8MiB");
         cluster.machines().forEach(machine -> machine.disk().setSyncTime(ofMillis(4)));
         cluster.start();
@@ -137,7 +137,7 @@ class PushbackTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
-    void row15PublishersThatAllReconnectAtOnceKeepTheirIdentities(int faults) {
+    void publishersThatAllReconnectAtOnceKeepTheirIdentities(int faults) {
         SimCluster cluster = new SimCluster(5, faults).start();
         List<Sender> senders =
                 Sender.open(cluster, cluster.client("app").publisher().ownConnections(), 500);

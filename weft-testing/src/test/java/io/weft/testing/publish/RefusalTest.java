@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.client.BatchCallback;
 import io.weft.client.LostException;
@@ -26,17 +27,21 @@ import io.weft.testing.sim.SimNetwork.Verdict;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A message that the brokers refuse for good costs only itself. */
 class RefusalTest {
     private static final int BATCH_LIMIT = 20_000;
+    private static final int BYTES = 500_000;
 
     private final List<Message> sent = new ArrayList<>();
     /** A position or an exception for each message, in the order in which they were given. */
@@ -219,6 +224,63 @@ class RefusalTest {
 
         assertThat(split[0]).isTrue();
         assertOnlyLost(i -> i == 6 && !beforeItsParts, "");
+    }
+
+    /**
+     * A message that breaks one of the cluster's limits takes longer to upload than the root's word on that limit
+     * holds.
+     */
+    @ParameterizedTest
+    @CsvSource({"batch.max.bytes, 64KiB, t, batch.max.bytes", "topics.max, 1, other, no room"})
+    void aSlowUploadIsRefusedAtItsFirstCopyAndCostsOnlyItself(
+            String setting, String limit, String topic, String cause) {
+        SimCluster cluster = new SimCluster(1, 1)
+                .set("segment.bytes", "8MiB")
+                .set(setting, limit)
+                .start();
+        Publisher publisher = cluster.await(cluster.client("app").publisher().openAsync());
+        cluster.await(publisher.publish("t", new byte[1]));
+        cluster.world().run(ofSeconds(2));
+        SimMachine app = cluster.clientMachine("app");
+        cluster.world()
+                .network()
+                .intercept(frame -> frame.from() == app && frame.body().readableBytes() >= 1_500
+                        ? Verdict.trickle(
+                                ofSeconds(3L * frame.body().readableBytes()).dividedBy(BYTES))
+                        : Verdict.DELIVER);
+
+        CompletableFuture<Long> large = publisher.publish(topic, new byte[BYTES]);
+        // In one batch they would be split, and the large one would go again alone.
+        cluster.world().run(ofSeconds(1));
+        CompletableFuture<Long> next = publisher.publish("t", new byte[1]);
+        cluster.world().run(ofSeconds(4));
+
+        assertThat(large).isDone();
+        assertThatThrownBy(() -> cluster.await(large)).hasMessageContaining(cause);
+        assertThat(cluster.await(next)).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void aBrokerThatIsCutOffRefusesNothingByALimitThatHasBeenRaised(int node) {
+        SimCluster cluster =
+                new SimCluster(1, 1).set("batch.max.bytes", "64KiB").start();
+        SimMachine absent = cluster.machine(node);
+        List<SimMachine> others =
+                cluster.machines().stream().filter(each -> each != absent).toList();
+        cluster.world().network().partition(List.of(cluster.clientMachine("app")), others);
+        Publisher publisher = cluster.await(cluster.client("app").publisher().openAsync());
+        assertThatThrownBy(() -> cluster.await(publisher.publish("t", new byte[100_000])))
+                .hasMessageContaining("batch.max.bytes");
+
+        cluster.world().network().partition(List.of(absent), others);
+        cluster.world().run(ofSeconds(2));
+        cluster.await(cluster.client("admin").admin().changeSettings(Map.of("batch.max.bytes", "16MiB")));
+        CompletableFuture<Long> outcome = publisher.publish("t", new byte[100_000]);
+        cluster.world().run(ofSeconds(3));
+        cluster.world().network().heal();
+
+        assertThat(cluster.await(outcome)).isZero();
     }
 
     private Publisher startWithEveryRight() {

@@ -16,23 +16,23 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** An application that polls its reader every two milliseconds, and keeps all that it gets. */
-final class App {
-    final SimMachine machine;
-    final Reader reader;
-    final List<Message> messages = new ArrayList<>();
+public final class App {
+    public final SimMachine machine;
+    public final Reader reader;
+    public final List<Message> messages = new ArrayList<>();
 
     /** When each message arrived. */
-    final List<Long> timesNs = new ArrayList<>();
+    public final List<Long> timesNs = new ArrayList<>();
 
-    WeftException failure;
-    int refusedCommits;
+    public WeftException failure;
+    public int refusedCommits;
     private final SimWorld world;
     private boolean polling = true;
     private boolean committing;
     private CompletableFuture<Void> commit = CompletableFuture.completedFuture(null);
     private long committedPosition = -1;
 
-    App(SimWorld world, SimMachine machine, Reader reader) {
+    public App(SimWorld world, SimMachine machine, Reader reader) {
         this.machine = machine;
         this.reader = reader;
         this.world = world;
@@ -41,33 +41,33 @@ final class App {
     }
 
     /** From now on it commits after each poll that moved it, and waits for that before the next. */
-    App committing() {
+    public App committing() {
         committing = true;
         return this;
     }
 
-    App polling(boolean on) {
+    public App polling(boolean on) {
         polling = on;
         return this;
     }
 
-    CompletableFuture<Void> close() {
+    public CompletableFuture<Void> close() {
         polling = false;
         return reader.closeAsync();
     }
 
-    List<Long> positions() {
+    public List<Long> positions() {
         return messages.stream().map(Message::position).toList();
     }
 
-    long bytesReceived() {
+    public long bytesReceived() {
         return machine.traffic().bytesReceived(Service.FETCH)
                 + machine.traffic().bytesReceived(Service.FEED)
                 + machine.traffic().bytesReceived(Service.INDEX);
     }
 
     /** The longest wait between two messages. */
-    Duration longestStall() {
+    public Duration longestStall() {
         long longestNs = 0;
         for (int i = 1; i < timesNs.size(); i++) {
             longestNs = Math.max(longestNs, timesNs.get(i) - timesNs.get(i - 1));

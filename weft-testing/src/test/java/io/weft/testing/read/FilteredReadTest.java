@@ -6,10 +6,19 @@ import io.weft.client.KafkaPartitions;
 import io.weft.client.Publisher;
 import io.weft.protocol.batch.Compression;
 import io.weft.protocol.batch.Routing;
+import io.weft.protocol.feed.FeedMessages.OpenPull;
+import io.weft.protocol.feed.FeedMessages.PullFailed;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Partitions;
 import io.weft.protocol.feed.Slots;
+import io.weft.protocol.memory.MemoryUse;
+import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.FrameType;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Routes;
+import io.weft.protocol.net.Service;
+import io.weft.protocol.net.Session;
+import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimMachine;
 import io.weft.testing.sim.SimNetwork.Verdict;
 import java.time.Duration;
@@ -25,6 +34,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Filtered readers that take their entries by tag, and their bytes from the replicas. */
 class FilteredReadTest {
+    private static final Filter LARGEST = new Filter(
+            IntStream.range(0, Filter.MAX_TOPICS)
+                    .mapToObj(i -> "t".repeat(245) + i)
+                    .toList(),
+            Slots.ALL);
     private final Scene scene = new Scene(1, 0).valueBytes(1024);
 
     @ParameterizedTest
@@ -196,5 +210,33 @@ class FilteredReadTest {
 
         scene.assertRead(app, 0, sent -> Routing.ofKey(sent.key()) % 4 == 0);
         assertThat(frames[0]).isGreaterThan(10);
+    }
+
+    @Test
+    void connectionsShareTheRoomForFiltersAndGiveItBack() {
+        SimCluster cluster = new SimCluster(1, 0);
+        cluster.machine(1).limitMemory(MemoryUse.FILTERS, 64 << 20);
+        cluster.start();
+        assertThat(refusals(cluster, "first", 150)).isEmpty();
+        assertThat(refusals(cluster, "second", 150))
+                .isNotEmpty()
+                .allMatch(refusal -> refusal.failure().message().contains("no memory for more readers' filters"));
+        cluster.clientMachine("first").kill();
+        cluster.world().run(Duration.ofSeconds(1));
+        assertThat(refusals(cluster, "third", 100)).isEmpty();
+    }
+
+    private static List<PullFailed> refusals(SimCluster cluster, String client, int pulls) {
+        List<PullFailed> refusals = new ArrayList<>();
+        Loop loop = cluster.clientMachine(client).newLoop();
+        loop.execute(() -> {
+            Session session = Session.connect(
+                    loop,
+                    new Endpoint(cluster.machine(1).address(), Service.FEED),
+                    new Routes().onNotice(PullFailed.class, (from, failed) -> refusals.add(failed)));
+            IntStream.range(0, pulls).forEach(pull -> session.tell(new OpenPull(pull, 0, 10, LARGEST, 0)));
+        });
+        cluster.world().run(Duration.ofSeconds(2));
+        return refusals;
     }
 }

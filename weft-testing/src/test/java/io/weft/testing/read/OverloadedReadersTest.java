@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.Message;
+import io.weft.client.Weft;
 import io.weft.core.host.BackgroundBudget.Work;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Slots;
@@ -15,7 +16,10 @@ import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
 import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.sim.SimMachine;
+import io.weft.testing.sim.SimNetwork.Verdict;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -31,6 +35,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Readers on a cluster that is late for reasons that they do not cause. */
 class OverloadedReadersTest {
+    private static final Duration LATE = Duration.ofMillis(80);
+    private static final int MESSAGE_BYTES = 16 << 10;
     /** The links have no limit, so nothing but the brokers' budgets holds the readers back. */
     @Test
     void readersThatAreBehindCatchUpThoughTheDisksAreNoisy() {
@@ -172,5 +178,39 @@ class OverloadedReadersTest {
                     Long before = lastOfKey.put(ByteBuffer.wrap(message.key()), message.position());
                     assertThat(before == null ? -1 : before).isLessThan(message.position());
                 });
+    }
+
+    /** A reader that is behind fetches from many brokers at once, of which some are always late. */
+    @Test
+    void aClientWithOneLoopReadsOnWhileAFewFetchesAreLate() {
+        Scene scene = new Scene(1, 0).valueBytes(MESSAGE_BYTES);
+        for (int i = 0; i < 9; i++) {
+            scene.cluster.addNode("broker");
+        }
+        scene.cluster.set("segment.bytes", "1MiB").set("index.cache.bytes", "1MiB");
+        scene.start().publish(8_000);
+        scene.run(3_000);
+        SimMachine machine = scene.cluster.clientMachine("app");
+        scene.cluster.world().network().cap(machine, 1_000_000_000);
+        scene.cluster
+                .world()
+                .network()
+                .intercept(frame -> frame.type() == FrameType.BYTES
+                                && frame.to() == machine
+                                && scene.cluster.world().random().nextInt(20) == 0
+                        ? Verdict.delay(LATE)
+                        : Verdict.DELIVER);
+        Weft weft = Weft.on(
+                List.of(machine.newLoop()), List.of(scene.cluster.machine(2).address()));
+
+        App app = new App(
+                scene.cluster.world(),
+                machine,
+                scene.cluster.await(weft.reader().openAsync()));
+        scene.assertReadAll(app);
+
+        long tookNs = app.timesNs.get(app.timesNs.size() - 1) - app.timesNs.get(2_000);
+        double bytesPerS = (scene.end() - 2_000.0) * MESSAGE_BYTES / tookNs * 1e9;
+        assertThat(bytesPerS).isGreaterThan(2.7e8);
     }
 }

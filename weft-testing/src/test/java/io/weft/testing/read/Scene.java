@@ -29,17 +29,17 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /** A simulated cluster with f = 1, publishers that remember what they got ordered where, and readers to compare. */
-final class Scene {
-    static final Duration PATIENCE = Duration.ofSeconds(60);
-    static final int TOPICS = 100;
+public final class Scene {
+    public static final Duration PATIENCE = Duration.ofSeconds(60);
+    public static final int TOPICS = 100;
 
-    final SimCluster cluster;
-    final List<Integer> relays = new ArrayList<>();
+    public final SimCluster cluster;
+    public final List<Integer> relays = new ArrayList<>();
 
     /** What was acknowledged, by position. */
-    final SortedMap<Long, Sent> log = new TreeMap<>();
+    public final SortedMap<Long, Sent> log = new TreeMap<>();
 
-    final List<Long> ackLatenciesNs = new ArrayList<>();
+    public final List<Long> ackLatenciesNs = new ArrayList<>();
     private final SplittableRandom random;
     private final List<Publisher> publishers = new ArrayList<>();
     private final Map<String, Weft> clients = new HashMap<>();
@@ -51,9 +51,9 @@ final class Scene {
     private int unanswered;
     private int loads;
 
-    record Sent(String topic, byte[] key, byte[] value, long sentNs) {}
+    public record Sent(String topic, byte[] key, byte[] value, long sentNs) {}
 
-    Scene(long seed, int relayCount) {
+    public Scene(long seed, int relayCount) {
         random = new SplittableRandom(seed);
         topics = batch -> "topic-" + random.nextInt(TOPICS);
         cluster = new SimCluster(seed, 1).set("relay.cache.bytes", "4MiB");
@@ -62,11 +62,11 @@ final class Scene {
         }
     }
 
-    Scene start() {
+    public Scene start() {
         return start(builder -> builder);
     }
 
-    Scene start(UnaryOperator<PublisherBuilder> settings) {
+    public Scene start(UnaryOperator<PublisherBuilder> settings) {
         cluster.start();
         Weft weft = cluster.client("publishers");
         for (int i = 0; i < 4; i++) {
@@ -76,66 +76,66 @@ final class Scene {
     }
 
     /** That of the clients which are opened from now on. */
-    Scene rack(String name) {
+    public Scene rack(String name) {
         rack = name;
         return this;
     }
 
-    Scene valueBytes(int bytes) {
+    public Scene valueBytes(int bytes) {
         valueBytes = bytes;
         return this;
     }
 
     /** By default a batch has from one to ten. */
-    Scene batchMessages(int count) {
+    public Scene batchMessages(int count) {
         batchMessages = count;
         return this;
     }
 
     /** Gives a message's topic from the number of its batch. */
-    Scene topics(IntFunction<String> ofBatch) {
+    public Scene topics(IntFunction<String> ofBatch) {
         topics = ofBatch;
         return this;
     }
 
     /** Publishes a batch of up to ten messages every period, until {@link #stopLoad}. */
-    void startLoad(Duration period) {
+    public void startLoad(Duration period) {
         keepPublishing(period, ++loads);
     }
 
-    void stopLoad() {
+    public void stopLoad() {
         loads++;
         runUntil("every batch is acknowledged", () -> unanswered == 0);
     }
 
     /** Publishes at least so many messages, and waits for their positions. */
-    void publish(int messages) {
+    public void publish(int messages) {
         int wanted = log.size() + messages;
         startLoad(Duration.ofMillis(1));
         runUntil("enough is published", () -> log.size() >= wanted);
         stopLoad();
     }
 
-    void run(long ms) {
+    public void run(long ms) {
         cluster.world().run(Duration.ofMillis(ms));
     }
 
-    void runUntil(String what, BooleanSupplier condition) {
+    public void runUntil(String what, BooleanSupplier condition) {
         cluster.world().runUntil(what, PATIENCE, condition);
     }
 
-    long end() {
+    public long end() {
         return log.isEmpty() ? 0 : log.lastKey() + 1;
     }
 
     /** Opens a reader in a client with three loops, on a machine of its own. */
-    App app(String name, UnaryOperator<ReaderBuilder> settings) {
+    public App app(String name, UnaryOperator<ReaderBuilder> settings) {
         clients.remove(name);
         return sibling(name, settings);
     }
 
     /** The same in the client that the machine has already, if any. */
-    App sibling(String name, UnaryOperator<ReaderBuilder> settings) {
+    public App sibling(String name, UnaryOperator<ReaderBuilder> settings) {
         SimMachine machine = cluster.clientMachine(name);
         Weft weft = clients.computeIfAbsent(
                 name,
@@ -149,12 +149,12 @@ final class Scene {
                 cluster.await(settings.apply(weft.reader()).openAsync()));
     }
 
-    void awaitEnd(App app) {
+    public void awaitEnd(App app) {
         runUntil(app + " has reached the end", () -> app.reader.position() == end());
     }
 
     /** Checks that a reader got exactly the wanted messages from a position on, in order and unchanged. */
-    void assertRead(App app, long from, Predicate<Sent> wanted) {
+    public void assertRead(App app, long from, Predicate<Sent> wanted) {
         awaitEnd(app);
         List<Long> expected = log.tailMap(from).entrySet().stream()
                 .filter(entry -> wanted.test(entry.getValue()))
@@ -165,11 +165,11 @@ final class Scene {
         assertUnchanged(app);
     }
 
-    void assertReadAll(App app) {
+    public void assertReadAll(App app) {
         assertRead(app, 0, sent -> true);
     }
 
-    void assertUnchanged(App app) {
+    public void assertUnchanged(App app) {
         for (Message message : app.messages) {
             Sent sent = log.get(message.position());
             assertThat(message.topic()).isEqualTo(sent.topic);
@@ -179,7 +179,7 @@ final class Scene {
     }
 
     /** The payload bytes that have left the brokers for readers and relays. */
-    long bytesFromBrokers() {
+    public long bytesFromBrokers() {
         return cluster.machines().subList(0, 3).stream()
                 .mapToLong(broker -> broker.traffic().bytesSent(Service.FETCH)
                         + broker.traffic().bytesSent(Service.FEED))

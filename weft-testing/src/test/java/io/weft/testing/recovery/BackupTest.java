@@ -15,6 +15,7 @@ import io.weft.protocol.admin.RecoveryMessages.Snapshot;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.net.History;
 import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.formats.StoredCluster;
 import io.weft.testing.sim.SimDisk;
 import io.weft.testing.sim.SimMachine;
 import java.io.IOException;
@@ -30,6 +31,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Backups of a cluster under load, and their restores. */
 class BackupTest {
+    private static final int START = 1142;
+    private static final int END = 1720;
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 3})
     void aRestoreHasAllThatWasConfirmedWhenTheBackupBegan(int seed) throws IOException {
@@ -192,6 +196,28 @@ class BackupTest {
                 Restore.node(cluster.machine(1).start(cluster.settings(1)), new BackupFolder(readOnly));
 
         assertThat(restored.end()).isEqualTo(3);
+    }
+
+    /** The backup is of a cluster of format 2 whose log is at its limit, where any copy that counts would trim it. */
+    @Test
+    void aBrokerThatStartsLateCostsNoMessage() throws IOException {
+        SimCluster cluster = StoredCluster.load(Map.of());
+        int late = cluster.addNode("broker");
+        Site site = new Site(cluster);
+        for (var file : StoredCluster.files(StoredCluster.FOLDER.resolve("trimmed/format2-backup.zip"))
+                .entrySet()) {
+            StoredCluster.put(cluster.clientMachine("vault").disk(), file.getKey(), file.getValue());
+        }
+
+        site.restore("backup", 1, 2, 3, late);
+        cluster.ids().stream().filter(node -> node != late).forEach(cluster::start);
+        cluster.world().run(ofSeconds(60));
+
+        assertThat(cluster.status().start()).isEqualTo(START);
+        assertThat(cluster.status().underReplicatedSegments()).isZero();
+        cluster.start(late);
+        cluster.awaitHealthy();
+        assertThat(site.read()).hasSize(END - START);
     }
 
     private static CompletableFuture<Snapshot> backUp(SimCluster cluster) {

@@ -9,6 +9,7 @@ import io.weft.protocol.topicindex.Lookup;
 import io.weft.protocol.topicindex.Place;
 import io.weft.testing.cluster.IndexCheck;
 import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.index.FeedProbe;
 import io.weft.testing.sim.SimDisk;
 import io.weft.testing.topicindex.MixedLoad;
 import java.util.List;
@@ -86,5 +87,28 @@ class RecoveredIndexTest {
         site.restartAll();
 
         assertThat(new IndexCheck(site.cluster).ask(TOPIC, lookups)).isEqualTo(given);
+    }
+
+    /** A feed of digests that has read ahead before a loss, and is pulled after the recovery. */
+    @ParameterizedTest
+    @ValueSource(strings = {"4KiB", "64"})
+    void whatWasGivenUpComesAsHoles(String inlineBytes) {
+        SimCluster cluster = LossRecoveryTest.cluster(1)
+                .set("shard.inline.bytes", inlineBytes)
+                .start();
+        FeedProbe probe = new FeedProbe(cluster, 0);
+        probe.setPulling(false);
+        Ledger ledger = new Ledger(cluster);
+        cluster.world().run(ofSeconds(4));
+        LossRecoveryTest.lose(cluster, LossRecoveryTest.Loss.TWO_DISKS_WIPED, false);
+        ledger.stop();
+
+        RecoveryPlan plan = LossRecoveryTest.recover(cluster);
+        cluster.world().run(ofSeconds(1));
+        new Site(cluster).publish("after", 3);
+        probe.setPulling(true);
+
+        probe.assertAgreesWithAReader(0);
+        assertThat(probe.lostPositions()).isPositive().isEqualTo(plan.lostMessages());
     }
 }

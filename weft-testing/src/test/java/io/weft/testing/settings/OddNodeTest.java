@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OddNodeTest {
     @ParameterizedTest
     @CsvSource({"1, retention.time, 1s", "2, retention.time, 1s", "1, retention.bytes, 64KiB"})
-    void row22_aNodeWithLessRetentionDeletesNothing(int faults, String key, String value) {
+    void aNodeWithLessRetentionDeletesNothing(int faults, String key, String value) {
         SimCluster cluster = new SimCluster(1, faults).start();
         publish(cluster, 200);
         restart(cluster.set(2, key, value), 2);
@@ -29,7 +29,7 @@ class OddNodeTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3})
-    void row22_norDoesOneThatFoundedTheCluster(int odd) {
+    void norDoesOneThatFoundedTheCluster(int odd) {
         SimCluster cluster = new SimCluster(2, 1)
                 .set(odd, "retention.time", "1s")
                 .set(odd, "retention.bytes", "64KiB")
@@ -42,7 +42,7 @@ class OddNodeTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void row22_trimmingGoesOnUnderANewNodeWithoutTheSetting(boolean logIsEmpty) {
+    void trimmingGoesOnUnderANewNodeWithoutTheSetting(boolean logIsEmpty) {
         SimCluster cluster = new SimCluster(3, 1);
         cluster.ids().forEach(node -> cluster.set(node, "retention.time", "2s"));
         cluster.start();
@@ -63,7 +63,7 @@ class OddNodeTest {
 
     @ParameterizedTest
     @CsvSource({"batch.max.bytes, 64", "topics.max, 1", "shard.names, 0", "shard.publishers, 1"})
-    void row22_aNodeWithLowerLimitsRefusesNothing(String key, String value) {
+    void aNodeWithLowerLimitsRefusesNothing(String key, String value) {
         SimCluster cluster = new SimCluster(4, 1).start();
         publish(cluster, 1);
         restart(cluster.set(2, key, value), 2);
@@ -80,7 +80,7 @@ class OddNodeTest {
     }
 
     @Test
-    void row22_aNodeThatTrustsForLongerStillGivesUpOnTheDeadInTime() {
+    void aNodeThatTrustsForLongerStillGivesUpOnTheDeadInTime() {
         SimCluster cluster = new SimCluster(5, 1).start();
         publish(cluster, 1);
         restart(cluster.set(2, "failure.timeout", "30s"), 2);

@@ -34,7 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class GapTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
-    void row2SecondBatchOfANewPublisherArrivesFirst(int faults) {
+    void secondBatchOfANewPublisherArrivesFirst(int faults) {
         ShardRig rig = new ShardRig(1, faults);
         long publisher = rig.open();
 
@@ -51,7 +51,7 @@ class GapTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
-    void row3MissingBatchArrivesJustBeforeOrAfterItsPublisherGivesUp(int faults) {
+    void missingBatchArrivesJustBeforeOrAfterItsPublisherGivesUp(int faults) {
         ShardRig rig = new ShardRig(2, faults);
         Set<Byte> seen = new HashSet<>();
         for (int leadUs = 0; leadUs < 8000; leadUs += 100) {
@@ -72,7 +72,7 @@ class GapTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
-    void row3BatchAndItsGiveUpAreBothHeld(int faults) {
+    void batchAndItsGiveUpAreBothHeld(int faults) {
         ShardRig rig = new ShardRig(3, faults);
         long publisher = rig.open();
         Sent batch = rig.send(order(publisher, 1, 1));
@@ -88,7 +88,7 @@ class GapTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
-    void row4HeldBatchWhoseSegmentClosesIsOrderedOnceWhenResent(int faults) {
+    void heldBatchWhoseSegmentClosesIsOrderedOnceWhenResent(int faults) {
         ShardRig rig = new ShardRig(4, faults, "shard.hold.time=1h");
         long publisher = rig.open();
         Sent seen = rig.send(order(publisher, 1, 1));

@@ -35,7 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class IdentityTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
-    void row14FrozenNamedPublisherIsFencedByItsSuccessor(int faults) {
+    void frozenNamedPublisherIsFencedByItsSuccessor(int faults) {
         ShardRig rig = new ShardRig(1, faults);
         long frozen = rig.openNamed("dispatch", 0).publisher();
         rig.answer(order(frozen, 0, 2));
@@ -217,7 +217,7 @@ class IdentityTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
-    void row14OnlyIdlePublishersWithoutANameExpire(int faults) {
+    void onlyIdlePublishersWithoutANameExpire(int faults) {
         ShardRig rig = new ShardRig(2, faults, "publisher.expiry=2s");
         long idle = rig.open();
         long busy = rig.open();
@@ -239,7 +239,7 @@ class IdentityTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
-    void row15ChurnOfAMillionPublishersLevelsOffAndEvictsNobody(int faults) {
+    void churnOfAMillionPublishersLevelsOffAndEvictsNobody(int faults) {
         ShardRig rig = new ShardRig(3, faults, "publisher.expiry=1s");
         List<Long> steady = Stream.generate(rig::open).limit(20).toList();
         LongSet identities = new LongOpenHashSet();

@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TakeoverTest {
     @ParameterizedTest
     @CsvSource({"1, 64", "1, 1MiB", "2, 64", "2, 1MiB"})
-    void row5CommittedBatchWhoseAcknowledgementIsLostKeepsItsPosition(int faults, String inlineBytes) {
+    void committedBatchWhoseAcknowledgementIsLostKeepsItsPosition(int faults, String inlineBytes) {
         ShardRig rig = new ShardRig(1, faults, "shard.inline.bytes=" + inlineBytes);
         long publisher = rig.open();
         rig.answer(order(rig.open(), 0, 7));
@@ -56,7 +56,7 @@ class TakeoverTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
-    void row4ReleasedBatchWhoseSliceNeverCommitsIsOrderedOnceWhenResent(int faults) {
+    void releasedBatchWhoseSliceNeverCommitsIsOrderedOnceWhenResent(int faults) {
         ShardRig rig = new ShardRig(2, faults, ShardRig.SPREAD);
         long publisher = rig.openAwayFromRootLeader();
         SimMachine owner = rig.ownerOf(publisher);

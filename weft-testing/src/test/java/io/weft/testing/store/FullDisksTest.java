@@ -67,7 +67,7 @@ class FullDisksTest {
     /** Commits fill the epoch log, which cannot be trimmed while an earlier message is kept. */
     @ParameterizedTest
     @MethodSource(CASES)
-    void row24CommitsCannotUseUpWhatNodesNeed(long seed, int faults) {
+    void commitsCannotUseUpWhatNodesNeed(long seed, int faults) {
         SimCluster cluster = written(new SimCluster(seed, faults).set("disk.reserved.bytes", "4MiB"));
         cluster.machines().forEach(machine -> leave(machine, 4 << 20));
         Groups groups = cluster.client("consumer").groups();
@@ -92,14 +92,14 @@ class FullDisksTest {
     /** With the smallest limit, every slice of the load has to be stored before it is proposed. */
     @ParameterizedTest
     @MethodSource(CASES)
-    void row24AnotherProgramTakesTheLastBytesUnderLoad(long seed, int faults) {
+    void anotherProgramTakesTheLastBytesUnderLoad(long seed, int faults) {
         takeTheLastBytes(seed, faults, ofSeconds(20));
     }
 
     /** A trim of so short a log frees little. */
     @ParameterizedTest
     @MethodSource(CASES)
-    void row24AnotherProgramTakesTheLastBytesEarly(long seed, int faults) {
+    void anotherProgramTakesTheLastBytesEarly(long seed, int faults) {
         takeTheLastBytes(seed, faults, ofSeconds(5));
     }
 
@@ -128,7 +128,7 @@ class FullDisksTest {
 
     /** Changes that are not commits are let in for a while longer, and there is no end of them here. */
     @Test
-    void row24NoStreamOfRequestsOutgrowsTheRootsFiles() {
+    void noStreamOfRequestsOutgrowsTheRootsFiles() {
         SimCluster cluster = written(new SimCluster(1, 1).set("disk.reserved.bytes", "256KiB"));
         cluster.machines().forEach(machine -> machine.disk().takeAllFreeSpace(true));
         Groups groups = cluster.client("operator").groups();
@@ -140,7 +140,7 @@ class FullDisksTest {
 
     /** The brokers have room, and so nothing tells the shards to hold back. */
     @Test
-    void row24VotersWithFullDisksGoOnWithinTheirFiles() {
+    void votersWithFullDisksGoOnWithinTheirFiles() {
         SimCluster cluster = new SimCluster(1, 1).set("root.snapshot.entries", "8192");
         List<Integer> voters = cluster.ids();
         voters.forEach(id -> cluster.set(id, "roles", "root,sequencer"));

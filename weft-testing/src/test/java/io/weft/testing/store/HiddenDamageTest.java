@@ -171,7 +171,7 @@ class HiddenDamageTest {
     /** With segments of the usual size, all the batches, checkpoints and epochs are in open ones. */
     @ParameterizedTest
     @MethodSource(CASES)
-    void row27DamageUnderTheCacheInOpenSegmentsIsRepairedBeforeTheOtherCopiesGo(long seed, int faults) {
+    void damageUnderTheCacheInOpenSegmentsIsRepairedBeforeTheOtherCopiesGo(long seed, int faults) {
         SimCluster cluster =
                 new SimCluster(seed, faults).set("segment.bytes", "128MiB").start();
         SimLoad load = new SimLoad(cluster);

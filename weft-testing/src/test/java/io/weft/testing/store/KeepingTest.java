@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
 import io.weft.core.host.Disk;
+import io.weft.protocol.front.Status;
 import io.weft.testing.sim.SimDisk;
 import java.io.IOException;
 import java.time.Duration;
@@ -275,6 +276,24 @@ class KeepingTest {
             rig.awaitWhole();
             assertEverySegmentHasFiles(rig, faults + 1);
         }
+    }
+
+    /**
+     * While a segment stays closing, idle shards get a new generation every two seconds, which would cut their
+     * checkpoints short.
+     */
+    @Test
+    void aLostBrokersSegmentsCloseAndTheShardsAreThenLeftAlone() {
+        FilledCluster filled = new FilledCluster(FilledCluster.withBrokers(3).set("shards", "96")).publish(60);
+        filled.destroy(4);
+        filled.run(12);
+
+        Status.Report report = filled.cluster.status();
+        List<Status.Shard> shards = report.shards();
+        assertThat(shards).hasSize(96);
+        assertThat(report.underReplicatedSegments()).isZero();
+        filled.run(6);
+        assertThat(filled.cluster.status().shards()).isEqualTo(shards);
     }
 
     private static StoreRig written(StoreRig rig) {
