@@ -18,6 +18,7 @@ final class SharedLink {
     private final SimWorld world;
     private final Deque<Flow> turns = new ArrayDeque<>();
     private long bytesPerS;
+    private int packetBytes;
     private boolean busy;
 
     SharedLink(SimWorld world, long bytesPerS) {
@@ -27,6 +28,11 @@ final class SharedLink {
 
     void setRate(long newBytesPerS) {
         bytesPerS = newBytesPerS;
+    }
+
+    /** Each packet then takes as long as so many more bytes would. */
+    void setPacketCost(int bytes) {
+        packetBytes = bytes;
     }
 
     /** Gives a flow one turn, after those that wait. */
@@ -42,7 +48,7 @@ final class SharedLink {
         busy = flow != null;
         if (flow != null) {
             long bytes = Math.min(SEGMENT_BYTES, flow.readyBytes());
-            world.at(world.nowNs() + bytes * 1_000_000_000L / bytesPerS, () -> {
+            world.at(world.nowNs() + (bytes + packetBytes) * 1_000_000_000L / bytesPerS, () -> {
                 flow.onPassed(bytes);
                 serveNext();
             });

@@ -6,6 +6,7 @@ import io.weft.protocol.net.Service;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -66,6 +67,18 @@ public final class SimNetwork {
                 .computeIfAbsent(
                         machine, unused -> List.of(new SharedLink(world, bytesPerS), new SharedLink(world, bytesPerS)))
                 .forEach(link -> link.setRate(bytesPerS));
+    }
+
+    /**
+     * As {@link #shape}, for a virtual machine whose host spends processor time on its packets. Both directions share one rate, and each
+     * packet counts as so many bytes more.
+     */
+    public void shapeTogether(SimMachine machine, long bytesPerS, int packetBytes) {
+        sharedLinks
+                .computeIfAbsent(machine, unused -> Collections.nCopies(2, new SharedLink(world, bytesPerS)))
+                .get(0)
+                .setPacketCost(packetBytes);
+        shape(machine, bytesPerS);
     }
 
     @Nullable
