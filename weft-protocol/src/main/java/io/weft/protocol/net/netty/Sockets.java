@@ -19,6 +19,7 @@ import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,8 +32,8 @@ public final class Sockets {
     private static final long UNSENT_IN_KERNEL_BYTES = 512 << 10;
     private static final int CONNECT_TIMEOUT_MS = 5_000;
     private static final int KEEPALIVE_SECONDS = 10;
-    /** Some networks forget a path that has been idle for 30 s, which would delay a failover onto it. */
-    private static final int KEEPALIVE_IDLE_SECONDS = 2 * KEEPALIVE_SECONDS;
+    /** Some networks forget a path that has been idle for 30 s, which would delay a failover onto it. The kernel may be 2 s late. */
+    private static final int MOST_IDLE_SECONDS = 27;
 
     private static final Logger LOG = LoggerFactory.getLogger(Sockets.class);
     private static final byte[] RENO = "reno".getBytes(StandardCharsets.US_ASCII);
@@ -65,7 +66,9 @@ public final class Sockets {
         config.setOption(ChannelOption.TCP_NODELAY, true);
         config.setOption(ChannelOption.SO_KEEPALIVE, true);
         if (EPOLL) {
-            config.setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
+            // Thousands of connections that were opened together would otherwise fill the link with their probes.
+            int idleSeconds = MOST_IDLE_SECONDS - ThreadLocalRandom.current().nextInt(MOST_IDLE_SECONDS / 2);
+            config.setOption(EpollChannelOption.TCP_KEEPIDLE, idleSeconds);
             config.setOption(EpollChannelOption.TCP_KEEPINTVL, KEEPALIVE_SECONDS);
         }
     }
