@@ -161,7 +161,9 @@ public final class Assembler implements ChunkSource {
             // The order has stalled. If a frozen broker is why, its last batches must not be fetched from it.
             probe(silent);
         }
-        pushes.tick(heard && allCut && followsTail.getAsBoolean());
+        // A reader whose link is full can cut all that there is, and still be a whole buffer behind.
+        boolean keepsUp = pending.isEmpty() || ticks - pending.element().cutAtTick < 2;
+        pushes.tick(heard && allCut && keepsUp && followsTail.getAsBoolean());
         if (++ticks % (Delays.PERIOD_NS / TICK_NS) == 0 && cutPosition > probedPosition && followsTail.getAsBoolean()) {
             probedPosition = cutPosition;
             loop.schedule(loop.random().nextLong(TICK_NS), entries::watchDelay);
@@ -285,6 +287,7 @@ public final class Assembler implements ChunkSource {
     private final class Pending {
         private final FetchWindow window;
         private final int worker;
+        private final long cutAtTick = ticks;
         private int loadBytes;
         private int chargedBytes;
         private @Nullable ReadChunk chunk;

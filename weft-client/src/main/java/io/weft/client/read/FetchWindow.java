@@ -269,6 +269,7 @@ final class FetchWindow {
         private void fetch(int first, int end, int[] ranges) {
             Consumer<ByteBuf> onBytes = fetched -> {
                 fetchedBytes += fetched.readableBytes();
+                ahead.onFetched(segment(first), offset(first));
                 int placed = place(first, end, offset(first), ReadChunk.keep(fetched));
                 if (placed == first) {
                     failAsWrong(first);

@@ -21,13 +21,16 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A run of records goes when all of it has been used, when it is a second old, or to make room. Whatever is missing
  * is fetched. But a broker pushes a segment in order, so a record beyond its last push is worth a short wait. If late pushes
- * were fetched as well, a busy broker would get more work, and be later still.
+ * were fetched as well, a busy broker would get more work, and be later still. So would the reader's own link if that is full.
+ * The wait therefore doubles whenever a push beats the fetch that was to replace it, and halves when the fetch wins.
  */
 final class PushedRecords {
     private static final int MAX_AGE_TICKS = 20;
     private static final int FILTERED_TOLERANCE_BYTES = 256 << 10;
     private static final int RUN_OVERHEAD_BYTES = 256;
-    private static final int LONGEST_WAIT_TICKS = 2;
+    private static final int LEAST_WAIT_TICKS = 2;
+    /** A filtered reader of many brokers gets a push of each segment only now and then. */
+    private static final int FRONTIER_TICKS = 2 * MAX_AGE_TICKS;
 
     private final boolean filtered;
     private final LongSupplier limitBytes;
@@ -39,6 +42,9 @@ final class PushedRecords {
     private long usedBytes;
     private long wastedBytes;
     private int ticks;
+    private int waitTicks = LEAST_WAIT_TICKS;
+    /** Since the last tick, how many more late pushes have won than lost. */
+    private int pushesWon;
     private boolean closed;
 
     record Found(int offset, ByteBuf records) {}
@@ -52,6 +58,8 @@ final class PushedRecords {
         final List<Waiter> waiters = new ArrayList<>(0);
         int end;
         int tick;
+        /** Whether a fetch has got further, so that its broker may have stopped. */
+        boolean isOvertaken;
 
         void release(Predicate<Waiter> due, boolean passed) {
             waiters.removeIf(waiter -> {
@@ -84,6 +92,7 @@ final class PushedRecords {
         Frontier frontier = frontiers.computeIfAbsent(segment, unused -> new Frontier());
         frontier.end = Math.max(frontier.end, offset + span);
         frontier.tick = ticks;
+        frontier.isOvertaken = false;
         frontier.release(waiter -> waiter.offset < frontier.end, true);
     }
 
@@ -93,7 +102,18 @@ final class PushedRecords {
      */
     synchronized boolean await(long segment, int offset, Consumer<Boolean> onEnd) {
         Frontier frontier = frontiers.get(segment);
-        return frontier != null && offset >= frontier.end && frontier.waiters.add(new Waiter(offset, ticks, onEnd));
+        return frontier != null && !frontier.isOvertaken && offset >= frontier.end && frontier.waiters.add(new Waiter(offset, ticks, onEnd));
+    }
+
+    /** A record has been fetched. */
+    synchronized void onFetched(long segment, int offset) {
+        Frontier frontier = frontiers.get(segment);
+        if (frontier != null && offset >= frontier.end) {
+            pushesWon--;
+            frontier.isOvertaken = true;
+        } else if (frontier != null && runAt(segment, offset) != null) {
+            pushesWon++;
+        }
     }
 
     /** Where the next run after a place begins, or the largest int. */
@@ -123,10 +143,18 @@ final class PushedRecords {
     /** Returns whether pushing has lately cost much more than it brought. A few bytes that are never ordered do not count. */
     synchronized boolean tick() {
         ticks++;
-        for (Frontier frontier : frontiers.values()) {
-            frontier.release(waiter -> ticks - Math.min(waiter.sinceTick, frontier.tick) >= LONGEST_WAIT_TICKS, false);
+        if (pushesWon > 0) {
+            waitTicks = Math.min(MAX_AGE_TICKS, 2 * waitTicks);
+        } else if (pushesWon < 0 || ticks % FRONTIER_TICKS == 0) {
+            waitTicks = Math.max(LEAST_WAIT_TICKS, waitTicks / 2);
         }
-        frontiers.values().removeIf(frontier -> ticks - frontier.tick >= LONGEST_WAIT_TICKS);
+        pushesWon = 0;
+        for (Frontier frontier : frontiers.values()) {
+            if (!frontier.waiters.isEmpty() && ticks - frontier.waiters.get(0).sinceTick >= waitTicks) {
+                frontier.release(waiter -> true, false);
+            }
+        }
+        frontiers.values().removeIf(frontier -> frontier.waiters.isEmpty() && ticks - frontier.tick >= FRONTIER_TICKS);
         evict();
         usedBytes -= usedBytes / MAX_AGE_TICKS;
         wastedBytes -= wastedBytes / MAX_AGE_TICKS;
