@@ -83,7 +83,11 @@ final class BrokerChooser {
         Link local = local(nowNs);
         boolean asksAny = local == null || !requests.isAt(local);
         for (int i = 0; i < Math.min(count, spread + (mayGoFar ? FAR_FOR_OVERFLOW : 0)); i++) {
-            Link link = links.want(i < spread ? brokerAt(publisher, i) : farBrokerAt(publisher, i), nowNs);
+            int index = i < spread ? brokerAt(publisher, i) : farBrokerAt(publisher, i);
+            if (i >= spread && !isWorthDialling(index)) {
+                continue;
+            }
+            Link link = links.want(index, nowNs);
             if (!requests.isAt(link)
                     && (asksAny || link.hasSpare(nowNs))
                     && !link.isDown()
@@ -94,6 +98,12 @@ final class BrokerChooser {
             }
         }
         return null;
+    }
+
+    /** If the client's own link is full then so is every window, and new connections would only take more of it. */
+    private boolean isWorthDialling(int index) {
+        return links.peek(index) != null
+                || brokers.at(brokers.addresses().get(index)).window.hasRoom();
     }
 
     private int spread(InFlight inFlight, int count) {

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Link implements Receiver, Batch.Carrier {
     private static final long MS = 1_000_000L;
-    private static final long CONNECT_NS = 2_000 * MS;
+    static final long CONNECT_NS = 2_000 * MS;
     /** A broker that has nothing of ours is watched this often, while publishers wait for its call. They ask others too. */
     private static final long CALL_WATCH_NS = CONNECT_NS / 4;
 
@@ -42,19 +42,6 @@ final class Link implements Receiver, Batch.Carrier {
         CONNECTING,
         UP,
         DOWN
-    }
-
-    /** What a silent connection holds, and so how long it is kept. Closing it withdraws what its broker has not read. */
-    private enum Copies {
-        NONE(3 * CONNECT_NS),
-        WANTED(8 * CONNECT_NS),
-        REPLACED(CONNECT_NS / 2);
-
-        final long patienceNs;
-
-        Copies(long patienceNs) {
-            this.patienceNs = patienceNs;
-        }
     }
 
     /** Passes the reports in a range of a frame to their publishers. */
@@ -81,7 +68,7 @@ final class Link implements Receiver, Batch.Carrier {
     private final Backoff reconnect = new Backoff(50 * MS, 2 * CONNECT_NS);
     private State state = State.IDLE;
     private @Nullable Uplink uplink;
-    private Copies copies = Copies.NONE;
+    private LeftCopies copies = LeftCopies.NONE;
 
     private long wantedNs;
     private long quietSinceNs;
@@ -145,7 +132,7 @@ final class Link implements Receiver, Batch.Carrier {
 
     @Override
     public void onReplaced() {
-        copies = copies == Copies.NONE ? copies : Copies.REPLACED;
+        copies = copies == LeftCopies.NONE ? copies : LeftCopies.REPLACED;
     }
 
     /** What part of the batches its lane wants as a preferred broker. */
@@ -324,7 +311,7 @@ final class Link implements Receiver, Batch.Carrier {
         uplink().credit.onHeader(body, uplink().connection.peerRelease(), nowNs);
         brokers.compare(BrokerOutcomes.brokersDigest(body));
         state = State.UP;
-        copies = Copies.NONE;
+        copies = LeftCopies.NONE;
         reconnect.reset();
         quietSinceNs = nowNs;
         turns.endReservation();
@@ -385,7 +372,7 @@ final class Link implements Receiver, Batch.Carrier {
     private void connect(long nowNs) {
         uplink = new Uplink(brokers, loop.connect(endpoint, this), flush::request);
         uplink.ping();
-        copies = Copies.NONE;
+        copies = LeftCopies.NONE;
         quietSinceNs = nowNs;
         pingedNs = DeadlineTimer.NEVER;
         alarm.ringBy(nowNs + CONNECT_NS);
@@ -410,7 +397,7 @@ final class Link implements Receiver, Batch.Carrier {
         for (Batch newest = unanswered.newest; newest != null; newest = unanswered.newest) {
             if (uplink != null && newest.state == Batch.State.SENT && newest.givenUpFor == null) {
                 newest.leftOn = uplink;
-                copies = Copies.WANTED;
+                copies = LeftCopies.WANTED;
             }
             Objects.requireNonNull(newest.owner).onLinkDown(newest);
         }
@@ -439,7 +426,8 @@ final class Link implements Receiver, Batch.Carrier {
 
     private void watch(long nowNs) {
         long pingNs = brokers.latency.pingNs();
-        long patienceNs = Math.max(brokers.latency.silenceNs(nowNs), upload.patienceNs());
+        long patienceNs = Math.max(brokers.latency.silenceNs(nowNs), upload.patienceNs(nowNs));
+        long firstPingNs = Math.max(brokers.latency.firstPingNs(), upload.firstPingNs(nowNs));
         // A broker with thousands of connections is slow to come round to each. Pings and resends would slow it more.
         long sinceNs = Math.max(quietSinceNs, Math.min(broker.heardNs, quietSinceNs + CONNECT_NS));
         long quietNs = nowNs - sinceNs;
@@ -452,14 +440,14 @@ final class Link implements Receiver, Batch.Carrier {
             broker.silentSinceNs = sinceNs;
             goDown(PublishErrors.SILENCE);
             alarm.ringBy(nowNs + CONNECT_NS / 2);
-        } else if (quietNs >= brokers.latency.firstPingNs()) {
+        } else if (quietNs >= firstPingNs) {
             if (pingedNs != DeadlineTimer.NEVER || quietNs >= 2 * pingNs) {
                 broker.probe(nowNs);
             }
             ping(nowNs);
             alarm.ringBy(nowNs + Math.max(pingNs / 2, Math.min(pingNs, patienceNs - quietNs)));
         } else {
-            alarm.ringBy(sinceNs + brokers.latency.firstPingNs());
+            alarm.ringBy(sinceNs + firstPingNs);
         }
     }
 

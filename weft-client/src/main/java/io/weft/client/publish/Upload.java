@@ -46,7 +46,12 @@ final class Upload {
     }
 
     /** How long the broker may be silent. Leaving it would waste as much time as the frame has taken so far. */
-    long patienceNs() {
-        return patienceNs;
+    long patienceNs(long nowNs) {
+        return Math.max(patienceNs, isUnderWay(nowNs) ? KEPT_NS : 0);
+    }
+
+    /** How long the broker may be quiet before a ping is of use, which would only wait behind the frame. */
+    long firstPingNs(long nowNs) {
+        return isUnderWay(nowNs) ? (BrokerOutcomes.ARRIVING_AGAIN_NS + KEPT_NS) / 2 : 0;
     }
 }

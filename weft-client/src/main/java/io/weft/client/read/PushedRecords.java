@@ -45,6 +45,7 @@ final class PushedRecords {
     private int waitTicks = LEAST_WAIT_TICKS;
     /** Since the last tick, how many more late pushes have won than lost. */
     private int pushesWon;
+
     private boolean closed;
 
     record Found(int offset, ByteBuf records) {}
@@ -102,7 +103,10 @@ final class PushedRecords {
      */
     synchronized boolean await(long segment, int offset, Consumer<Boolean> onEnd) {
         Frontier frontier = frontiers.get(segment);
-        return frontier != null && !frontier.isOvertaken && offset >= frontier.end && frontier.waiters.add(new Waiter(offset, ticks, onEnd));
+        return frontier != null
+                && !frontier.isOvertaken
+                && offset >= frontier.end
+                && frontier.waiters.add(new Waiter(offset, ticks, onEnd));
     }
 
     /** A record has been fetched. */

@@ -22,7 +22,7 @@ final class LaneClient {
     private static final long ARRIVING_PERIOD_NS = 10_000_000L;
     /** A thin link can leave this long between two packets. */
     private static final long ARRIVING_GAP_NS = 1_000_000_000L;
-    /** A client bears silence for as long as its frame has been arriving, up to that gap. It is spoken to after this part of that. */
+    /** A client of release 0.3 bears silence only for as long as its frame has been arriving. It is spoken to after this part of that. */
     private static final int PATIENCE_PART = 8;
 
     /** What the lane says at the start of each frame. */
@@ -118,7 +118,7 @@ final class LaneClient {
         arrivesSinceNs = nowNs < arrivesUntilNs ? arrivesSinceNs : nowNs;
         arrivesUntilNs = nowNs + ARRIVING_GAP_NS;
         if (watch == null) {
-            watchArrival(nowNs);
+            watchArrival(nowNs, false);
         }
     }
 
@@ -148,15 +148,19 @@ final class LaneClient {
         closed = true;
     }
 
-    private void watchArrival(long sinceNs) {
-        long periodNs = Math.min(sinceNs - arrivesSinceNs, ARRIVING_GAP_NS) / PATIENCE_PART;
+    /** Frames arrive slowly where the client's link is full, and each word takes more of that. */
+    private void watchArrival(long sinceNs, boolean hasSaidSo) {
+        long periodNs = hasSaidSo && knowsCalls()
+                ? BrokerOutcomes.ARRIVING_AGAIN_NS
+                : Math.min((sinceNs - arrivesSinceNs) / PATIENCE_PART, BrokerOutcomes.ARRIVING_AGAIN_NS);
         watch = loop.schedule(Math.max(ARRIVING_PERIOD_NS, periodNs), () -> {
             watch = null;
             if (isUploading(loop.nowNs())) {
-                if (heardNs <= sinceNs && connection.isWritable()) {
+                boolean says = heardNs <= sinceNs && connection.isWritable();
+                if (says) {
                     frame(BrokerOutcomes.ARRIVING);
                 }
-                watchArrival(loop.nowNs());
+                watchArrival(loop.nowNs(), says);
             }
         });
     }

@@ -24,6 +24,8 @@ public final class BrokerOutcomes {
     public static final int PONG = -2;
     /** In place of a time in the broker: a frame of the client's is arriving slowly, or waits unread. */
     public static final int ARRIVING = -3;
+    /** A broker that has said so may be quiet for this long. */
+    public static final long ARRIVING_AGAIN_NS = 125_000_000L;
 
     public static final int BYTES = 25;
 
