@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FrameReader {
     private static final int LARGE_FRAME_BYTES = 32 << 10;
-    /** After a large frame another is likely, so little is read until its length is known. */
+    /** After a frame that the slab would often cut, another is likely. So little is read until its length is known. */
     private static final int PROBE_BYTES = 4 << 10;
 
     private static final int FREE_CREDIT_BYTES = 64 << 10;
@@ -214,7 +214,7 @@ final class FrameReader {
         announcedLength = 0;
         partialType = type;
         partialBodyBytes = length - 1;
-        lastWasLarge = partialBodyBytes >= LARGE_FRAME_BYTES;
+        lastWasLarge = partialBodyBytes >= Slab.BYTES / 2;
         begin(bytes);
     }
 

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * that a small retained frame does not keep a whole slab to itself.
  */
 final class Slab {
-    private static final int BYTES = 256 << 10;
+    static final int BYTES = 256 << 10;
     private static final int LEAST_ROOM_BYTES = 32 << 10;
 
     private @Nullable ByteBuf memory;

@@ -49,6 +49,22 @@ class FrameReaderTest {
     }
 
     @Test
+    void eachBatchOfTheUsualSizeTakesOneRead() {
+        int bodyBytes = 66 << 10;
+        List<Integer> sizes = new ArrayList<>();
+        Slab slab = new Slab();
+        FrameReader reader = new FrameReader(slab, (type, body) -> sizes.add(body.readableBytes()));
+        for (int i = 0; i < 3; i++) {
+            ByteBuf target = reader.target();
+            assertThat(target.writableBytes()).isGreaterThan(Connection.HEADER_BYTES + bodyBytes);
+            reader.feed(target.writeInt(bodyBytes + 1).writeByte(FrameType.BYTES.ordinal()).writeZero(bodyBytes));
+            target.release();
+        }
+        slab.release();
+        assertThat(sizes).containsExactly(bodyBytes, bodyBytes, bodyBytes);
+    }
+
+    @Test
     void announcingALargeFrameAllocatesLittle() {
         FrameReader reader = new FrameReader(new Slab(), (type, body) -> true);
         reader.feed(Unpooled.buffer().writeInt(Connection.MAX_FRAME_BYTES).writeByte(FrameType.BYTES.ordinal()));
