@@ -46,7 +46,13 @@ final class RingBlockFile extends AbstractBlockFile {
 
     @Override
     void transfer(Loop loop, Direction direction, long offset, ByteBuffer bytes, Completion completion) {
-        new Transfer((NettyLoop) loop, direction, offset, bytes, completion).submit();
+        Transfer transfer = new Transfer((NettyLoop) loop, direction, offset, bytes, completion);
+        if (direction == Direction.WRITE) {
+            // Others must often sync what this turn sends them, and they start a hop later.
+            loop.afterFrames(transfer::submit);
+        } else {
+            transfer.submit();
+        }
     }
 
     @Override

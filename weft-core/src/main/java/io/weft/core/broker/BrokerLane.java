@@ -90,7 +90,11 @@ final class BrokerLane {
 
             @Override
             public void onSent(long segment, int offset, ByteBuf records) {
-                pusher.push(segment, offset, records, writer.unqueuedNs());
+                ByteBuf sent = records.retainedSlice();
+                loop.afterFrames(() -> {
+                    pusher.push(segment, offset, sent, writer.unqueuedNs());
+                    sent.release();
+                });
             }
 
             @Override

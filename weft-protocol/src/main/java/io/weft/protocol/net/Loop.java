@@ -28,6 +28,14 @@ public interface Loop extends Executor {
     /** Runs a task once all input that is ready now has been handled, and before connections are flushed. */
     void afterTurn(Runnable task);
 
+    /**
+     * Runs a costly system call that must not hold up the frames of {@link #afterTurn}. From such a task it runs once connections
+     * are flushed, and otherwise at once.
+     */
+    default void afterFrames(Runnable task) {
+        task.run();
+    }
+
     Timer schedule(long delayNs, Runnable task);
 
     /** Starts connecting. Frames may be sent at once. A failure arrives later, as {@link Receiver#onClose}. */

@@ -37,8 +37,10 @@ public final class NettyLoop implements Loop {
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final Queue<Runnable> afterTurn = new ArrayDeque<>();
     private final Queue<Runnable> flushes = new ArrayDeque<>();
+    private final Queue<Runnable> afterFrames = new ArrayDeque<>();
     private final RandomGenerator random = new SplittableRandom();
     private final Slab slab = new Slab();
+    private boolean endingTurn;
     private boolean stopping;
 
     NettyLoop(Transport transport, String name) {
@@ -95,6 +97,16 @@ public final class NettyLoop implements Loop {
     public void afterTurn(Runnable task) {
         requireCurrent();
         afterTurn.add(task);
+    }
+
+    @Override
+    public void afterFrames(Runnable task) {
+        requireCurrent();
+        if (endingTurn) {
+            afterFrames.add(task);
+        } else {
+            task.run();
+        }
     }
 
     @Override
@@ -178,10 +190,13 @@ public final class NettyLoop implements Loop {
         for (int left = TASKS_PER_TURN; left > 0 && !tasks.isEmpty() && nowNs() - endNs < 0; left--) {
             guarded(tasks.remove());
         }
+        endingTurn = true;
         for (int round = 0; round < ROUNDS_PER_TURN && !afterTurn.isEmpty(); round++) {
             runSome(afterTurn, afterTurn.size());
         }
         runSome(flushes, flushes.size());
+        endingTurn = false;
+        runSome(afterFrames, afterFrames.size());
     }
 
     private void runSome(Queue<Runnable> queue, int most) {

@@ -57,7 +57,9 @@ class FrameReaderTest {
         for (int i = 0; i < 3; i++) {
             ByteBuf target = reader.target();
             assertThat(target.writableBytes()).isGreaterThan(Connection.HEADER_BYTES + bodyBytes);
-            reader.feed(target.writeInt(bodyBytes + 1).writeByte(FrameType.BYTES.ordinal()).writeZero(bodyBytes));
+            reader.feed(target.writeInt(bodyBytes + 1)
+                    .writeByte(FrameType.BYTES.ordinal())
+                    .writeZero(bodyBytes));
             target.release();
         }
         slab.release();

@@ -48,6 +48,20 @@ class NettyLoopTest {
     }
 
     @Test
+    void aCostlyCallWaitsForFramesOnlyAtTheEndOfATurn() {
+        List<String> order = new ArrayList<>();
+        CompletableFuture<List<String>> done = new CompletableFuture<>();
+        loop.execute(() -> {
+            loop.afterFrames(() -> order.add("at once"));
+            loop.afterTurn(() -> {
+                loop.afterFrames(() -> done.complete(List.copyOf(order)));
+                loop.afterTurn(() -> loop.flushLater(() -> order.add("frames")));
+            });
+        });
+        assertThat(Peer.await(done)).containsExactly("at once", "frames");
+    }
+
+    @Test
     void workThatRenewsItselfStarvesNoTimer() {
         CompletableFuture<Boolean> fired = new CompletableFuture<>();
         loop.execute(() -> {
