@@ -54,7 +54,6 @@ public final class Weft implements AutoCloseable {
     private final ConditionalCalls conditions;
     private final Runnable stopThreads;
     private final Set<Thread> ownThreads = ConcurrentHashMap.newKeySet();
-    private final AtomicInteger nextContext = new AtomicInteger();
     private final AtomicInteger nextPublishLoop = new AtomicInteger();
     private final AtomicInteger nextReadLoop = new AtomicInteger();
     private final AtomicBoolean closing = new AtomicBoolean();
@@ -292,10 +291,6 @@ public final class Weft implements AutoCloseable {
     List<ClientContext> contexts() {
         checkOpen();
         return contexts;
-    }
-
-    ClientContext nextContext() {
-        return contexts().get(Math.floorMod(nextContext.getAndIncrement(), contexts.size()));
     }
 
     /**

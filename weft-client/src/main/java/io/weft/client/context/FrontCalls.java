@@ -201,7 +201,8 @@ final class FrontCalls {
                 return;
             }
             Session used = session();
-            long attemptNs = Math.min(firstAttemptNs << Math.min(timeouts, 3), deadlineNs - sentNs);
+            long attemptNs =
+                    Math.min(Backoff.pauseNs(firstAttemptNs, 8 * firstAttemptNs, timeouts), deadlineNs - sentNs);
             attempts++;
             Consumer<Failure> onAttemptFailed = failure -> {
                 timeouts += loop.nowNs() - sentNs >= attemptNs ? 1 : 0;

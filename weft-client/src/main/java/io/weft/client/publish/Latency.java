@@ -73,10 +73,6 @@ final class Latency {
                 nowNs + MOST_FALSE_ALARMS * FALSE_ALARM_MEMORY_NS);
     }
 
-    long usualDelayNs() {
-        return usualDelayNs;
-    }
-
     long usualRoundTripNs() {
         return usualRoundTripNs;
     }

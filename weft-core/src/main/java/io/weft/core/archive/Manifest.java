@@ -9,6 +9,7 @@ import io.weft.core.cluster.Cluster;
 import io.weft.core.host.FileStore;
 import io.weft.core.host.Host;
 import io.weft.core.host.Steps;
+import io.weft.protocol.memory.BoundedMap;
 import io.weft.protocol.record.Records;
 import io.weft.protocol.segment.Fetcher;
 import io.weft.protocol.wire.Failure;
@@ -16,7 +17,6 @@ import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
 import io.weft.protocol.wire.Wire;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +34,7 @@ public final class Manifest {
     private final Host host;
     private final Cluster cluster;
     private final Fetcher fetcher;
-    private final Map<String, CompletableFuture<ManifestTree.Page>> pages = new LinkedHashMap<>(16, 0.75f, true);
+    private final Map<String, CompletableFuture<ManifestTree.Page>> pages = new BoundedMap<>(CACHED_PAGES);
     private @Nullable FileStore objectStore;
 
     /** Asks for the records of some topics, and the edits of their series and the whole log's. */
@@ -152,9 +152,6 @@ public final class Manifest {
                                         + link.stored().name() + ": " + cause.message())));
                     });
             pages.put(link.stored().name(), page);
-            if (pages.size() > CACHED_PAGES) {
-                pages.remove(pages.keySet().iterator().next());
-            }
         }
         return page;
     }

@@ -6,6 +6,7 @@ import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
+import io.weft.protocol.time.Times;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -28,7 +29,6 @@ final class LogStore {
     static final String FOLDER = "raft";
 
     private static final Logger LOG = LoggerFactory.getLogger(LogStore.class);
-    private static final long RETRY_NS = 100_000_000;
     private static final long SCRUB_NS = 10_000_000_000L;
 
     private final Host host;
@@ -256,7 +256,7 @@ final class LogStore {
         waiting.addAll(0, tasks);
         writing = null;
         unfit = current;
-        loop.schedule(RETRY_NS, this::flush);
+        loop.schedule(Times.TICK_NS, this::flush);
     }
 
     private void growFiles() {
@@ -267,7 +267,7 @@ final class LogStore {
             run(() -> tryGrowing(log), bytes -> {
                 spareBytes = log == current ? bytes : 0;
                 growing = false;
-                nextGrowthNs = loop.nowNs() + RETRY_NS;
+                nextGrowthNs = loop.nowNs() + Times.TICK_NS;
                 flush.request();
             });
         }
@@ -323,7 +323,7 @@ final class LogStore {
                 loop.execute(() -> onDone.accept(result));
             } catch (LogFile.NoRoomException e) {
                 warn(e);
-                imager.schedule(RETRY_NS, () -> run(work, onDone));
+                imager.schedule(Times.TICK_NS, () -> run(work, onDone));
             } catch (IOException e) {
                 halt(e);
             }

@@ -14,6 +14,7 @@ import io.microraft.persistence.RaftStore;
 import io.microraft.statemachine.StateMachine;
 import io.microraft.transport.Transport;
 import io.netty.buffer.ByteBuf;
+import io.weft.protocol.time.Times;
 import java.time.Clock;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -32,8 +33,6 @@ import org.jspecify.annotations.Nullable;
 final class RaftAdapters extends Clock implements RaftNodeExecutor, Transport, RaftStore, StateMachine {
     /** The library counts whole seconds. Its second, for which a follower stays loyal to a leader, is this long. */
     private static final int TICKS_A_SECOND = 8;
-
-    private static final long LONGEST_RESEND_TICK_NS = 100_000_000;
 
     private static final int SECOND_MS = 1000;
 
@@ -122,7 +121,7 @@ final class RaftAdapters extends Clock implements RaftNodeExecutor, Transport, R
     public void schedule(Runnable task, long delay, TimeUnit unit) {
         if (task instanceof LeaderBackoffResetTask) {
             // A long election timeout is no reason to be slow in sending a lost append again.
-            long tickNs = Math.min(context.tickNs(), LONGEST_RESEND_TICK_NS);
+            long tickNs = Math.min(context.tickNs(), Times.TICK_NS);
             long delayNs = unit.toMillis(delay) * TICKS_A_SECOND * tickNs / SECOND_MS;
             context.loop().schedule(delayNs, () -> instance.call(task));
         }

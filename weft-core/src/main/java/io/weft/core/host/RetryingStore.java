@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.protocol.net.Backoff;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Done;
@@ -43,7 +44,7 @@ public record RetryingStore(Loop loop, FileStore store) implements FileStore {
         long beganNs = loop.nowNs();
         CompletableFuture<T> result = request.get();
         for (int failures = 0; failures < TRIES - 1; failures++) {
-            long pauseNs = Times.SHORT_RETRY_NS << failures;
+            long pauseNs = Backoff.pauseNs(Times.SHORT_RETRY_NS, Times.LONGEST_BACKOFF_NS, failures);
             Executor later = task -> loop.schedule(loop.random().nextLong(pauseNs / 2, pauseNs), task);
             result = result.exceptionallyCompose(
                     thrown -> Steps.cause(thrown).isPassing() && loop.nowNs() - beganNs < SILENCE.toNanos()

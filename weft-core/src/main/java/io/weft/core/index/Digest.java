@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 /** One step of a {@link DigestFeed}: an ordered batch, a hole or a marker. */
 public final class Digest {
     private final long epoch;
-    private final long orderedMs;
     private final long position;
     private final int messages;
     private final DigestHeader header = new DigestHeader();
@@ -26,9 +25,8 @@ public final class Digest {
     @Nullable
     ByteBuf rows;
 
-    Digest(long epoch, long orderedMs, long position, int messages) {
+    Digest(long epoch, long position, int messages) {
         this.epoch = epoch;
-        this.orderedMs = orderedMs;
         this.position = position;
         this.messages = messages;
     }
@@ -36,11 +34,6 @@ public final class Digest {
     /** The number of the epoch that ordered it. */
     public long epoch() {
         return epoch;
-    }
-
-    /** The time of that epoch. */
-    public long orderedMs() {
-        return orderedMs;
     }
 
     /** Its first position. */

@@ -114,12 +114,12 @@ final class DigestScan {
         List<Digest> digests = new ArrayList<>();
         Epoch first = run.get(0);
         if (first.number() != nextEpoch) {
-            digests.add(new Digest(first.number() - 1, first.wallMs(), position, 0));
+            digests.add(new Digest(first.number() - 1, position, 0));
             dueEpoch = epochs.endEpoch();
         }
         for (Epoch epoch : run) {
             if (epoch.slices() == 0) {
-                digests.add(new Digest(epoch.number(), epoch.wallMs(), epoch.endPosition(), 0));
+                digests.add(new Digest(epoch.number(), epoch.endPosition(), 0));
             }
             slice.start(epoch);
             while (slice.next()) {
@@ -143,7 +143,7 @@ final class DigestScan {
             boolean wanted = hole || (header.isKnown() ? buckets.mayWant(header) : buckets.mayWant(batch.tag, first));
             if (wanted && batch.endPosition() > from) {
                 int passed = hole ? (int) Math.max(0, from - first) : 0;
-                Digest digest = new Digest(epoch.number(), epoch.wallMs(), first + passed, batch.messages - passed);
+                Digest digest = new Digest(epoch.number(), first + passed, batch.messages - passed);
                 if (!hole) {
                     digest.header().copyFrom(header);
                     digest.segment = batch.segment;

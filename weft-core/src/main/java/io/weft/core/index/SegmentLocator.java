@@ -5,6 +5,7 @@ import io.weft.core.segment.SegmentInfo;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.Member;
 import io.weft.core.view.Tree;
+import io.weft.protocol.memory.BoundedMap;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Reply;
@@ -17,7 +18,6 @@ import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,7 +36,7 @@ final class SegmentLocator implements Fetcher.Locator {
 
     private final Cluster cluster;
     private final Sessions parents;
-    private final Map<Long, Known> known = new LinkedHashMap<>(16, 0.75f, true);
+    private final Map<Long, Known> known = new BoundedMap<>(MOST_KNOWN);
     private final Map<Long, List<Waiter>> locating = new HashMap<>();
     private int waiting;
 
@@ -111,9 +111,6 @@ final class SegmentLocator implements Fetcher.Locator {
 
     private void onFound(long segment, Locate.Replicas found) {
         known.put(segment, new Known(found, cluster.loop().nowNs()));
-        if (known.size() > MOST_KNOWN) {
-            known.remove(known.keySet().iterator().next());
-        }
         takeWaiters(segment).forEach(waiter -> waiter.onReply.accept(found));
     }
 

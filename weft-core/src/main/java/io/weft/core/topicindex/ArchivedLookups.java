@@ -8,6 +8,7 @@ import io.weft.core.host.Steps;
 import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.ClusterView;
 import io.weft.protocol.feed.Slots;
+import io.weft.protocol.memory.BoundedMap;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topicindex.AskPlaces.Answer;
 import io.weft.protocol.topicindex.AskPlaces.Question;
@@ -17,7 +18,6 @@ import io.weft.protocol.topicindex.Place;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -37,12 +37,11 @@ final class ArchivedLookups {
 
     private final Cluster cluster;
     private final ArchivedCounts archive;
-    private final long mostRemembered;
 
     /** Every fetch asks where its partitions begin. */
-    private final Map<Asked, CompletableFuture<Optional<Place>>> places = new LinkedHashMap<>(16, 0.75f, true);
+    private final Map<Asked, CompletableFuture<Optional<Place>>> places;
 
-    private final Map<Asked, CompletableFuture<Long>> starts = new LinkedHashMap<>(16, 0.75f, true);
+    private final Map<Asked, CompletableFuture<Long>> starts;
     private Object facts = List.of();
     private ArchiveBounds bounds = ArchiveBounds.in(ClusterView.EMPTY);
 
@@ -52,7 +51,8 @@ final class ArchivedLookups {
     ArchivedLookups(Cluster cluster, ArchivedCounts archive, long memoryBytes) {
         this.cluster = cluster;
         this.archive = archive;
-        this.mostRemembered = memoryBytes / 2 / REMEMBERED_BYTES;
+        this.places = new BoundedMap<>(memoryBytes / 2 / REMEMBERED_BYTES);
+        this.starts = new BoundedMap<>(memoryBytes / 2 / REMEMBERED_BYTES);
     }
 
     /** {@code index} answers as of this call, when the brokers' disks begin at {@code localStart}. */
@@ -136,9 +136,6 @@ final class ArchivedLookups {
         if (answer == null || answer.isCompletedExceptionally()) {
             answer = onLoop(ask.get());
             table.put(asked, answer);
-            if (table.size() > mostRemembered) {
-                table.remove(table.keySet().iterator().next());
-            }
         }
         return answer;
     }

@@ -7,6 +7,7 @@ import io.weft.core.topicindex.IndexMessages.Bucket;
 import io.weft.core.topicindex.Replays.Found;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.feed.Slots;
+import io.weft.protocol.memory.BoundedMap;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topicindex.AskPlaces.Answer;
 import io.weft.protocol.topicindex.AskPlaces.Question;
@@ -15,7 +16,6 @@ import io.weft.protocol.topicindex.Numbering;
 import io.weft.protocol.topicindex.Place;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -42,9 +42,7 @@ final class Lookups {
     private final int recentBatches;
 
     /** Counts at positions that took a search. Floors and idle groups ask for the same ones again and again. */
-    private final Map<Asked, Count> remembered = new LinkedHashMap<>(16, 0.75f, true);
-
-    private final long mostRemembered;
+    private final Map<Asked, Count> remembered;
 
     private record Asked(
             long topic,
@@ -67,7 +65,7 @@ final class Lookups {
         this.replays = replays;
         this.tail = tail;
         this.recentBatches = (int) Math.max(1, Math.min(1 << 16, memoryBytes / 2 / RecentBatches.BATCH_BYTES));
-        this.mostRemembered = memoryBytes / 2 / REMEMBERED_BYTES;
+        this.remembered = new BoundedMap<>(memoryBytes / 2 / REMEMBERED_BYTES);
     }
 
     /** The answer is as of this call, when all below {@code through} is in the samples or in the deltas, which are in order. */
@@ -133,9 +131,6 @@ final class Lookups {
     private void remember(Asked asked, Count count) {
         if (count.slotEnds().isEmpty()) {
             remembered.put(asked, count);
-        }
-        if (remembered.size() > mostRemembered) {
-            remembered.remove(remembered.keySet().iterator().next());
         }
     }
 

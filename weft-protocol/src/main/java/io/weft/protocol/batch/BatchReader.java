@@ -182,22 +182,6 @@ public final class BatchReader {
         return isSelection() ? bytes.getInt(row(message) + Batches.ROW_BYTES) : message;
     }
 
-    /** No message has a later timestamp. For a compressed batch that is the largest long, so that nothing is expanded. */
-    public long latestTimestampMs() {
-        if (compression() != Compression.NONE) {
-            return Long.MAX_VALUE;
-        }
-        long latestMs = 0; // That of a body which cannot be read.
-        for (int message = 0, start = 0; message < messages; message++) {
-            int end = bodyEnd(message);
-            if (end - start > Long.BYTES) {
-                latestMs = Math.max(latestMs, bytes.getLong(index + Batches.HEADER_BYTES + start));
-            }
-            start = end;
-        }
-        return latestMs;
-    }
-
     /** Parses a message's body, expanding the batch if need be. The next call reuses the result. */
     public Body body(int message) {
         ByteBuf source = bodies();

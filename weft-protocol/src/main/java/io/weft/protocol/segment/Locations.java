@@ -1,10 +1,10 @@
 package io.weft.protocol.segment;
 
+import io.weft.protocol.memory.BoundedMap;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -15,7 +15,7 @@ final class Locations {
 
     private final Loop loop;
     private final Fetcher.Locator locator;
-    private final Map<Long, List<String>> known = new LinkedHashMap<>(16, 0.75f, true);
+    private final Map<Long, List<String>> known = new BoundedMap<>(MAX_REMEMBERED);
     private final Map<Long, List<Waiter>> asked = new HashMap<>();
 
     private record Waiter(Consumer<List<String>> onFound, Consumer<Failure> onFailure) {}
@@ -45,9 +45,6 @@ final class Locations {
     private void found(long segment, List<String> addresses, List<Waiter> waiters) {
         asked.remove(segment);
         known.put(segment, addresses);
-        if (known.size() > MAX_REMEMBERED) {
-            known.remove(known.keySet().iterator().next());
-        }
         waiters.forEach(waiter -> waiter.onFound.accept(addresses));
     }
 

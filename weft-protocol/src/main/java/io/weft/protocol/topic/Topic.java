@@ -131,10 +131,6 @@ public record Topic(
         return new Topic(name, newVersion, created, base, spans, earlierSpans, floor, floors, settings, deleted);
     }
 
-    public Topic withBase(long newBase) {
-        return new Topic(name, version, created, newBase, spans, earlierSpans, floor, floors, settings, deleted);
-    }
-
     public Topic withSpans(List<Span> newSpans) {
         return new Topic(name, version, created, base, newSpans, earlierSpans, floor, floors, settings, deleted);
     }
