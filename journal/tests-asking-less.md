@@ -174,3 +174,19 @@ These too were checked by a reader who had not made the change. No other test of
 | `FeedTest`, a filtered replay | Three more seeds | Stricter |
 
 `NettyLoopTest.tasksComeBeforeTheEndOfTheTurnAndCancelledTimersNever` failed once, at 98ac7f9b. A turn leaves its tasks for the next after 5 ms, which cold code can take. The test now checks the order in the first turn that was shorter. A second reader found it as strict.
+
+## Two classes that went with their mechanisms
+
+`TrimLossTest` went with the summaries at 872755b3, and `JournalReplayTest` with the writing of journals and tail files at 957d6f32.
+
+| What the test promised | Now |
+| --- | --- |
+| The latest offset is not below the earliest after a trim of everything and a crash | Only the earliest was still checked. Restored as `KafkaTrimsTest.theLatestOffsetIsNotBelowTheEarliestAfterACrashThatFollowsATrimOfEverything` |
+| A partition's bounds stay through later messages and later trims | `TrimTest.anAdminsTrimStopsAtItsPositionAndKnowsWhatEachPartitionLost` has the earliest. Both are restored in `KafkaTrimsTest.laterTrimsThatTakeNothingOfAPartitionKeepItsBounds` |
+| The bounds are exact among very many partitions | `KafkaTrimsTest.amongTensOfThousandsOfPartitionsTheEarliestOffsetIsExact`. It checks one of 36,864 partitions where the old test checked all, and `TrimTest` checks all of 520 |
+| A retention time or size that is lowered far leaves no doubt | `TrimTest.aLimitThatIsLoweredFarIsMetAtOnce`. It checks once at the end, where the old test of the size checked every 100 ms |
+| So does retention on full disks | `TrimTest.fullDisksAreTrimmedAndNothingIsForgotten` |
+| Confirmed bytes outlive a cut at every step, and another in the replay | `DiskStoreTest.confirmedBytesOutliveKillsAndGarblingCutsAtAnyStep` for today's log, and `DiskStoreTest.whatAnEarlierReleaseConfirmedOutlivesACutAtEveryStepOfItsReplay` for the files of 0.3 |
+| A start syncs what a killed process was writing before it deletes the tail file | Had no test, though the first start after 0.3 still needs it. Restored as `DiskStoreTest.aStartSyncsWhatAnEarlierReleaseWasWritingBeforeItDeletesTheTailFile` |
+| Damage in a tail file is not replayed into a mended copy (three tests) | `DiskStoreTest.anOldTailFileIsNotReplayedOverIntactRecords` plants the state that all three led to |
+| A tail file that is deleted or unreadable is replaced | Nothing writes tail files any more |

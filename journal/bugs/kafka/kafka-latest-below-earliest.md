@@ -8,6 +8,6 @@
 
 **Fix** A trim waits until the root has summarized all that it takes, so no hole can open below it. `Contents.latest` is never below earliest, which also covers a forced trim of a stopped log.
 
-**Test** `TrimLossTest.latestIsNotBelowEarliestAfterACrashThatFollowsATrimOfEverything`.
+**Test** `KafkaTrimsTest.theLatestOffsetIsNotBelowTheEarliestAfterACrashThatFollowsATrimOfEverything`.
 
 **Cost** With Kafka topics, an admin's trim at the log's end takes up to about a second longer. Reasoned, not measured.

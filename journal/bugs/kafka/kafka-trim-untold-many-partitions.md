@@ -8,6 +8,6 @@
 
 **Fix** The scan has no quota and no deadline. It goes on while the log yields messages, and otherwise the trim is put off. The root refuses a trim that leaves any partition in doubt.
 
-**Test** `TrimLossTest.aTrimLeavesNoDoubtInAnyOfVeryManyPartitions`, and `TrimAfterRecoveryTest` for messages that can no longer be read.
+**Test** `KafkaTrimsTest.amongTensOfThousandsOfPartitionsTheEarliestOffsetIsExact`, and `TrimTest.trimsPassWhatARecoveryGaveUp` for messages that can no longer be read.
 
 **Cost** A trim's command can reach about 3 MiB at the limits of topics and partitions, and a trim takes as long as its reading. Tried up to 36,865 partitions. Reasoned, not measured.

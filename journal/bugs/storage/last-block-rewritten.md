@@ -33,7 +33,7 @@ These designs lost:
 | Slots beyond the end of the file | An append can overrun them, and a search for them could be fooled by a message |
 | Truncate only at the end of a block | It was built. It takes no more of the disk, but files of small segments looked an eighth larger than `retention.bytes`, and `KeepingTest` failed |
 
-**Test.** `GarbledBlockTest`, `LogFileTest`, `JournalReplayTest` and `BackupTest.aPowerCutThatGarblesARepeatedBackupLeavesTheLastOneWhole`. The simulator's seeds from 1,000,000 on have every disk garble, with power cuts in writes and in replays everywhere: 400 of them passed, and without the tail files 2 of the first 20 fail.
+**Test.** `GarbledBlockTest`, `LogFileTest`, `DiskStoreTest` and `BackupTest.aPowerCutThatGarblesARepeatedBackupLeavesTheLastOneWhole`. The simulator's seeds from 1,000,000 on have every disk garble, with power cuts in writes and in replays everywhere: 400 of them passed, and without the tail files 2 of the first 20 fail.
 A test in `HiddenDamageTest` had f disks garble, and asked that something was repaired. Now all disks garble in it, and nothing may need repair.
 
 **Cost.** An append that the journal does not take has two syncs in a row, where it had one. That is every append under a heavy load, those of slices, checkpoints and the epoch log, and all during an upgrade.

@@ -11,7 +11,6 @@
 A file that cannot be opened, or can be neither emptied nor deleted, outlasts that too. So where a tail file differs from its copy, the replay first checks the copy's records
 from its start, and writes only beyond those that are intact. A segment's bytes never change, so intact records need nothing from a tail file.
 
-**Test.** `JournalReplayTest.norIsItFromATailFileThatAStartCouldNotDelete` and `norFromOneThatItCouldNotOpenEither`. The copy in the second is now a record with its checksum,
-as repair makes them. It was random bytes.
+**Test.** `DiskStoreTest.anOldTailFileIsNotReplayedOverIntactRecords`.
 
 **Cost.** One sync at a start for each tail file that has an entry, and one reading of its copy if they differ.

@@ -1,6 +1,6 @@
 # Messages from just before the disks filled could be neither read nor trimmed
 
-**Found by** `TrimLossTest.retentionTrimsFullDisksAndLeavesNoDoubt`, once retention trimmed in steps and so read old positions.
+**Found by** the forerunner of `TrimTest.fullDisksAreTrimmedAndNothingIsForgotten`, once retention trimmed in steps and so read old positions.
 
 **How it showed.** In the simulator the disks filled right after 80,000 messages. A read from position 1,006 waited for ever, and so did the trim that needed it.
 

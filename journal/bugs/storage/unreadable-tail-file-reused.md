@@ -9,6 +9,6 @@
 **Fix.** The keeper reads each tail file from the medium once a second, by its name. One that fails is replaced before its next use, when no block depends on it.
 Within that second the disk counts as one of the f, as it does for any damage that has not been found yet.
 
-**Test.** `JournalReplayTest.aTailFileThatIsDeletedOrUnreadableIsReplaced`.
+**Test.** None, since tail files are no longer written.
 
 **Cost.** A read of up to 8 KiB for each tail file and second.

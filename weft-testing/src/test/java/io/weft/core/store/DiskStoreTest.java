@@ -407,6 +407,32 @@ class DiskStoreTest {
                         .isEqualTo(112));
     }
 
+    @Test
+    void aStartSyncsWhatAnEarlierReleaseWasWritingBeforeItDeletesTheTailFile() throws IOException {
+        ByteBuf record = OldJournals.record(7, 0, LoneStore.bytesOf(7, 0, 100));
+        int length = record.readableBytes();
+        ByteBuf block = SegmentFiles.header(7).writeBytes(record.duplicate());
+        for (int seed = 0; seed < 20; seed++) {
+            LoneStore one = new LoneStore(seed, "1MiB");
+            one.disk.garbleTornBlocks();
+            StoredCopies.plantOpenFile(one.folder(), 7, record.duplicate());
+            StoredCopies.plant(one.folder(), "tail.0", OldJournals.tail(7, length, block.duplicate()));
+            // The process was killed in its next append, which rewrites the block.
+            try (Disk.File file = one.folder().open(SegmentFiles.openName(7))) {
+                file.write(block.readableBytes(), LoneStore.bytesOf(7, length, 100));
+            }
+
+            one.start();
+            one.run(one.folder()::syncFolder);
+            assertThat(one.files("")).noneMatch(JournalFiles::isName);
+
+            one.restart();
+            one.run(() -> assertThat(
+                            StoredRecords.intactRun(one.store.readMedium(7), ByteBufAllocator.DEFAULT, 7, 0, length))
+                    .isEqualTo(length));
+        }
+    }
+
     private void fillHeavily() {
         lone.start();
         lone.append(40, HEAVY_BYTES, 1, 2, 3);

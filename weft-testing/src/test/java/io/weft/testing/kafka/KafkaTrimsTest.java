@@ -55,6 +55,48 @@ class KafkaTrimsTest {
         assertThat(fetch(WORK, 103).records().get(0).position()).isEqualTo(positions.get(103));
     }
 
+    @Test
+    void theLatestOffsetIsNotBelowTheEarliestAfterACrashThatFollowsATrimOfEverything() {
+        connect(new SimCluster(1, 1).start());
+        cluster.await(admin.topics().create("work", 4, Map.of()));
+        for (int victim = 1; victim <= 3; victim++) {
+            cluster.await(admin.trim(publishAmongOthers(24).get(23) + 1));
+            cluster.machine(victim).kill();
+            cluster.world().run(ofSeconds(3));
+            cluster.start(victim);
+            cluster.awaitHealthy();
+
+            consumer = new SimFetching(cluster, victim).connect();
+            long end = 24L * victim;
+            assertThat(fetch(WORK, end - 1).error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+            assertThat(fetch(WORK, end))
+                    .extracting(Fetched::error, Fetched::earliest, Fetched::watermark)
+                    .containsExactly(Errors.NONE, end, end);
+        }
+    }
+
+    @Test
+    void laterTrimsThatTakeNothingOfAPartitionKeepItsBounds() {
+        connect(new SimCluster(1, 1).start());
+        cluster.await(admin.topics().create("work", 4, Map.of()));
+        cluster.await(admin.topics().create("wide", 4096, Map.of()));
+        Publisher wide = cluster.await(cluster.client("wide").publisher().openAsync());
+        long firstEnd = publishAmongOthers(50).get(49) + 1;
+        IntStream.range(0, 8000).forEach(i -> wide.publish("wide", i % 4096, 0, null, List.of(), null));
+        cluster.await(wide.flushAsync());
+
+        long latest = 50;
+        for (long position = firstEnd; position < firstEnd + 8000; position += 777) {
+            cluster.await(admin.trim(position));
+            latest += publishAmongOthers(20).size();
+
+            assertThat(fetch(WORK, 49).error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+            assertThat(fetch(WORK, 50))
+                    .extracting(Fetched::error, Fetched::earliest, Fetched::watermark)
+                    .containsExactly(Errors.NONE, 50L, latest);
+        }
+    }
+
     /** The offsets are those that consumers had before the forced trim made them jump. */
     @ParameterizedTest
     @ValueSource(ints = {1, 12, 30})
