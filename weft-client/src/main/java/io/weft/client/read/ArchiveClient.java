@@ -7,6 +7,7 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Sessions;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import java.util.List;
@@ -15,8 +16,6 @@ import java.util.function.Supplier;
 
 /** Asks the {@code ARCHIVE} service of the index servers, for one loop. Like questions go to the same server, whose cache has their files. */
 public final class ArchiveClient {
-    private static final long FIRST_TIMEOUT_NS = 40 * ChunkSource.TICK_NS;
-
     private final Loop loop;
     private final Supplier<List<String>> servers;
     private final Sessions sessions;
@@ -75,7 +74,7 @@ public final class ArchiveClient {
             sessions.to(server)
                     .call(
                             request,
-                            FIRST_TIMEOUT_NS + loop.nowNs() - startNs,
+                            Times.RELAYED_CALL_NS + loop.nowNs() - startNs,
                             onReply,
                             failure -> retry(asked, failure));
         }

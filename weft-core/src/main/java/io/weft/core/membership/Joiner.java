@@ -18,6 +18,7 @@ import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OneCall;
 import io.weft.protocol.net.Service;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -36,7 +37,6 @@ final class Joiner {
     private static final int PATIENCE = 16;
 
     private static final long LONGEST_SELF_CALL_NS = 2_000_000_000L;
-    private static final long LOOKUP_PAUSE_NS = 1_000_000_000L;
     private static final int LOOKUPS_FOR_A_WARNING = 30;
 
     private final Host host;
@@ -157,7 +157,7 @@ final class Joiner {
         if (lookups++ % LOOKUPS_FOR_A_WARNING == 0) {
             LOG.warn("Node {} cannot join while {}. Check advertise, and where that name leads", self.id(), cause);
         }
-        loop.schedule(LOOKUP_PAUSE_NS, () -> whenAddressIsOwn(task));
+        loop.schedule(Times.HOUSEKEEPING_NS, () -> whenAddressIsOwn(task));
     }
 
     private void joinAfter(long delayNs, Cluster cluster) {

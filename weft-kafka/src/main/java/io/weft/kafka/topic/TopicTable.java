@@ -36,9 +36,6 @@ public final class TopicTable {
 
     private static final Topic WHOLE = Topic.of(WHOLE_LOG, 0, Topic.NO_BASE, 1, TopicSettings.NONE);
 
-    /** Before the root has adopted the topics, each answer has them all. */
-    private static final long WHOLE_POLL_NS = 5 * Times.POLL_NS;
-
     private final Loop loop;
     private final TopicAdmin admin;
     private final TopicFollower follower;
@@ -180,8 +177,9 @@ public final class TopicTable {
     }
 
     private void poll() {
+        // Before the root has adopted the topics, each answer has them all, so it asks less often.
         refresh()
                 .whenComplete((done, thrown) ->
-                        loop.schedule(follower.version() == 0 ? WHOLE_POLL_NS : Times.POLL_NS, this::poll));
+                        loop.schedule(follower.version() == 0 ? Times.HOUSEKEEPING_NS : Times.POLL_NS, this::poll));
     }
 }

@@ -13,6 +13,7 @@ import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
 import io.weft.protocol.record.Records;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
 import java.util.ArrayList;
@@ -43,7 +44,6 @@ public final class Fetcher {
     /** A source that has sent nothing for this long is disconnected, and one that is alive is overtaken at any cost. */
     private static final long LAST_PATIENCE_NS = 4 * MOST_PATIENCE_NS;
 
-    private static final long IDLE_NS = 3 * LAST_PATIENCE_NS;
     /** How much slower the favoured replica may be. Keeping to one saves connections and packets. */
     private static final long LOYALTY_NS = 6 * DelayEstimator.MARGIN_NS;
 
@@ -190,7 +190,7 @@ public final class Fetcher {
             source.watch(nowNs, patienceNs);
         }
         if (nowNs - nextSweepNs >= 0) {
-            nextSweepNs = nowNs + IDLE_NS;
+            nextSweepNs = nowNs + Times.FORGET_NS;
             sources.values().removeIf(source -> source.closeIfIdle(nowNs));
         }
         keepTicking();
@@ -475,7 +475,7 @@ public final class Fetcher {
         }
 
         boolean closeIfIdle(long nowNs) {
-            boolean idle = attempts.isEmpty() && health.quietNs(nowNs) > IDLE_NS;
+            boolean idle = attempts.isEmpty() && health.quietNs(nowNs) > Times.FORGET_NS;
             if (idle) {
                 disconnect();
             }

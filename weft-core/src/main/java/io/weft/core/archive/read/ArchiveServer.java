@@ -35,6 +35,7 @@ import io.weft.protocol.net.Service;
 import io.weft.protocol.quota.Direction;
 import io.weft.protocol.quota.Throttle;
 import io.weft.protocol.segment.Fetcher;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.topic.TopicFollower;
 import io.weft.protocol.topicindex.Place;
 import io.weft.protocol.wire.Failure;
@@ -56,10 +57,6 @@ import org.jspecify.annotations.Nullable;
  * keys to the store. Its loops start when the archive is first used.
  */
 public final class ArchiveServer implements ArchivedCounts {
-    private static final long TICK_NS = 1_000_000_000L;
-
-    static final long PATIENCE_NS = 5 * TICK_NS;
-
     private static final int IDLE_TICKS = 30;
     private static final int EXPANDING_LOOPS = 2;
 
@@ -165,7 +162,7 @@ public final class ArchiveServer implements ArchivedCounts {
                         ReadArchive.class,
                         (ReadArchive read, Reply<Archived> reply) -> onRead(sources, items, quotas, read, reply));
         host.serve(Service.ARCHIVE, List.of(new Host.Lane(sources.loop(), routes)));
-        sources.loop().every(TICK_NS, () -> {
+        sources.loop().every(Times.HOUSEKEEPING_NS, () -> {
             lastReaders = readers.size();
             readers.clear();
             if (++idleTicks % IDLE_TICKS == 0) {

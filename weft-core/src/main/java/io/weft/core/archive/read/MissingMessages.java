@@ -11,6 +11,7 @@ import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages.Offset;
 import io.weft.protocol.group.GroupMessages.Progress;
 import io.weft.protocol.group.PassedFloors;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topic.TopicFollower;
 import io.weft.protocol.topicindex.AskPlaces;
@@ -228,7 +229,7 @@ final class MissingMessages {
 
     private static CompletableFuture<List<Answer>> ask(TopicIndexClient index, List<Question> questions) {
         CompletableFuture<List<Answer>> asked = new CompletableFuture<>();
-        index.ask(AskPlaces.FRESH, questions, ArchiveServer.PATIENCE_NS, asked::complete, Steps.failing(asked));
+        index.ask(AskPlaces.FRESH, questions, Times.LONG_CALL_NS, asked::complete, Steps.failing(asked));
         return asked;
     }
 
