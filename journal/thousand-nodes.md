@@ -54,3 +54,6 @@ That left nothing for several nodes on each machine to show, so it was not run. 
 ### Second question
 
 Written before the run. Do 1,000 machines form, carry 80% of that for each broker, and lose a rack and the leader with no stall over 1 s? The last release formed on 300 and not on 1,000, so no smaller cluster can say.
+
+**The request was refused: no more than 500 machines were to be had.** So the question for those is narrower. Do 450 brokers still carry as much each, and what do a lost rack and a lost leader cost them?
+And the rehearsal is worth running after all: do 1,000 nodes form and get over both faults, when two share each core?
