@@ -71,3 +71,6 @@ A second run of four archivers and of the main job's latency was void, since its
 Not tried: unsigned uploads, which would save the SHA-256 but weaken a link without TLS, and keeping a file's buffers for the next, whose page faults are about 5% of the profile.
 
 A request that has failed by silence is no longer repeated. With MinIO stopped under load, the status showed it after 25 s, where it had taken a minute.
+
+The adapter had never run over TLS. We expected its write timeout to hang there, since closing a TLS socket waits for a writer that is stuck. It does not.
+`S3HttpTest` now covers both schemes, untrusted and misnamed certificates, and a store that goes silent at each stage. The test with MinIO uses TLS.

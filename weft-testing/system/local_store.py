@@ -20,6 +20,16 @@ def environment(port: int) -> dict[str, str]:
         "WEFT_SERVER": ",".join(f"127.0.0.1:{port + i}" for i in range(3))}
 
 
+def use_tls(folder: Path) -> str:
+    """Has the store in this folder serve TLS. Returns the options with which a JVM trusts it."""
+    certs = folder / "certs"
+    certs.mkdir()
+    for command in ("openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=store -addext subjectAltName=IP:127.0.0.1 -keyout private.key -out public.crt",
+                    f"keytool -importcert -noprompt -file public.crt -keystore trusted.p12 -storepass {SECRET}"):
+        subprocess.run(command.split(), cwd=certs, check=True, capture_output=True)
+    return f"-Djavax.net.ssl.trustStore={certs}/trusted.p12 -Djavax.net.ssl.trustStorePassword={SECRET}"
+
+
 def start_store(env: dict[str, str], folder: Path, port: int) -> subprocess.Popen[bytes]:
     """It has one bucket, named `bucket`."""
     (folder / "store/bucket").mkdir(parents=True, exist_ok=True)

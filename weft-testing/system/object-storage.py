@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Publishes a log that is ten times the brokers' disks, with MinIO as the archive, and reads it back. Nodes and MinIO are killed during both.
+"""Publishes a log that is ten times the brokers' disks, with MinIO over TLS as the archive, and reads it back. Nodes and MinIO are killed during both.
 
-It needs minio and kcat on the PATH, and 3 GB of disk. WEFT_TEST_PORT is the first of ten ports to use.
+It needs minio, kcat and openssl on the PATH, and 3 GB of disk. WEFT_TEST_PORT is the first of ten ports to use.
 """
 import base64
 import json
@@ -15,7 +15,7 @@ import unittest
 from pathlib import Path
 from typing import Any
 
-from local_store import WEFT, await_local_start, environment, start_store, weft
+from local_store import WEFT, await_local_start, environment, start_store, use_tls, weft
 
 PORT = int(os.environ.get("WEFT_TEST_PORT", 7940))
 KAFKA_PORT, STORE_PORT = PORT + 4, PORT + 9
@@ -34,10 +34,11 @@ class ObjectStorageTest(unittest.TestCase):
     def setUp(self) -> None:
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
         self.cluster = f"--dir={self.folder / 'cluster'}"
+        self.node_env = ENV | {"WEFT_JAVA_OPTS": f"{ENV['WEFT_JAVA_OPTS']} {use_tls(self.folder)}"}
         self.start_store()
         self.addCleanup(weft, ENV, "cluster", "down", self.cluster)
-        weft(ENV, "cluster", "up", self.cluster, f"--nodes={NODES}", "--faults=1", f"--port={PORT}", f"--set=kafka.port={KAFKA_PORT}",
-             f"--set=retention.bytes={DISK_BYTES}", "--set=archive.url=s3://bucket/some/prefix", f"--set=archive.endpoint=http://127.0.0.1:{STORE_PORT}")
+        weft(self.node_env, "cluster", "up", self.cluster, f"--nodes={NODES}", "--faults=1", f"--port={PORT}", f"--set=kafka.port={KAFKA_PORT}",
+             f"--set=retention.bytes={DISK_BYTES}", "--set=archive.url=s3://bucket/some/prefix", f"--set=archive.endpoint=https://127.0.0.1:{STORE_PORT}")
         weft(ENV, "topics", "create", "events", "--partitions=1")
 
     def spawn(self, *command: str, **pipes: Any) -> Any:
@@ -55,7 +56,7 @@ class ObjectStorageTest(unittest.TestCase):
         if rest != 0 or step == 0:
             return
         if step % 2 == 0:
-            weft(ENV, "cluster", "up", self.cluster)
+            weft(self.node_env, "cluster", "up", self.cluster)
         elif step // 2 < NODES:
             os.kill(json.loads(weft(ENV, "cluster", "nodes", self.cluster, "--json"))[step // 2]["pid"], signal.SIGKILL)
         elif step // 2 == NODES:

@@ -1,5 +1,6 @@
 package io.weft.node;
 
+import org.apache.hc.core5.ssl.SSLContexts;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -82,7 +83,7 @@ final class S3Bucket implements AutoCloseable {
     private synchronized S3Client client() {
         if (client == null) {
             S3ClientBuilder builder = S3Client.builder()
-                    .httpClientBuilder(defaults -> new S3Http(THREADS))
+                    .httpClientBuilder(defaults -> new S3Http(THREADS, FileStore.SILENCE, SSLContexts.createSystemDefault()))
                     // Signing in chunks copies each byte to fresh heap.
                     .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false))
                     .overrideConfiguration(calls -> calls.retryStrategy(retries -> retries.maxAttempts(1)))

@@ -1,7 +1,8 @@
 package io.weft.node;
 
-import static io.weft.core.host.FileStore.SILENCE;
-
+import org.apache.hc.client5.http.ssl.ClientTlsStrategyBuilder;
+import javax.net.ssl.SSLContext;
+import java.time.Duration;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.InputStream;
@@ -38,20 +39,22 @@ final class S3Http implements SdkHttpClient {
     /** The most that Java's sockets pass to one system call. */
     private static final int WRITE_BYTES = 128 << 10;
 
+    private final Duration silence;
     private final CloseableHttpClient http;
     private final ScheduledThreadPoolExecutor timer =
             new ScheduledThreadPoolExecutor(1, new DefaultThreadFactory("s3-timer", true));
 
-    S3Http(int connections) {
+    S3Http(int connections, Duration silence, SSLContext tls) {
+        this.silence = silence;
         timer.setRemoveOnCancelPolicy(true);
         http = HttpClients.custom()
                 .setConnectionManager(PoolingHttpClientConnectionManagerBuilder.create()
-                        .useSystemProperties()
+                        .setTlsSocketStrategy(ClientTlsStrategyBuilder.create().useSystemProperties().setSslContext(tls).buildClassic())
                         .setMaxConnTotal(connections)
                         .setMaxConnPerRoute(connections)
                         .setDefaultConnectionConfig(ConnectionConfig.custom()
-                                .setConnectTimeout(Timeout.of(SILENCE.dividedBy(5)))
-                                .setSocketTimeout(Timeout.of(SILENCE))
+                                .setConnectTimeout(Timeout.of(silence.dividedBy(5)))
+                                .setSocketTimeout(Timeout.of(silence))
                                 .build())
                         .build())
                 .useSystemProperties()
@@ -108,7 +111,7 @@ final class S3Http implements SdkHttpClient {
         byte[] step = new byte[WRITE_BYTES];
         AtomicLong silentSeconds = new AtomicLong();
         Runnable look = () -> {
-            if (silentSeconds.incrementAndGet() > SILENCE.toSeconds()) {
+            if (silentSeconds.incrementAndGet() > silence.toSeconds()) {
                 request.cancel();
             }
         };
