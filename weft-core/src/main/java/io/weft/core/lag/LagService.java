@@ -1,5 +1,6 @@
 package io.weft.core.lag;
 
+import java.util.function.Function;
 import io.weft.core.access.ReadableTopics;
 import io.weft.core.catalog.GivenUp;
 import io.weft.core.cluster.Agent;
@@ -78,12 +79,19 @@ public final class LagService {
 
     /** From any loop: the groups' part of a {@link TrimSurvey} for a trim from one position to another. */
     public CompletableFuture<Void> noteCommits(long from, long to, BooleanSupplier isWanted) {
-        return joined.thenComposeAsync(sources -> new TrimSurvey(sources, from, to, isWanted).noteCommits(), loop);
+        return onLoop(sources -> new TrimSurvey(sources, from, to, isWanted).noteCommits());
     }
 
-    /** Likewise the producers' part. It fails if a note may be missing. */
+    /** Likewise the producers' part. */
     public CompletableFuture<Void> noteBatches(long from, long to, BooleanSupplier isWanted) {
-        return joined.thenComposeAsync(sources -> new TrimSurvey(sources, from, to, isWanted).noteBatches(), loop);
+        return onLoop(sources -> new TrimSurvey(sources, from, to, isWanted).noteBatches());
+    }
+
+    /** The work runs as a task of its own, so a bug in it escapes like any other, and does not pass for an outcome. */
+    private CompletableFuture<Void> onLoop(Function<LagSources, CompletableFuture<Void>> work) {
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        joined.thenAccept(sources -> loop.execute(() -> work.apply(sources).thenAccept(done::complete)));
+        return done;
     }
 
     private <R, Q extends Request<R>> void onQuestion(

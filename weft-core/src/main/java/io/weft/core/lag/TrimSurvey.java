@@ -17,12 +17,11 @@ import java.util.function.Consumer;
 /**
  * Finds the groups' commits and the producers' last batches that a coming trim will pass, and has the root note their counts.
  * It passes over groups that keep failing, whose loss is then less exact. But a retry without its note could never be answered,
- * and would hold up its producer's partition. So a failure among the batches is reported.
+ * and would hold up its producer's partition. So it asks for those batches until it has them all.
  *
  * @param isWanted false once the trim no longer waits
  */
 record TrimSurvey(LagSources sources, long from, long to, BooleanSupplier isWanted) {
-    /** The result fails if a note may be missing. */
     CompletableFuture<Void> noteBatches() {
         return inEachShard((shard, done) -> listBatches(shard.firstBucket(), shard.endBucket(), done));
     }
@@ -46,7 +45,7 @@ record TrimSurvey(LagSources sources, long from, long to, BooleanSupplier isWant
             done.complete(null);
             return;
         }
-        Consumer<Failure> onFailure = Steps.failing(done);
+        Consumer<Failure> onFailure = failure -> sources.cluster().loop().schedule(LagSources.TIMEOUT_NS / 16, () -> listBatches(first, end, done));
         sources.shards()
                 .ask(
                         first,

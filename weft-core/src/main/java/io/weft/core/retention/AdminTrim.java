@@ -1,5 +1,6 @@
 package io.weft.core.retention;
 
+import io.weft.protocol.front.AskRetention;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.front.PendingChange;
 import io.weft.core.retention.Trims.RequestForcedTrim;
@@ -12,7 +13,7 @@ import io.weft.protocol.wire.Failure;
 
 /**
  * Takes an admin's trim on a node's front. The root only notes the request, and the client asks again until the log begins where it
- * should. So a request that is noted already waits here for the start to move.
+ * should. So a request that is noted already waits here for the start to move, and fails only if the trim needs more than time.
  */
 record AdminTrim(Cluster cluster, Trim request, PendingChange<Trimmed> change, long startBefore) {
     /** Less than a client waits for one node. */
@@ -37,11 +38,25 @@ record AdminTrim(Cluster cluster, Trim request, PendingChange<Trimmed> change, l
     private void await(int ticksLeft) {
         long start = ArchiveBounds.logStart(cluster.view());
         if (start >= request.position() || start > startBefore) {
-            change.submit(new RequestedTrim.Declare(request.position()));
-        } else if (ticksLeft == 0) {
-            change.fail(WAITING);
-        } else {
+            tellStart();
+        } else if (ticksLeft > 0) {
             cluster.loop().schedule(Times.FAST_POLL_NS, () -> await(ticksLeft - 1));
+        } else if (cluster.view().hasFormat(4)) {
+            cluster.askRoot(new AskRetention(), this::onState, change::fail);
+        } else {
+            change.fail(WAITING);
         }
+    }
+
+    private void onState(AskRetention.RetentionState state) {
+        if (state.worthWaitingFor()) {
+            tellStart();
+        } else {
+            change.fail(WAITING);
+        }
+    }
+
+    private void tellStart() {
+        change.submit(new RequestedTrim.Declare(request.position()));
     }
 }

@@ -1,5 +1,7 @@
 package io.weft.core.retention;
 
+import io.weft.core.host.NodeSettings.Role;
+import io.weft.protocol.front.Status;
 import io.weft.core.catalog.Retention;
 import io.weft.core.membership.BrokerRoom;
 import io.weft.core.retention.Trims.PrepareTrim;
@@ -39,8 +41,8 @@ final class Trimmer {
     /** A trim that is not urgent waits for once or twice this long. */
     private static final long DEFERRAL_NS = 10 * PERIOD_NS;
 
-    /** Less than an admin's client waits. Groups that take longer to be looked at get bounds for their losses. */
-    private static final long ADMIN_PATIENCE_NS = Times.REQUEST_NS * 2 / 5;
+    /** Far longer than a step takes. Groups that take longer to be looked at get bounds for their losses. */
+    private static final long LATE_NS = Times.REQUEST_NS * 2 / 5;
 
     private static final long PATIENCE_NS = 1_500 * TICK_NS;
 
@@ -73,6 +75,10 @@ final class Trimmer {
 
     private long overdue;
     private long notedNs;
+
+    /** When the start last moved, or no admin waited for that. */
+    private long requestMovedNs;
+
     private boolean waiting;
 
     Trimmer(Leadership leadership, Trims trims) {
@@ -82,6 +88,7 @@ final class Trimmer {
         this.retention = trims.catalog.retention();
         this.begunNs = leadership.loop().nowNs() - PERIOD_NS;
         this.caughtUpNs = begunNs;
+        this.requestMovedNs = begunNs;
         this.notedNs = begunNs - DEFERRAL_NS;
         this.loggedNs = leadership.loop().nowNs() - LOG_PERIOD_NS;
     }
@@ -96,7 +103,19 @@ final class Trimmer {
 
     /** Whether a trim has waited for far longer than one takes. */
     boolean isStuck() {
-        return target > 0 && waitedNs() > ADMIN_PATIENCE_NS;
+        return target > 0 && waitedNs() > LATE_NS;
+    }
+
+    /** Whether an admin's trim is only slow, and needs nobody's help. */
+    boolean isWorthWaitingFor() {
+        Status.Archive archive = trims.archive.archiveStatus();
+        long brokersDown = root.view().members().values().stream()
+                .filter(member -> member.has(Role.BROKER) && !member.up())
+                .count();
+        return root.view().hasFormat(4)
+                && brokersDown <= root.faults()
+                && (archive == null || archive.problem().isEmpty())
+                && leadership.loop().nowNs() - requestMovedNs < FULL_PATIENCE_NS + PATIENCE_NS;
     }
 
     private void tick() {
@@ -105,6 +124,7 @@ final class Trimmer {
         }
         long start = root.view().start();
         boolean isRequested = RequestedTrim.positionIn(root.view()) > start;
+        requestMovedNs = isRequested ? requestMovedNs : leadership.loop().nowNs();
         if (waiting || (target == 0 && !isRequested && waitedNs() < PERIOD_NS)) {
             return;
         }
@@ -117,7 +137,7 @@ final class Trimmer {
         if (trims.forcedEnd() > start) {
             trim(retention.reach(trims.forcedEnd()), true);
         } else if (target > start && target <= due) {
-            pursue(isRequested ? ADMIN_PATIENCE_NS : PATIENCE_NS);
+            pursue(isRequested ? LATE_NS : PATIENCE_NS);
         } else {
             dropTarget();
             begunNs = leadership.loop().nowNs();
@@ -161,28 +181,34 @@ final class Trimmer {
         if (current == null) {
             begunNs = leadership.loop().nowNs();
             survey = new Survey(root.view().start(), target);
-        } else if (current.isOver()) {
+        } else if (current.batches.isDone() && (current.commits.isDone() || waitedNs() > LATE_NS)) {
             trim(target, false);
-        } else if (current.batches.isCompletedExceptionally()) {
-            current.batches = current.noteBatches();
-            waiting = true;
-            pause();
+        } else if (waitedNs() > (trims.catalog.lostSegments() > 0 ? LATE_NS : FULL_PATIENCE_NS)) {
+            trim(target, false);
+        } else if (waitedNs() > LATE_NS) {
+            // Shards may be unable to answer while the log is stopped, and then only this trim can help them.
+            ifFull(() -> trim(target, false));
         }
     }
 
     private void forceIfStopped(long position) {
         if (trims.catalog.lostSegments() > 0) {
             trim(position, true);
-            return;
+        } else {
+            ifFull(() -> forceUnlessStoring(position));
         }
+    }
+
+    /** Runs a task if the log is stopped for lack of space. Ticks wait until it has submitted a command, or paused. */
+    private void ifFull(Runnable task) {
         waiting = true;
         if (Shortage.isIn(root.view())) {
-            forceUnlessStoring(position);
+            task.run();
             return;
         }
         BrokerRoom.findShortage(leadership.loop(), root.view().members().values(), root.faults() + 1, barred -> {
-            if (barred.values().stream().anyMatch(cause -> cause.code() == Failure.Code.FULL)) {
-                forceUnlessStoring(position);
+            if (leadership.isActive() && barred.values().stream().anyMatch(cause -> cause.code() == Failure.Code.FULL)) {
+                task.run();
             } else {
                 pause();
             }
@@ -191,9 +217,7 @@ final class Trimmer {
 
     /** Indexers have reserved space, so those that are only slow are worth waiting for. */
     private void forceUnlessStoring(long position) {
-        if (!leadership.isActive()) {
-            return;
-        } else if (!trims.index.hasOffsets() || waitedNs() > FULL_PATIENCE_NS) {
+        if (!trims.index.hasOffsets() || waitedNs() > FULL_PATIENCE_NS) {
             trim(position, true);
             return;
         }
@@ -223,6 +247,7 @@ final class Trimmer {
         submit(command, trimmed -> {
             if (trimmed.start() > from) {
                 dropTarget();
+                requestMovedNs = leadership.loop().nowNs();
                 unlogged.merge(cause, trimmed.start() - from, Long::sum);
                 if (uncounted) {
                     LOG.warn(
@@ -275,31 +300,13 @@ final class Trimmer {
 
     /** The noting of what a prepared trim will pass. */
     private final class Survey {
-        private final long from;
-        private final long to;
         private final CompletableFuture<Void> commits;
-        private CompletableFuture<Void> batches;
+        private final CompletableFuture<Void> batches;
         private volatile boolean wanted = true;
 
         Survey(long from, long to) {
-            this.from = from;
-            this.to = to;
             commits = trims.lags.noteCommits(from, to, () -> wanted);
-            batches = noteBatches();
-        }
-
-        CompletableFuture<Void> noteBatches() {
-            return trims.lags.noteBatches(from, to, () -> wanted);
-        }
-
-        /** Shards may be unable to answer while the log is stopped, and then only this trim can help them. */
-        boolean isOver() {
-            boolean isLate = waitedNs() > ADMIN_PATIENCE_NS;
-            boolean isStopped = Shortage.isIn(root.view()) || trims.catalog.lostSegments() > 0;
-            boolean areBatchesOver = isStopped
-                    ? batches.isDone() || isLate
-                    : (batches.isDone() && !batches.isCompletedExceptionally()) || waitedNs() > FULL_PATIENCE_NS;
-            return areBatchesOver && (commits.isDone() || isLate);
+            batches = trims.lags.noteBatches(from, to, () -> wanted);
         }
     }
 }

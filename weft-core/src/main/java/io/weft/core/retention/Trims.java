@@ -90,7 +90,7 @@ public final class Trims implements RootPart {
             if (cluster.view().hasFormat(4)) {
                 cluster.askRoot(request, reply::send, reply::fail);
             } else {
-                reply.send(new RetentionState(false));
+                reply.send(new RetentionState(false, false));
             }
         });
     }
@@ -106,7 +106,7 @@ public final class Trims implements RootPart {
         requests.command(RequestForcedTrim.class, this::force);
         requests.command(PrepareTrim.class, this::prepare);
         requests.command(TrimLog.class, this::trim);
-        requests.query(AskRetention.class, query -> new RetentionState(trimmer != null && trimmer.isStuck()));
+        requests.query(AskRetention.class, query -> new RetentionState(trimmer != null && trimmer.isStuck(), trimmer == null || trimmer.isWorthWaitingFor()));
     }
 
     @Override

@@ -1,5 +1,15 @@
 package io.weft.testing.retention;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.concurrent.CompletableFuture;
+import java.util.ArrayList;
+import io.weft.protocol.net.Service;
+import io.weft.protocol.wire.Wire;
+import io.weft.core.cluster.ShardRequests.ListBatches;
+import io.netty.buffer.Unpooled;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.ByteBuf;
 import static io.weft.testing.retention.TrimRig.BROKERS;
 import static io.weft.testing.retention.TrimRig.VOTERS;
 import static java.time.Duration.ofMillis;
@@ -98,6 +108,92 @@ class SlowTrimTest {
         cluster.awaitStatus("they are trimmed", report -> report.start() >= 27_000);
 
         rig.assertLossesAreExact();
+    }
+
+    @Test
+    void anAdminWaitsForATrimThatIsOnlySlow() {
+        rig.start().publish(3_000, 10);
+        rig.run(2_000);
+        delayFetches(20_000);
+        CompletableFuture<Long> trim = rig.weft().admin().trim(2_002);
+        rig.run(40_000);
+        delayFetches(0);
+
+        assertThat(cluster.await(trim)).isEqualTo(2_002);
+    }
+
+    @Test
+    void anAdminDoesNotWaitForEver() {
+        rig.start().publish(3_000, 10);
+        rig.run(2_000);
+        cluster.world().network().intercept(frame -> frame.type() == FrameType.FETCH ? Verdict.DROP : Verdict.DELIVER);
+        CompletableFuture<Long> trim = rig.weft().admin().trim(2_002);
+        rig.run(170_000);
+
+        assertThatThrownBy(() -> trim.getNow(0L)).hasMessageContaining("accepted");
+    }
+
+    @Test
+    void fullDisksDoNotWaitForAShardThatCannotBeSurveyed() {
+        cluster.set("shard.gather.batches", "0");
+        rig.start().publish(6_000, 2_000);
+        rig.run(10_000);
+        rig.fillDisks(3 << 20);
+        List<Integer> asked = dropSurveysOfOneShard();
+        rig.set("retention.time", "1s");
+        rig.run(15_000);
+
+        assertThat(asked).isNotEmpty();
+        assertThat(cluster.status().start()).isPositive();
+    }
+
+    @Test
+    void onlyTheShardThatFailsIsSurveyedAgain() {
+        cluster.set("shard.gather.batches", "0");
+        rig.start().publish(100, 10);
+        rig.run(10_000);
+        List<Integer> asked = dropSurveysOfOneShard();
+        CompletableFuture<Long> trim = rig.weft().admin().trim(100);
+        rig.run(40_000);
+        assertThat(trim).isNotDone();
+        delayFetches(0);
+
+        assertThat(cluster.await(trim)).isEqualTo(100);
+        assertThat(asked).filteredOn(bucket -> !bucket.equals(asked.get(0))).isNotEmpty().doesNotHaveDuplicates();
+    }
+
+    @Test
+    @ExpectedToFail("retention/restarts-outrun-slow-trims")
+    void retentionGetsOnThoughFetchesAreSlowAndSequencersRestart() {
+        rig.start().set("retention.time", "20s");
+        load(300, 100);
+        delayFetches(1_000);
+        for (int round = 0; round < 15; round++) {
+            load(40, 100);
+            int leader = cluster.status().rootLeader();
+            cluster.stop(leader);
+            cluster.start(leader);
+        }
+
+        assertThat(cluster.status().start()).as("of 90,000").isGreaterThan(35_000);
+    }
+
+    /** Returns the first buckets of the shards that are asked from now on. */
+    private List<Integer> dropSurveysOfOneShard() {
+        ByteBuf tag = Unpooled.copyInt(Wire.tag(ListBatches.class));
+        int requestBytes = 2 * Integer.BYTES + 2 * Long.BYTES;
+        List<Integer> asked = new ArrayList<>();
+        cluster.world().network().intercept(frame -> {
+            int at = frame.service() == Service.SHARD ? ByteBufUtil.indexOf(tag, frame.body()) : -1;
+            if (at < 0) {
+                return Verdict.DELIVER;
+            }
+            int bucket = Wire.read(frame.body().duplicate().readerIndex(frame.body().writerIndex() - requestBytes), ListBatches.class)
+                    .firstBucket();
+            asked.add(bucket);
+            return bucket == asked.get(0) ? Verdict.DROP : Verdict.DELIVER;
+        });
+        return asked;
     }
 
     private void load(int tenthsOfSeconds, int messagesInEach) {

@@ -163,11 +163,11 @@ class TrimTest {
                 .intercept(frame ->
                         frame.type() == FrameType.FETCH ? Verdict.delay(Duration.ofSeconds(20)) : Verdict.DELIVER);
 
-        CompletableFuture<Long> trim = rig.weft().admin().trim(2_002).exceptionally(accepted -> 0L);
+        CompletableFuture<Long> trim = rig.weft().admin().trim(2_002);
         rig.run(15_000);
         cluster.world().network().intercept(frame -> Verdict.DELIVER);
 
-        cluster.await(trim);
+        assertThat(cluster.await(trim)).isEqualTo(2_002);
         cluster.awaitStatus("there is room", report -> report.ready() && report.start() == 2_002);
         rig.assertLossesAreExact();
     }
