@@ -143,9 +143,13 @@ public final class ReadLoop {
         sharing = false;
     }
 
-    /** Has replicas serve all that this loop fetches from now on outside their background budget. Call it on the loop. */
+    /** Has replicas and the archive serve all that this loop fetches from now on outside their background budget. Call it on the loop. */
     public void fetchUnpaced() {
         context.fetcher().unpaced();
+    }
+
+    boolean isUnpaced() {
+        return context.fetcher().isUnpaced();
     }
 
     /** Asks any node. */

@@ -1,5 +1,10 @@
 package io.weft.core.shard;
 
+import io.weft.core.host.Steps;
+import java.util.function.LongConsumer;
+import java.util.concurrent.CompletableFuture;
+import java.util.Comparator;
+import java.util.Collections;
 import io.weft.client.TopicScan;
 import io.weft.client.Weft;
 import io.weft.core.host.Host;
@@ -19,19 +24,29 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the keys of conditional topics for a node's shards, one range at a time. Its loop starts when it is first needed. */
+/**
+ * Reads the keys of conditional topics for a node's shards, one range at a time. Shards mostly change owner together, and those
+ * whose ranges overlap share a read. Its loop starts when it is first needed.
+ */
 final class KeyLoader {
+    /** It reads ahead of the shards by so many turns of a scan. */
+    private static final int TURNS_AHEAD = 16;
+
     private final Host host;
-    private final Deque<Load> queue = new ArrayDeque<>();
+    private final List<Load> queue = new ArrayList<>();
     private final MessageDigest sha = Topics.newSha256();
     private @Nullable Loop started;
     private @Nullable Weft weft;
-    private Runnable cancelFirst = () -> {};
+    private @Nullable SharedRead running;
 
     /** A message of a key, with the position after it. */
     record Found(int bucket, KeyHash key, long end) {}
 
-    /** The callbacks run on the shard's loop. More is read only when it has taken the last keys. */
+    /**
+     * The callbacks run on the shard's loop. They may tell of more slots and positions than it asked for.
+     *
+     * @param onEnd gets the position from which all has been read
+     */
     record Load(
             Loop shard,
             String topic,
@@ -40,7 +55,7 @@ final class KeyLoader {
             long to,
             BooleanSupplier wanted,
             Consumer<List<Found>> onKeys,
-            Runnable onEnd,
+            LongConsumer onEnd,
             Consumer<Failure> onFailure) {}
 
     KeyLoader(Host host) {
@@ -51,57 +66,103 @@ final class KeyLoader {
     void add(Load load) {
         loop().execute(() -> {
             queue.add(load);
-            if (queue.size() == 1) {
-                start(load);
-            }
+            startNext();
         });
     }
 
     /** From any thread. */
     void dropUnwanted() {
         loop().execute(() -> {
-            Load first = queue.peek();
-            if (first != null && !first.wanted.getAsBoolean()) {
-                cancelFirst.run();
-                end(first, () -> {});
+            if (running != null) {
+                running.endIfUnwanted();
             }
         });
     }
 
-    private void start(Load load) {
-        weft = weft != null ? weft : TopicScan.unpacedClient(loop(), NodeSettings.address(host.settings()));
-        List<Found> found = new ArrayList<>();
-        cancelFirst = new TopicScan(weft, load.topic, load.slots, load.from, load.to)
-                .start(
-                        message -> found.add(new Found(
-                                KeyedBatches.bucket(message.routing()),
-                                KeyHash.of(sha, load.topic, Objects.requireNonNull(message.key())),
-                                message.position() + 1)),
-                        goOn -> {
-                            List<Found> turn = List.copyOf(found);
-                            found.clear();
-                            load.shard.execute(() -> {
-                                load.onKeys.accept(turn);
-                                goOn.run();
-                            });
-                        },
-                        () -> end(load, load.onEnd),
-                        cause -> end(load, () -> load.onFailure.accept(cause)));
-    }
-
-    private void end(Load load, Runnable outcome) {
-        if (load.equals(queue.peek())) {
-            queue.remove();
-            load.shard.execute(outcome);
-            queue.removeIf(other -> !other.wanted.getAsBoolean());
-            if (!queue.isEmpty()) {
-                start(queue.element());
-            }
+    /** Topics take turns. Within one, the shard that is furthest behind goes first, so that it catches up with the others. */
+    private void startNext() {
+        queue.removeIf(load -> !load.wanted.getAsBoolean());
+        if (running != null || queue.isEmpty()) {
+            return;
         }
+        String topic = queue.get(0).topic;
+        List<Load> loads = new ArrayList<>(queue);
+        loads.removeIf(load -> !load.topic.equals(topic));
+        long from = Collections.max(loads, Comparator.comparingLong(Load::to)).from;
+        loads.removeIf(load -> load.to <= from);
+        queue.removeAll(loads);
+        weft = weft != null ? weft : TopicScan.unpacedClient(loop(), NodeSettings.address(host.settings()));
+        running = new SharedRead(weft, topic, loads);
     }
 
     private synchronized Loop loop() {
         started = started != null ? started : host.newLoop("key-loader");
         return started;
+    }
+
+    private final class SharedRead {
+        private final List<Load> loads;
+        private final List<Found> found = new ArrayList<>();
+        private final Deque<CompletableFuture<?>> turns = new ArrayDeque<>();
+        private final Runnable cancel;
+        private boolean ended;
+
+        SharedRead(Weft client, String topic, List<Load> loads) {
+            this.loads = loads;
+            long from = loads.stream().mapToLong(Load::from).min().orElseThrow();
+            long to = loads.stream().mapToLong(Load::to).max().orElseThrow();
+            Slots slots = Slots.where(slot -> loads.stream().anyMatch(load -> load.slots.has(slot)));
+            cancel = new TopicScan(client, topic, slots, from, to)
+                    .start(
+                            message -> found.add(new Found(
+                                    KeyedBatches.bucket(message.routing()),
+                                    KeyHash.of(sha, topic, Objects.requireNonNull(message.key())),
+                                    message.position() + 1)),
+                            this::endTurn,
+                            () -> end(load -> load.onEnd.accept(from)),
+                            cause -> end(load -> load.onFailure.accept(cause)));
+        }
+
+        void endIfUnwanted() {
+            if (loads.stream().noneMatch(load -> load.wanted.getAsBoolean())) {
+                cancel.run();
+                end(load -> {});
+            }
+        }
+
+        private void endTurn(Runnable goOn) {
+            List<Found> keys = List.copyOf(found);
+            found.clear();
+            turns.add(onShards(load -> load.onKeys.accept(keys)));
+            if (turns.size() > TURNS_AHEAD) {
+                turns.remove().thenRun(goOn);
+            } else {
+                goOn.run();
+            }
+        }
+
+        /** The next read waits until each shard has asked for its next range. */
+        private void end(Consumer<Load> outcome) {
+            if (!ended) {
+                ended = true;
+                onShards(outcome).thenRun(() -> loop().execute(() -> {
+                    running = null;
+                    startNext();
+                }));
+            }
+        }
+
+        private CompletableFuture<?> onShards(Consumer<Load> task) {
+            List<CompletableFuture<Load>> all = new ArrayList<>();
+            for (Load load : loads) {
+                CompletableFuture<Load> done = new CompletableFuture<>();
+                all.add(done);
+                load.shard.execute(() -> {
+                    task.accept(load);
+                    done.complete(load);
+                });
+            }
+            return Steps.all(all);
+        }
     }
 }

@@ -129,8 +129,8 @@ final class KnownKeys {
                             floor,
                             () -> !stopped,
                             this::onKeys,
-                            () -> {
-                                floor = from;
+                            reached -> {
+                                floor = reached;
                                 goOnWith(2 * span);
                             },
                             failure -> goOnWith(failure.isPassing() ? span : span / 2)));

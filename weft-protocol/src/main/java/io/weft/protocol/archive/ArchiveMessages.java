@@ -103,12 +103,13 @@ public final class ArchiveMessages {
      *
      * @param aheadBytes how much more the reader is likely to ask for soon
      * @param stop the answer ends here at the latest, since another request has the rest
+     * @param unpaced whether publishers wait for it, so that it is served outside the background budget. Only a node may say so
      */
     @Tag(0x41C4C003)
-    public record ReadArchive(Wanted wanted, long from, long to, int maxBytes, int aheadBytes, long stop)
+    public record ReadArchive(Wanted wanted, long from, long to, int maxBytes, int aheadBytes, long stop, boolean unpaced)
             implements Request<Archived> {
         public ReadArchive(Wanted wanted, long from, long to, int maxBytes, int aheadBytes) {
-            this(wanted, from, to, maxBytes, aheadBytes, to);
+            this(wanted, from, to, maxBytes, aheadBytes, to, false);
         }
 
         public ReadArchive {

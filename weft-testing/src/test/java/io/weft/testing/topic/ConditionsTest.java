@@ -259,8 +259,9 @@ class ConditionsTest {
     }
 
     /** Another publisher keeps the log growing, so the brokers pace readers that are behind. */
-    @Test
-    void aNewOwnerIsNotPacedWhileCallsWaitForItsKeys() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNewOwnerIsNotPacedWhileCallsWaitForItsKeys(boolean archived) {
         start(CONDITIONAL);
         Publisher plain = cluster.await(weft.publisher().openAsync());
         byte[] value = new byte[1000];
@@ -271,7 +272,9 @@ class ConditionsTest {
                     .toList()
                     .forEach(cluster::await);
         }
-        cluster.world().run(Duration.ofSeconds(2));
+        cluster.world().run(Duration.ofSeconds(archived ? 10 : 2));
+
+        double answers = cluster.metric("weft.shard.conditions");
         List<CompletableFuture<Long>> waitsNs = new ArrayList<>();
 
         for (int i = 0; i < 800; i++) {
@@ -288,6 +291,9 @@ class ConditionsTest {
         long longestNs = waitsNs.stream().mapToLong(cluster::await).max().orElseThrow();
         assertThat(cluster.status().shards()).hasSize(3);
         assertThat(Duration.ofNanos(longestNs)).isLessThan(Duration.ofSeconds(1));
+        assertThat(cluster.metric("weft.shard.conditions") - answers)
+                .as("answers to 800 calls, of which those below the floor get two or more")
+                .isLessThan(1000);
     }
 
     @Test

@@ -220,11 +220,12 @@ public final class ArchiveServer implements ArchivedCounts {
         long aheadBytes =
                 Math.min(request.aheadBytes(), sources.rows().aheadBytes() / Math.max(lastReaders, readers.size()));
         Loop loop = sources.loop();
+        boolean isPaced = !request.unpaced() || reader != Principal.TRUSTED;
         answer(
                 request.wanted().filter().topics(),
                 reply,
                 () -> quotaTurn(quotas, reply.session().connection())
-                        .thenCompose(come -> budgetTurn(loop))
+                        .thenCompose(come -> isPaced ? budgetTurn(loop) : completedFuture(null))
                         .thenCompose(come -> new RangeRead(
                                         sources,
                                         items,
@@ -236,7 +237,7 @@ public final class ArchiveServer implements ArchivedCounts {
                     host.background()
                             .spend(
                                     BackgroundBudget.Work.CATCHING_UP,
-                                    sent.bytes().writerIndex(),
+isPaced ? sent.bytes().writerIndex() : 0,
                                     loop.nowNs());
                     quotas.spend(reader.name(), sent.bytes().writerIndex());
                     sent.bytes().release();
@@ -250,7 +251,7 @@ public final class ArchiveServer implements ArchivedCounts {
                 read.to(),
                 (int) Math.min(read.maxBytes(), mostBytes),
                 read.aheadBytes(),
-                read.stop());
+                read.stop(), read.unpaced());
     }
 
     private static CompletableFuture<Void> quotaTurn(Throttle quotas, Connection connection) {
