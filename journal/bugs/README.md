@@ -4,24 +4,34 @@ Each file says how the bug showed, its cause, its fix, its test and what the fix
 
 ## Open, in whole or in part
 
+Each has an `@ExpectedToFail` test, and a line under the [known issues](../../README.md#known-issues).
+
 | Bug | What happened |
 | --- | --- |
-| [absent-node-keeps-replaced-keys-good](rights/absent-node-keeps-replaced-keys-good.md) | After a restore, one absent node kept the others' replaced keys good |
 | [forgotten-leader-of-replaced-voters](recovery/forgotten-leader-of-replaced-voters.md) | After a rollback with clocks behind, nodes can look for a forgotten leader for good |
-| [held-request-lands-after-later-record](kafka/held-request-lands-after-later-record.md) | Without idempotence, a request that the network held landed after a later record |
-| [interop-checks-fail-now-and-then](testing/interop-checks-fail-now-and-then.md) | Two checks with other people's Kafka clients each failed once |
-| [kafka-producers-use-up-names](kafka/kafka-producers-use-up-names.md) | Kafka producers that had gone used up the names that Weft's own publishers need |
-| [kafkajs-equal-sends-lost-at-restart](kafkajs/kafkajs-equal-sends-lost-at-restart.md) | An idempotent kafkajs lost an acknowledged record after a restart, if its records were equal |
-| [kafkajs-stays-at-hung-home](kafkajs/kafkajs-stays-at-hung-home.md) | kafkajs stays at a home that hangs |
-| [librdkafka-one-in-flight-reordered](kafka/librdkafka-one-in-flight-reordered.md) | librdkafka with `max.in.flight=1` gets a record stored after later ones when a listener pauses |
 | [old-conditions-stall-after-takeover](publishing/old-conditions-stall-after-takeover.md) | After a takeover, conditions with old positions wait for seconds |
-| [restore-on-new-host-revokes-voters-key](rights/restore-on-new-host-revokes-voters-key.md) | A restore with one node on a new host revoked a key that another node had |
+| [restarts-outrun-slow-trims](retention/restarts-outrun-slow-trims.md) | Retention stands still while reads are slow and sequencers keep restarting |
 | [share-told-of-message-hidden-before](reading/share-told-of-message-hidden-before.md) | A share of the keys can be told of losing a message that was hidden before it began |
+
+## Limits, and other programs' behaviour
+
+What remains of these comes from a client, or from a bound or a rule that the manual states. Each keeps a test that is expected to fail.
+
+| Bug | What happened | Stated in |
+| --- | --- | --- |
+| [held-request-lands-after-later-record](kafka/held-request-lands-after-later-record.md) | Without idempotence, a request that the network held landed after a later record | [Order](../../docs/kafka-limits.md#order). Kafka does the same |
+| [librdkafka-one-in-flight-reordered](kafka/librdkafka-one-in-flight-reordered.md) | librdkafka with `max.in.flight=1` gets a record stored after later ones when a listener pauses | [Order](../../docs/kafka-limits.md#order) |
+| [kafkajs-equal-sends-lost-at-restart](kafkajs/kafkajs-equal-sends-lost-at-restart.md) | An idempotent kafkajs lost an acknowledged record after a restart, if its records were equal | [kafkajs](../../docs/kafka-limits.md#kafkajs). The loss is fixed, but a retry can fail |
+| [kafkajs-stays-at-hung-home](kafkajs/kafkajs-stays-at-hung-home.md) | kafkajs stays at a home that hangs | [kafkajs](../../docs/kafka-limits.md#kafkajs) |
+| [kafka-producers-use-up-names](kafka/kafka-producers-use-up-names.md) | Kafka producers that had gone used up the names that Weft's own publishers need | [Forgotten producers](../../docs/kafka-limits.md#forgotten-producers) |
+| [absent-node-keeps-replaced-keys-good](rights/absent-node-keeps-replaced-keys-good.md) | After a restore, one absent node kept the others' replaced keys good | [Keys of nodes](../../docs/security.md#keys-of-nodes) |
+| [restore-on-new-host-revokes-voters-key](rights/restore-on-new-host-revokes-voters-key.md) | A restore with one node on a new host revoked a key that another node had | [Keys of nodes](../../docs/security.md#keys-of-nodes) |
 
 ## Not reproduced
 
 | Bug | What happened |
 | --- | --- |
+| [interop-checks-fail-now-and-then](testing/interop-checks-fail-now-and-then.md) | Two checks with other people's Kafka clients each failed once |
 | [key-sharing-violation-unexplained](reading/key-sharing-violation-unexplained.md) | One overloaded run of groups that share keys reported a broken promise, and its record was lost |
 | [restore-revokes-shared-key](rights/restore-revokes-shared-key.md) | A restore was suspected of revoking a shared key that an absent node still needs |
 | [sealed-copies-differ](storage/sealed-copies-differ.md) | Sealed copies of a segment differed between nodes |
@@ -314,6 +324,7 @@ Each file says how the bug showed, its cause, its fix, its test and what the fix
 | [topic-totals-miss-holes](retention/topic-totals-miss-holes.md) | After a broker is killed, a topic's total can be too low |
 | [trim-frees-nothing-after-start-on-full-disk](retention/trim-frees-nothing-after-start-on-full-disk.md) | A broker that started on a full disk could free nothing |
 | [trim-of-stopped-log-refused](retention/trim-of-stopped-log-refused.md) | A trim of a log whose brokers were all down was refused |
+| [trim-outwaits-full-disks-and-admins](retention/trim-outwaits-full-disks-and-admins.md) | A trim kept full disks waiting for two minutes, and a slow one failed as "accepted" |
 | [young-messages-lost-in-outage](retention/young-messages-lost-in-outage.md) | In an outage, messages were given up as little as 0.1 s into their 30 s |
 
 ### Rights, keys and hostile requests

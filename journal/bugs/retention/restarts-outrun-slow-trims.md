@@ -11,6 +11,7 @@ from there on a node that has just started. It is replaced before the chain ends
 | Option | Result |
 | --- | --- |
 | The root remembers how far each search has got ([patch](../../alternatives/trim-search-progress.patch)) | The search then took one read in place of five. The replay alone still outlasted the indexer, so no trim was gained |
+| [A quicker start of the indexer](../../one-trim.md) | Tried earlier. The log still kept up to 36,000 of 60,000 messages |
 | Also store a replay's partial counts | Not built. This replay had only 1,300 positions, so it probably waited for its first digest, and had nothing to store |
 | Force the trim after a while | Not built. Kafka's offsets would jump and readers be told of losses, on a cluster that has room |
 

@@ -15,7 +15,7 @@ listener is right. But on starved nodes that consumer had c2 after about 10 s, s
 **Fix.** The consumers of `history` have sessions of their own, and the check says at once if the one that it waits for has ended. They also append to their file of errors,
 where the script's rewinding could make one overwrite the other's line.
 
-**Open.** The failure of `quiet`. Its demands and its limits are unchanged. It now tells the lag before the restart, the age and position of c2, and the log's start.
+**Not reproduced.** The failure of `quiet`. Its demands and its limits are unchanged. It now tells the lag before the restart, the age and position of c2, and the log's start.
 A start at or below that position means that kept records were skipped. A higher one means that c2 may have expired, and the question is why the consumer was late.
 
 **Since 0.4.** `quiet` raises retention once that has passed the commits, so c2 cannot expire, and a failure can only be Weft's. A failed run keeps the logs of its nodes and clients.

@@ -1,6 +1,5 @@
 package io.weft.node;
 
-import org.apache.hc.core5.ssl.SSLContexts;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -20,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.apache.hc.core5.ssl.SSLContexts;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
@@ -83,7 +83,8 @@ final class S3Bucket implements AutoCloseable {
     private synchronized S3Client client() {
         if (client == null) {
             S3ClientBuilder builder = S3Client.builder()
-                    .httpClientBuilder(defaults -> new S3Http(THREADS, FileStore.SILENCE, SSLContexts.createSystemDefault()))
+                    .httpClientBuilder(
+                            defaults -> new S3Http(THREADS, FileStore.SILENCE, SSLContexts.createSystemDefault()))
                     // Signing in chunks copies each byte to fresh heap.
                     .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false))
                     .overrideConfiguration(calls -> calls.retryStrategy(retries -> retries.maxAttempts(1)))

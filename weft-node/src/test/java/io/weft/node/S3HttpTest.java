@@ -190,9 +190,8 @@ class S3HttpTest {
         ProcessBuilder keytool = new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "keytool").toString(), "-keystore", file.toString());
         keytool.command()
-                .addAll(List.of(
-                        ("-genkeypair -keyalg EC -dname CN=store -storepass " + password + " -ext san=" + name)
-                                .split(" ")));
+                .addAll(List.of(("-genkeypair -keyalg EC -dname CN=store -storepass " + password + " -ext san=" + name)
+                        .split(" ")));
         assertThat(keytool.start().waitFor()).isZero();
         KeyStore store = KeyStore.getInstance(file.toFile(), password.toCharArray());
         KeyManagerFactory keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());

@@ -149,7 +149,9 @@ public final class ArchiveSource implements ChunkSource {
                     (int) Math.min(FIRST_BYTES + takenBytes, Math.min(bufferBytes / 2, ArchiveMessages.MAX_READ_BYTES));
             int aheadBytes = (int) Math.min(Integer.MAX_VALUE, AHEAD_FACTOR * takenBytes);
             home.archive()
-                    .call(new ReadArchive(wanted, part.from, to, bytes, aheadBytes, part.stop, home.isUnpaced()), affinity)
+                    .call(
+                            new ReadArchive(wanted, part.from, to, bytes, aheadBytes, part.stop, home.isUnpaced()),
+                            affinity)
                     .start(answer -> take(part, answer), failure -> onFailure(part, failure));
         }
     }

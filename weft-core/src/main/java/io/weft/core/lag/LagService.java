@@ -1,6 +1,5 @@
 package io.weft.core.lag;
 
-import java.util.function.Function;
 import io.weft.core.access.ReadableTopics;
 import io.weft.core.catalog.GivenUp;
 import io.weft.core.cluster.Agent;
@@ -44,6 +43,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The {@code LAG} service, which every node runs on a loop of its own. It checks clients' questions, and takes a few at a time. */

@@ -3,7 +3,6 @@ package io.weft.core.lag;
 import io.weft.core.cluster.ShardRequests.ListBatches;
 import io.weft.core.cluster.ShardRequests.ListedBatches;
 import io.weft.core.group.Coordinator.ListBuckets;
-import io.weft.core.host.Steps;
 import io.weft.core.topicindex.TrimNotes.NoteCounts;
 import io.weft.core.view.ShardInfo;
 import io.weft.protocol.group.GroupMessages.GroupNames;
@@ -45,7 +44,8 @@ record TrimSurvey(LagSources sources, long from, long to, BooleanSupplier isWant
             done.complete(null);
             return;
         }
-        Consumer<Failure> onFailure = failure -> sources.cluster().loop().schedule(LagSources.TIMEOUT_NS / 16, () -> listBatches(first, end, done));
+        Consumer<Failure> onFailure = failure ->
+                sources.cluster().loop().schedule(LagSources.TIMEOUT_NS / 16, () -> listBatches(first, end, done));
         sources.shards()
                 .ask(
                         first,

@@ -1,6 +1,5 @@
 package io.weft.core.retention;
 
-import io.weft.protocol.front.AskRetention;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.front.PendingChange;
 import io.weft.core.retention.Trims.RequestForcedTrim;
@@ -8,6 +7,7 @@ import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.RequestedTrim;
 import io.weft.protocol.admin.AdminMessages.Trim;
 import io.weft.protocol.admin.AdminMessages.Trimmed;
+import io.weft.protocol.front.AskRetention;
 import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 

@@ -1,8 +1,7 @@
 package io.weft.core.retention;
 
-import io.weft.core.host.NodeSettings.Role;
-import io.weft.protocol.front.Status;
 import io.weft.core.catalog.Retention;
+import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.membership.BrokerRoom;
 import io.weft.core.retention.Trims.PrepareTrim;
 import io.weft.core.retention.Trims.TrimLog;
@@ -11,6 +10,7 @@ import io.weft.core.root.RootState;
 import io.weft.core.view.RequestedTrim;
 import io.weft.core.view.Shortage;
 import io.weft.protocol.admin.AdminMessages.Trimmed;
+import io.weft.protocol.front.Status;
 import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
@@ -207,7 +207,8 @@ final class Trimmer {
             return;
         }
         BrokerRoom.findShortage(leadership.loop(), root.view().members().values(), root.faults() + 1, barred -> {
-            if (leadership.isActive() && barred.values().stream().anyMatch(cause -> cause.code() == Failure.Code.FULL)) {
+            if (leadership.isActive()
+                    && barred.values().stream().anyMatch(cause -> cause.code() == Failure.Code.FULL)) {
                 task.run();
             } else {
                 pause();

@@ -106,7 +106,10 @@ public final class Trims implements RootPart {
         requests.command(RequestForcedTrim.class, this::force);
         requests.command(PrepareTrim.class, this::prepare);
         requests.command(TrimLog.class, this::trim);
-        requests.query(AskRetention.class, query -> new RetentionState(trimmer != null && trimmer.isStuck(), trimmer == null || trimmer.isWorthWaitingFor()));
+        requests.query(
+                AskRetention.class,
+                query -> new RetentionState(
+                        trimmer != null && trimmer.isStuck(), trimmer == null || trimmer.isWorthWaitingFor()));
     }
 
     @Override

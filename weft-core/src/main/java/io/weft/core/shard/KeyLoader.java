@@ -1,14 +1,10 @@
 package io.weft.core.shard;
 
-import io.weft.core.host.Steps;
-import java.util.function.LongConsumer;
-import java.util.concurrent.CompletableFuture;
-import java.util.Comparator;
-import java.util.Collections;
 import io.weft.client.TopicScan;
 import io.weft.client.Weft;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
+import io.weft.core.host.Steps;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.net.Loop;
@@ -17,11 +13,15 @@ import io.weft.protocol.wire.Failure;
 import java.security.MessageDigest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -145,10 +145,11 @@ final class KeyLoader {
         private void end(Consumer<Load> outcome) {
             if (!ended) {
                 ended = true;
-                onShards(outcome).thenRun(() -> loop().execute(() -> {
-                    running = null;
-                    startNext();
-                }));
+                onShards(outcome)
+                        .thenRun(() -> loop().execute(() -> {
+                            running = null;
+                            startNext();
+                        }));
             }
         }
 

@@ -106,7 +106,8 @@ public final class ArchiveMessages {
      * @param unpaced whether publishers wait for it, so that it is served outside the background budget. Only a node may say so
      */
     @Tag(0x41C4C003)
-    public record ReadArchive(Wanted wanted, long from, long to, int maxBytes, int aheadBytes, long stop, boolean unpaced)
+    public record ReadArchive(
+            Wanted wanted, long from, long to, int maxBytes, int aheadBytes, long stop, boolean unpaced)
             implements Request<Archived> {
         public ReadArchive(Wanted wanted, long from, long to, int maxBytes, int aheadBytes) {
             this(wanted, from, to, maxBytes, aheadBytes, to, false);

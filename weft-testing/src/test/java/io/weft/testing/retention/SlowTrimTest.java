@@ -1,29 +1,29 @@
 package io.weft.testing.retention;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.concurrent.CompletableFuture;
-import java.util.ArrayList;
-import io.weft.protocol.net.Service;
-import io.weft.protocol.wire.Wire;
-import io.weft.core.cluster.ShardRequests.ListBatches;
-import io.netty.buffer.Unpooled;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.ByteBuf;
 import static io.weft.testing.retention.TrimRig.BROKERS;
 import static io.weft.testing.retention.TrimRig.VOTERS;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.weft.core.cluster.ShardRequests.ListBatches;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.net.FrameType;
+import io.weft.protocol.net.Service;
+import io.weft.protocol.wire.Wire;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimNetwork.Verdict;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Trims get on, and know what they take, though the index can read only slowly or not at all for a while. */
 class SlowTrimTest {
@@ -159,7 +159,10 @@ class SlowTrimTest {
         delayFetches(0);
 
         assertThat(cluster.await(trim)).isEqualTo(100);
-        assertThat(asked).filteredOn(bucket -> !bucket.equals(asked.get(0))).isNotEmpty().doesNotHaveDuplicates();
+        assertThat(asked)
+                .filteredOn(bucket -> !bucket.equals(asked.get(0)))
+                .isNotEmpty()
+                .doesNotHaveDuplicates();
     }
 
     @Test
@@ -188,7 +191,9 @@ class SlowTrimTest {
             if (at < 0) {
                 return Verdict.DELIVER;
             }
-            int bucket = Wire.read(frame.body().duplicate().readerIndex(frame.body().writerIndex() - requestBytes), ListBatches.class)
+            int bucket = Wire.read(
+                            frame.body().duplicate().readerIndex(frame.body().writerIndex() - requestBytes),
+                            ListBatches.class)
                     .firstBucket();
             asked.add(bucket);
             return bucket == asked.get(0) ? Verdict.DROP : Verdict.DELIVER;

@@ -237,7 +237,7 @@ public final class ArchiveServer implements ArchivedCounts {
                     host.background()
                             .spend(
                                     BackgroundBudget.Work.CATCHING_UP,
-isPaced ? sent.bytes().writerIndex() : 0,
+                                    isPaced ? sent.bytes().writerIndex() : 0,
                                     loop.nowNs());
                     quotas.spend(reader.name(), sent.bytes().writerIndex());
                     sent.bytes().release();
@@ -251,7 +251,8 @@ isPaced ? sent.bytes().writerIndex() : 0,
                 read.to(),
                 (int) Math.min(read.maxBytes(), mostBytes),
                 read.aheadBytes(),
-                read.stop(), read.unpaced());
+                read.stop(),
+                read.unpaced());
     }
 
     private static CompletableFuture<Void> quotaTurn(Throttle quotas, Connection connection) {
