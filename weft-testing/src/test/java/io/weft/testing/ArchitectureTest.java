@@ -5,18 +5,27 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyP
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.weft.client.WeftBuilder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Keeps dependencies pointing one way, and the state machines fit for the simulator. */
@@ -106,5 +115,29 @@ class ArchitectureTest {
                 .orShould()
                 .dependOnClassesThat(belongToAnyOf(ThreadLocalRandom.class, IdentityHashMap.class))
                 .check(WEFT);
+    }
+
+    /** Lower the bound when the count falls. See journal/time-constants.md. */
+    @Test
+    void theTimeConstantsDoNotMultiply() throws IOException {
+        Pattern time = Pattern.compile("static final (long|int|Duration) \\w+(_NS|_MS|_S|_TICKS)\\b");
+        long count = 0;
+        for (Path source : sources()) {
+            count += time.matcher(Files.readString(source)).results().count();
+        }
+        assertThat(count)
+                .as("time constants: use one of Times or a measurement, or remove another")
+                .isBetween(1L, 397L);
+    }
+
+    private static List<Path> sources() throws IOException {
+        List<Path> sources = new ArrayList<>();
+        Matcher module = Pattern.compile("<module>(.+)</module>").matcher(Files.readString(Path.of("../pom.xml")));
+        while (module.find()) {
+            try (Stream<Path> files = Files.walk(Path.of("..", module.group(1), "src/main/java"))) {
+                files.filter(Files::isRegularFile).forEach(sources::add);
+            }
+        }
+        return sources;
     }
 }

@@ -12,6 +12,7 @@ import io.weft.protocol.net.Receiver;
 import io.weft.protocol.publish.BrokerOutcomes;
 import io.weft.protocol.publish.Outcomes;
 import io.weft.protocol.publish.Submissions;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -29,9 +30,6 @@ final class Link implements Receiver, Batch.Carrier {
     static final long CONNECT_NS = 2_000 * MS;
     /** A broker that has nothing of ours is watched this often, while publishers wait for its call. They ask others too. */
     private static final long CALL_WATCH_NS = CONNECT_NS / 4;
-
-    /** How long it stays connected unwanted. One that is down is tried for a sixth of that. */
-    private static final long IDLE_NS = 60_000 * MS;
 
     private static final int CROWDED_UNITS = 64;
     /** This much on its way counts as doubling a late broker's latency. */
@@ -408,7 +406,9 @@ final class Link implements Receiver, Batch.Carrier {
     private void onAlarm() {
         long nowNs = loop.nowNs();
         long quietNs = nowNs - quietSinceNs;
-        if (unanswered.isEmpty() && waiters.isEmpty() && nowNs - wantedNs >= (isUp() ? IDLE_NS : IDLE_NS / 6)) {
+        if (unanswered.isEmpty()
+                && waiters.isEmpty()
+                && nowNs - wantedNs >= (isUp() ? Times.FORGET_NS : Times.FORGET_NS / 6)) {
             close();
         } else if (uplink == null) {
             connect(nowNs);
@@ -433,7 +433,7 @@ final class Link implements Receiver, Batch.Carrier {
         long quietNs = nowNs - sinceNs;
         noteSuspicion(nowNs);
         if (unanswered.isEmpty() && waiters.isEmpty()) {
-            idleAlarm.ringBy(wantedNs + IDLE_NS);
+            idleAlarm.ringBy(wantedNs + Times.FORGET_NS);
         } else if (unanswered.isEmpty() && pingedNs == DeadlineTimer.NEVER) {
             watchForCall(nowNs);
         } else if (quietNs >= patienceNs && pingedNs <= nowNs - pingNs) {

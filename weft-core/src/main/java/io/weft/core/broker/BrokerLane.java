@@ -23,6 +23,7 @@ import io.weft.protocol.publish.KeyedBatches;
 import io.weft.protocol.publish.Outcomes;
 import io.weft.protocol.publish.Submissions;
 import io.weft.protocol.record.Records;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.MalformedException;
 import java.nio.ByteBuffer;
 import java.util.Map;
@@ -46,9 +47,6 @@ final class BrokerLane {
     static final long TICK_NS = 5_000_000L;
     /** At most one batch in this long is timed. */
     private static final long SAMPLE_NS = 500_000L;
-
-    /** A publisher's default delivery timeout. */
-    private static final long LONGEST_HOLD_NS = 30_000_000_000L;
 
     private final Cluster cluster;
     private final Loop loop;
@@ -308,7 +306,7 @@ final class BrokerLane {
 
     /** The batch before it may wait for credit for longer than a shard holds this one. Its bytes are still here. */
     private boolean isStillWanted(Slot slot) {
-        return !slot.client().isClosed() && loop.nowNs() - slot.admittedNs < LONGEST_HOLD_NS;
+        return !slot.client().isClosed() && loop.nowNs() - slot.admittedNs < Times.CLIENT_TIMEOUT_NS;
     }
 
     private void writeReportsHeader(ByteBuf frame, int residenceUs, long nowNs) {
