@@ -46,10 +46,13 @@ final class Retries {
     void onSentBack(int index, Link link, BrokerRefusal refusal, long nowNs) {
         Batch batch = inFlight.get(index);
         byte code = refusal.code();
+        if (link == batch.lastLink) {
+            // A broker that was left for its silence has dropped its copy, and so cannot take it back.
+            batch.leftOn = null;
+        }
         if (code == Outcomes.RESEND) {
             onResend(index, link, nowNs);
         } else if (link != batch.link) {
-            batch.leftOn = link == batch.lastLink ? null : batch.leftOn;
             return;
         } else if (code == BrokerOutcomes.BUSY
                 && refusal.value() == BrokerOutcomes.AWAITS_ROOT

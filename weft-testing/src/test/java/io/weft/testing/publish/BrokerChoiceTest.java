@@ -1,6 +1,7 @@
 package io.weft.testing.publish;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +9,7 @@ import io.weft.client.Weft;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.publish.BrokerOutcomes;
+import io.weft.protocol.publish.Outcomes;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimMachine;
 import io.weft.testing.sim.SimNetwork.Frame;
@@ -167,6 +169,31 @@ class BrokerChoiceTest {
 
         senders.forEach(
                 sender -> assertThat(Collections.max(sender.latenciesNs)).isLessThan(300_000_000L));
+    }
+
+    /** The first word after a silence says that the batch's segment has been closed, as after the loss of a replica. */
+    @Test
+    void aSilentBrokerDoesNotTakeBackWhatItHasDropped() {
+        Sender sender = Sender.open(cluster, weft.publisher());
+        sender.send();
+        cluster.world().run(ofSeconds(1));
+        long speaksNs = cluster.world().nowNs() + ofMillis(400).toNanos();
+        boolean[] dropped = {false};
+        cluster.world().network().intercept(frame -> {
+            if (frame.type() != FrameType.OUTCOMES) {
+                return Verdict.DELIVER;
+            } else if (!dropped[0] && frame.body().readableBytes() > BrokerOutcomes.HEADER_BYTES) {
+                dropped[0] = true;
+                frame.body().setByte(BrokerOutcomes.HEADER_BYTES, Outcomes.RESEND);
+                return Verdict.delay(ofMillis(390));
+            }
+            return Verdict.delay(ofNanos(Math.max(0, speaksNs - cluster.world().nowNs())));
+        });
+
+        sender.send();
+        Sender.assertAllOrdered(cluster, List.of(sender));
+
+        assertThat(sender.latenciesNs.get(1)).isLessThan(ofMillis(550).toNanos());
     }
 
     @Test
