@@ -46,6 +46,7 @@ final class CreditPool {
     private static final int SLOW_UPLOADS = 4;
 
     private static final long OVERDUE_NS = 20 * BrokerLane.TICK_NS;
+    private static final long STALLED_NS = OVERDUE_NS / 4;
     private static final long FORGOTTEN_NS = 10 * OVERDUE_NS;
 
     /** Idle connections may also hold what the lane has taken in about this long, so those of a steady crowd need not ask. */
@@ -253,6 +254,10 @@ final class CreditPool {
         peakUnits = 0;
         notePeak();
         slackNs = 4 * delayNs;
+        if (delayNs > STALLED_NS + 2 * unqueuedNs) {
+            // A stall of all lanes would otherwise leave the slowest with as long a backlog as the quickest.
+            size.closeTo(recentUnits * STALLED_NS / RECENT_NS);
+        }
         owing.removeIf(credit -> !goesOnOwing(credit, nowNs));
         onRoom();
     }

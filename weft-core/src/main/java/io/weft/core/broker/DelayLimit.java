@@ -91,14 +91,22 @@ final class DelayLimit {
             units *= 1.5 - fullness;
         }
         double stepUnits = Math.max(leastStepUnits, (double) peakUnits * STEP_NS / Math.max(STEP_NS, leastNs));
-        double batches = Math.min(LEAST_BATCHES, Math.max(LEAST_LARGE_BATCHES, diskQueueUnits / meanBatchUnits));
-        double floor = Math.max(leastUnits, 1 + batches * meanBatchUnits);
-        units = Math.min(mostUnits, Math.max(floor, Math.min(ceiling, units + Math.sqrt(units * stepUnits))));
+        units = Math.min(mostUnits, Math.max(floorUnits(), Math.min(ceiling, units + Math.sqrt(units * stepUnits))));
         // Clients hear of a change late, so the next one waits until this one can have had its effect.
         periodEndNs = nowNs + (samples == 0 ? 0 : 2 * leastNs);
         leastNs = NONE;
         samples = 0;
         peakUnits = 0;
+    }
+
+    /** For a stall, which brings no samples to steer by. */
+    void closeTo(double fewerUnits) {
+        units = Math.min(units, Math.max(floorUnits(), fewerUnits));
+    }
+
+    private double floorUnits() {
+        double batches = Math.min(LEAST_BATCHES, Math.max(LEAST_LARGE_BATCHES, diskQueueUnits / meanBatchUnits));
+        return Math.max(leastUnits, 1 + batches * meanBatchUnits);
     }
 
     /** Above 1, the queue is too long. */
