@@ -21,7 +21,6 @@ final class Probe {
     private @Nullable Session session;
     private boolean asking;
     private long askedNs;
-    private long answeredNs = Long.MIN_VALUE;
 
     Probe(Loop loop, Endpoint endpoint) {
         this.loop = loop;
@@ -44,17 +43,11 @@ final class Probe {
                             answers.onUnavoidable((nowNs - askedNs) / 2, nowNs);
                         }
                         answers.onUsual(nowNs - askedNs);
-                        answeredNs = nowNs;
                         asking = false;
                     },
                     failure -> asking &= session != on);
         }
         return loop.nowNs() - askedNs;
-    }
-
-    /** Whether no question is open, and the last was answered after some time. */
-    boolean wasAnsweredSince(long sinceNs) {
-        return !asking && answeredNs > sinceNs;
     }
 
     void close() {

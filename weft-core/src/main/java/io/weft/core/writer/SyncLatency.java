@@ -197,7 +197,7 @@ final class SyncLatency {
         for (int i = 0; i < segments.size(); i++) {
             OpenSegment segment = segments.get(i);
             long waitNs = segment.waitNs(peer, nowNs);
-            long unansweredNs = needsProbe(peer, waitNs, nowNs) ? peer.probe.ask(probes) : 0;
+            long unansweredNs = waitNs > PROBE_AFTER_NS ? peer.probe.ask(probes) : 0;
             peer.silent |= unansweredNs > DelayEstimator.silentNs(probes.lateNs(nowNs));
             if (peer.silent || waitNs > (segment.answers() > 0 ? lateNs : DelayEstimator.overdueNs(lateNs))) {
                 longestNs = Math.max(longestNs, waitNs);
@@ -215,21 +215,6 @@ final class SyncLatency {
         }
         peer.health.setLate(longestNs > 0 && peer.isUsable());
         return longestNs;
-    }
-
-    /**
-     * A writer that spreads has many replicas, and its links are so full that most syncs are slow. So it asks one that has lately answered only
-     * once that has been quiet for one and a half syncs.
-     */
-    private boolean needsProbe(Peer peer, long waitNs, long nowNs) {
-        if (!spreading || waitNs <= PROBE_AFTER_NS) {
-            return waitNs > PROBE_AFTER_NS;
-        }
-        long quietNs = patience.usualNs() * 3 / 2;
-        long sinceNs = nowNs - quietNs;
-        boolean quiet = waitNs > quietNs && peer.heardNs <= sinceNs;
-        return !peer.probe.wasAnsweredSince(
-                Math.max(quiet ? sinceNs : Long.MIN_VALUE, nowNs - PeerHealth.TOLERANCE_NS));
     }
 
     /** When all links are full, a detour is quicker only for having no backlog of its own, and a move would leave a link idle. */

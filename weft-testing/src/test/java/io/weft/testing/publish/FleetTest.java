@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.net.FrameType;
-import io.weft.protocol.net.Service;
 import io.weft.testing.sim.SimMachine;
 import io.weft.testing.sim.SimNetwork;
 import java.util.HashMap;
@@ -31,14 +30,6 @@ class FleetTest {
         Fleet fleet = new Fleet(SEED, BROKERS, 1);
         start(fleet, SHARE, Integer.MAX_VALUE, 3);
 
-        Map<FrameType, Integer> frames = new HashMap<>();
-        fleet.world.network().intercept(frame -> {
-            if (frame.service() == Service.STORE) {
-                frames.merge(frame.type(), 1, Integer::sum);
-            }
-            return SimNetwork.Verdict.DELIVER;
-        });
-
         for (int second = 0; second < 3; second++) {
             Fleet.Period period = fleet.run(ofSeconds(1));
             System.out.println(period);
@@ -46,9 +37,6 @@ class FleetTest {
             assertThat(period.ackP99Ms()).isLessThan(60);
             assertThat(period.deliveryP99Ms()).isBetween(1L, 150L);
         }
-        double probes = (double) frames.getOrDefault(FrameType.REQUEST, 0) / frames.getOrDefault(FrameType.APPEND, 0);
-        System.out.printf("%.3f probes for an append (simulated)%n", probes);
-        assertThat(probes).isLessThan(0.06);
         Sender.assertAllOrdered(fleet.cluster, fleet.senders);
     }
 
