@@ -6,6 +6,7 @@ import io.weft.protocol.net.DelayEstimator;
 import io.weft.protocol.net.PeerHealth;
 import io.weft.protocol.net.PeerHealth.State;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -98,7 +99,7 @@ final class SyncLatency {
             segment.peers[replica].health.onAnswer(tookNs, nowNs);
         }
         if (answers == 1) {
-            quickestNs += (tookNs - quickestNs) / 2;
+            quickestNs += (withoutOwnQueue(segment, tookNs) - quickestNs) / 2;
         }
         if (answers == Math.max(1, copies - 1)) {
             patience.onUsual(tookNs);
@@ -127,6 +128,12 @@ final class SyncLatency {
             }
         }
         segment.timeLatest();
+    }
+
+    /** A broker that avoids its own disk sends every copy over its link, and must not take the queue there for a slow sync. */
+    private long withoutOwnQueue(OpenSegment segment, long tookNs) {
+        boolean isAllRemote = spreading && Arrays.stream(segment.peers).noneMatch(peers::isLocal);
+        return isAllRemote ? Math.min(tookNs, peers.group.unqueuedNs()) : tookNs;
     }
 
     /** Brings the health of all replicas in use up to date, and returns one that must be left, if there is one. */
