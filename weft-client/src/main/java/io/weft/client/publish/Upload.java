@@ -7,8 +7,6 @@ final class Upload {
     /** Long enough for a batch that has just arrived to reach its shard. */
     private static final long KEPT_NS = 200_000_000L;
 
-    private static final long MOST_PATIENCE_NS = 1_000_000_000L;
-
     private boolean arriving;
     private long sinceNs;
     private long patienceNs;
@@ -35,7 +33,7 @@ final class Upload {
     void onHeard(boolean saysArriving, long nowNs) {
         sinceNs = arriving && saysArriving && isUnderWay(nowNs) ? sinceNs : nowNs;
         arriving = saysArriving;
-        patienceNs = Math.min(nowNs - sinceNs, MOST_PATIENCE_NS);
+        patienceNs = Math.min(nowNs - sinceNs, BrokerOutcomes.ARRIVING_GAP_NS);
         if (arriving) {
             untilNs = nowNs + Math.max(KEPT_NS, patienceNs);
         }

@@ -20,8 +20,6 @@ final class LaneClient {
     private static final long SIGN_OF_LIFE_NS = 20_000_000L;
     /** Less than the silence after which a client leaves a broker. */
     private static final long ARRIVING_PERIOD_NS = 10_000_000L;
-    /** A thin link can leave this long between two packets. */
-    private static final long ARRIVING_GAP_NS = 1_000_000_000L;
     /** A client of release 0.3 bears silence only for as long as its frame has been arriving. It is spoken to after this part of that. */
     private static final int PATIENCE_PART = 8;
 
@@ -116,7 +114,7 @@ final class LaneClient {
     /** A part of a frame has come, or it waits unread. Pings wait behind it, and its sender cannot see how far it has got. */
     void onArriving(long nowNs) {
         arrivesSinceNs = nowNs < arrivesUntilNs ? arrivesSinceNs : nowNs;
-        arrivesUntilNs = nowNs + ARRIVING_GAP_NS;
+        arrivesUntilNs = nowNs + BrokerOutcomes.ARRIVING_GAP_NS;
         if (watch == null) {
             watchArrival(nowNs, false);
         }

@@ -26,6 +26,8 @@ public final class BrokerOutcomes {
     public static final int ARRIVING = -3;
     /** A broker that has said so may be quiet for this long. */
     public static final long ARRIVING_AGAIN_NS = 125_000_000L;
+    /** A thin link can leave this long between two packets of a frame. */
+    public static final long ARRIVING_GAP_NS = 8 * ARRIVING_AGAIN_NS;
 
     public static final int BYTES = 25;
 
