@@ -134,13 +134,14 @@ public final class Feed {
             Loop loop = host.newLoop("feed-" + i);
             Feed feed = new Feed(host, agent.cluster(loop), count, feeds);
             feeds.add(feed);
-            ReadLoop home = ReadLoop.inNode(loop, feed.cluster.self().address(), reads);
-            home.followIndexAt(feed::indexServers);
-            home.countFetched(host.metrics().counter(PULLED_BYTES)::increment);
+            ReadLoop home = feed.newHome(host, reads);
+            loop.execute(home::fetchUnpaced);
             // A broker is sent one stream from each of the others. A relay takes in more than one loop can.
             gathering = gathering == null || feed.cluster.self().has(Role.RELAY) ? home : gathering;
             home.shareTailWith(gathering);
-            Subscriptions subscriptions = new Subscriptions(home, reads);
+            ReadLoop replayHome = feed.newHome(host, reads);
+            replayHome.shareTailWith(gathering);
+            Subscriptions subscriptions = new Subscriptions(home, replayHome, reads);
             FeedLane lane = new FeedLane(
                     feed.cluster,
                     feed::route,
@@ -156,6 +157,13 @@ public final class Feed {
                     loop, new InterestTable(filters, rack -> feed.servers().plan(rack, true), count).addTo(routes)));
         }
         host.serve(Service.FEED, lanes);
+    }
+
+    private ReadLoop newHome(Host host, MemoryShare reads) {
+        ReadLoop home = ReadLoop.inNode(cluster.loop(), cluster.self().address(), reads);
+        home.followIndexAt(this::indexServers);
+        home.countFetched(host.metrics().counter(PULLED_BYTES)::increment);
+        return home;
     }
 
     private void route(PieceRequest demand) {

@@ -1,5 +1,9 @@
 package io.weft.core.relay;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.weft.protocol.index.IndexMessages.SeekTime;
+import io.weft.protocol.time.Times;
 import io.weft.client.read.Inbox;
 import io.weft.client.read.ReadChunk;
 import io.weft.client.read.ReadFailure;
@@ -28,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A frame costs far more than its bytes, so those at the tail take turns, a few at a time and with a rest in between. If all were
  * answered at once, the last would get old news, and their clients would all want a core together.
  *
+ * <p>Replicas pace a whole connection. So pulls that are far behind fetch on connections of their own, and the others are not paced.
+ *
  * <p>A pull holds only chunks, which are counted and shared. They are copied just as they are sent, for one pull at a time.
  *
  * <p>A pull that has asked for nothing for two heartbeats, for lack of credit or of room on its connection, holds no bytes here.
@@ -53,8 +59,12 @@ final class Subscriptions {
     /** A pull that is cancelled at once must not have begun to read, since replicas would keep its filter for a minute. */
     private static final long SETTLE_NS = FeedMessages.HEARTBEAT_NS / 50;
 
+    /** A pull is a replay once it is so many heartbeats behind, which is longer than a move to another server takes. */
+    private static final int REPLAY_BEATS = 30;
+
     private final Loop loop;
     private final ReadLoop home;
+    private final ReadLoop replayHome;
     private final MemoryShare memory;
     private final Set<Source> reading = new LinkedHashSet<>();
 
@@ -68,7 +78,15 @@ final class Subscriptions {
     private final ThrottledTask takingTurns;
     private boolean beating;
 
-    Subscriptions(ReadLoop home, MemoryShare memory) {
+    /** Pulls below this position are replays. */
+    private long recentPosition;
+
+    private long nextQuestionNs;
+
+    /** Replicas pace only the fetches of {@code replayHome}. Both are on one loop, and share a tail. */
+    Subscriptions(ReadLoop home, ReadLoop replayHome, MemoryShare memory) {
+        this.replayHome = replayHome;
+        this.nextQuestionNs = home.loop().nowNs();
         this.loop = home.loop();
         this.memory = memory;
         this.home = home;
@@ -79,6 +97,17 @@ final class Subscriptions {
 
     PieceSource open(Filter filter) {
         return new Source(filter);
+    }
+
+    /** The question reaches the root, so it is asked only for pulls that may be behind. */
+    private void refreshRecentPosition() {
+        if (loop.nowNs() - nextQuestionNs >= 0) {
+            nextQuestionNs = loop.nowNs() + Times.CACHED_NS;
+            home.askIndex(
+                    new SeekTime(loop.wallMs() - NANOSECONDS.toMillis(REPLAY_BEATS * FeedMessages.HEARTBEAT_NS)),
+                    found -> recentPosition = found.position(),
+                    failure -> {});
+        }
     }
 
     private void answerAll() {
@@ -137,6 +166,7 @@ final class Subscriptions {
         private final Loop.Timer settling = loop.schedule(SETTLE_NS, this::onSettled);
         private boolean settled;
         private boolean hasRead;
+        private boolean isReplay;
 
         Source(Filter filter) {
             this.filter = filter;
@@ -144,6 +174,12 @@ final class Subscriptions {
 
         @Override
         public void read(PieceRequest request) {
+            if (subscription == null || backlogged) {
+                refreshRecentPosition();
+            }
+            if (!isReplay && request.from() < recentPosition) {
+                stop();
+            }
             waiting = request;
             beats = 0;
             while (!taken.isEmpty() && taken.get(0).endPosition() <= request.from()) {
@@ -201,7 +237,8 @@ final class Subscriptions {
                     bufferBytes,
                     STALL_NS,
                     null);
-            subscription = new Subscription(home, options, filter, Principal.UNKNOWN_SCOPE, from, to, inbox);
+            isReplay = from < recentPosition;
+            subscription = new Subscription(isReplay ? replayHome : home, options, filter, Principal.UNKNOWN_SCOPE, from, to, inbox);
             subscription.open(false);
             hasRead = true;
             reading.add(this);

@@ -117,18 +117,50 @@ class OverloadedReadersTest {
         cluster.world().after(ofMillis(250), () -> stallNowAndThen(cluster));
     }
 
-    @Test
-    void aRepairDoesNotWaitBehindReaders() {
-        Scene scene = new Scene(1, 0).valueBytes(50_000).batchMessages(4);
-        SimCluster cluster = scene.cluster.set("segment.bytes", "512KiB");
-        scene.start().publish(100);
+    /** The replays have spent the brokers' budgets. One is a subscriber that has not polled for a while. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void subscribersAtTheTailDoNotWaitBehindReplays(boolean theyStumble) {
+        Scene scene = new Scene(1, 0).valueBytes(4_000).batchMessages(1).topics(batch -> "t");
+        scene.cluster.set("segment.bytes", "512KiB").set("push.readers", "0");
+        scene.start().startLoad(ofMillis(1));
+        List<App> apps = IntStream.range(0, 4)
+                .mapToObj(i -> scene.app("app-" + i, reader -> reader.topics("t").bufferBytes(1 << 20)))
+                .toList();
         scene.run(3_000);
+        assertThat(apps).allMatch(app -> app.machine.traffic().bytesReceived(Service.FEED) > 1 << 20);
+        apps.get(0).polling(false);
+        scene.run(6_000);
+        spendBudgets(scene.cluster);
+        apps.get(0).polling(true);
+        if (theyStumble) {
+            apps.forEach(app -> app.machine.pause());
+            scene.run(1_000);
+            apps.forEach(app -> app.machine.resume());
+        }
+        scene.run(2_000);
+
+        assertThat(scene.end() - apps.get(0).reader.position()).isGreaterThan(4_000);
+        assertThat(apps.subList(1, 4))
+                .allSatisfy(app -> assertThat(scene.end() - app.reader.position()).isLessThan(50));
+    }
+
+    private static void spendBudgets(SimCluster cluster) {
         cluster.machines().stream()
                 .map(machine -> Objects.requireNonNull(machine.host()))
                 .forEach(host -> {
                     var loop = host.newLoop("readers");
                     loop.execute(() -> host.background().spend(Work.CATCHING_UP, Long.MAX_VALUE, loop.nowNs()));
                 });
+    }
+
+    @Test
+    void aRepairDoesNotWaitBehindReaders() {
+        Scene scene = new Scene(1, 0).valueBytes(50_000).batchMessages(4);
+        SimCluster cluster = scene.cluster.set("segment.bytes", "512KiB");
+        scene.start().publish(100);
+        scene.run(3_000);
+        spendBudgets(cluster);
         cluster.machine(3).kill();
         scene.run(1_000);
 
