@@ -46,6 +46,7 @@ final class WeftDriver implements Driver {
     private final long from;
     private final String useRelays;
     private final int readers;
+    private final int lateReaders;
     private final Set<String> groups = ConcurrentHashMap.newKeySet();
 
     /** The first client publishes, and readers take turns at the others. */
@@ -57,6 +58,7 @@ final class WeftDriver implements Driver {
         api = workload.get(Workload.API);
         useRelays = workload.get(Workload.USE_RELAYS);
         readers = workload.get(Workload.READERS);
+        lateReaders = workload.get(Workload.LATE_READERS);
         publishers = publishing
                 .publisher()
                 .ownConnections(workload.get(Workload.OWN_CONNECTIONS))
@@ -104,8 +106,13 @@ final class WeftDriver implements Driver {
             case SHARED -> builder.group(subscription.name()).sharedByKey();
         }
         boolean commits = subscription.kind() == Workload.Read.GROUP || subscription.kind() == Workload.Read.SHARED;
+        Reader reader = builder.open();
+        if (subscription.index() < lateReaders) {
+            // Otherwise it would fetch much of its backlog during the warm-up.
+            reader.freeBuffers();
+        }
         Source source = new WeftSource(
-                builder.open(),
+                reader,
                 commits,
                 subscription.kind() == Workload.Read.SHARED && member == 0 ? subscription.name() : "");
         if (commits) {
