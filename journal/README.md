@@ -98,6 +98,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [How are hundreds of groups and filtered readers served?](filtered-reads.md) | Tags in the index and filters on the replicas, with subscriptions or relays where many clients want the same bytes |
 | [Which ways to read are worth keeping?](ways-to-read.md) | Direct reads and subscriptions. A frame costs far more than its bytes, so subscribers take turns |
 | [What do 300 groups cost a cluster?](what-readers-cost.md) | Packets and wake-ups. Filtered readers share index servers and their scans, and pushes wait for company |
+| [Why did thirty late groups stop all the others?](catching-up.md) | Replays get their own connections and half of the disk loops, and short reads bring in their neighbours |
 | [How do a group's members share keys and skip nothing?](groups.md) | By 256 slots with fenced commits, kept in a shard. Lag counts the group's own messages |
 | [How does a commit say which work is done?](receipts.md) | By a receipt that names the pass. A call that could mean two things is refused |
 

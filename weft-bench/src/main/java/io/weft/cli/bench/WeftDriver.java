@@ -112,9 +112,7 @@ final class WeftDriver implements Driver {
             reader.freeBuffers();
         }
         Source source = new WeftSource(
-                reader,
-                commits,
-                subscription.kind() == Workload.Read.SHARED && member == 0 ? subscription.name() : "");
+                reader, commits, subscription.kind() == Workload.Read.SHARED && member == 0 ? subscription.name() : "");
         if (commits) {
             groups.add(subscription.name());
         }

@@ -2,8 +2,6 @@ package io.weft.core.relay;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.weft.protocol.index.IndexMessages.SeekTime;
-import io.weft.protocol.time.Times;
 import io.weft.client.read.Inbox;
 import io.weft.client.read.ReadChunk;
 import io.weft.client.read.ReadFailure;
@@ -13,11 +11,13 @@ import io.weft.client.read.RelayUse;
 import io.weft.client.read.Subscription;
 import io.weft.protocol.feed.FeedMessages;
 import io.weft.protocol.feed.Filter;
+import io.weft.protocol.index.IndexMessages.SeekTime;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.ThrottledTask;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -238,7 +238,8 @@ final class Subscriptions {
                     STALL_NS,
                     null);
             isReplay = from < recentPosition;
-            subscription = new Subscription(isReplay ? replayHome : home, options, filter, Principal.UNKNOWN_SCOPE, from, to, inbox);
+            subscription = new Subscription(
+                    isReplay ? replayHome : home, options, filter, Principal.UNKNOWN_SCOPE, from, to, inbox);
             subscription.open(false);
             hasRead = true;
             reading.add(this);

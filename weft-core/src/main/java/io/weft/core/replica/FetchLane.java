@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * reading holds a few MiB and a queue of requests.
  */
 public final class FetchLane {
-    private static final int DISK_LOOPS = 4;
+    private static final int DISK_LOOPS = 8;
 
     /** A session's next range waits while this much is being read or sent for it. */
     private static final int MAX_BUSY_BYTES = 4 << 20;
@@ -65,6 +65,7 @@ public final class FetchLane {
     private final MemoryShare filterMemory;
     private final MessageSelector selector = new MessageSelector();
     private final DiskLoops disks;
+    private final ReplayReads<Reader> replays = new ReplayReads<>(DISK_LOOPS / 2, Reader::sayWaiting);
     private final LongConsumer onSuspect;
     private final Counter servedBytes;
     private final Counter readBytes;
@@ -201,14 +202,20 @@ public final class FetchLane {
                 }
             }
             serving = false;
-            // Otherwise the reader would ask the other replicas too, and spend their budgets on copies.
-            if (catchingUp.isWaiting() && loop.nowNs() - saidWaitingNs >= Connection.WAITING_NS / 4) {
-                saidWaitingNs = loop.nowNs();
-                connection.sayWaiting();
+            if (catchingUp.isWaiting()) {
+                sayWaiting();
             }
             if (paused != queued.size() + catchingUp.size() >= MAX_QUEUED) {
                 paused = !paused;
                 connection.setReading(!paused);
+            }
+        }
+
+        /** Otherwise the reader would ask the other replicas too, and spend their budgets on copies. */
+        void sayWaiting() {
+            if (session.isOpen() && loop.nowNs() - saidWaitingNs >= Connection.WAITING_NS / 4) {
+                saidWaitingNs = loop.nowNs();
+                connection.sayWaiting();
             }
         }
 
@@ -230,7 +237,7 @@ public final class FetchLane {
                 sendNotHere(fetch);
                 return;
             }
-            Answer answer = new Answer(fetch, filter);
+            Answer answer = new Answer(fetch, filter, !mayWait);
             answers.add(answer);
             busyBytes += cost(fetch);
             quotas.reserve(user, fetch.length);
@@ -249,10 +256,12 @@ public final class FetchLane {
         private final class Answer {
             private final FetchRequest fetch;
             private final @Nullable Filter filter;
+            private final boolean wasHeld;
             private Reservation room = Reservation.NONE;
             private boolean begun;
 
-            Answer(FetchRequest fetch, @Nullable Filter filter) {
+            Answer(FetchRequest fetch, @Nullable Filter filter, boolean wasHeld) {
+                this.wasHeld = wasHeld;
                 this.fetch = fetch;
                 this.filter = filter;
             }
@@ -276,12 +285,18 @@ public final class FetchLane {
                 if ((filter == null || fetch.length <= MOST_FILTERED_HERE_BYTES)
                         && store.isCached(fetch.segment, fetch.offsets[0])) {
                     DiskLoops.runHere(new Read(this, 0));
+                } else if (wasHeld) {
+                    replays.submit(Reader.this, this::readFromDisk);
                 } else {
-                    int bytes = filter == null ? fetch.length : 2 * fetch.length;
-                    Runnable read = () -> disks.submit(new Read(this, bytes));
-                    if (memory.takeOrWait(bytes, loop, read)) {
-                        read.run();
-                    }
+                    readFromDisk();
+                }
+            }
+
+            private void readFromDisk() {
+                int bytes = filter == null ? fetch.length : 2 * fetch.length;
+                Runnable read = () -> disks.submit(new Read(this, bytes));
+                if (memory.takeOrWait(bytes, loop, read)) {
+                    read.run();
                 }
             }
 
@@ -390,6 +405,9 @@ public final class FetchLane {
                 }
                 if (takenBytes > 0) {
                     memory.giveBack(takenBytes);
+                    if (answer.wasHeld) {
+                        replays.onEnded();
+                    }
                 }
                 answer.finish();
             }

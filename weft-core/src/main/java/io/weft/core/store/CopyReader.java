@@ -114,6 +114,10 @@ final class CopyReader implements Disk.Reader {
         if (file == null || table.find(copy.segment) != copy) {
             return;
         }
+        if (route == Route.CACHED) {
+            int piece = from - from % ShortReads.PIECE_BYTES;
+            table.shortReads.prepare(file, copy.segment, piece, ShortReads.PIECE_BYTES, to - from, allocator);
+        }
         if (!fromMedium || from > 0 || SegmentFiles.readHeader(file) == copy.segment) {
             file.read((long) SegmentFiles.HEADER_BYTES + from, into, to - from);
         }
@@ -166,6 +170,7 @@ final class CopyReader implements Disk.Reader {
                 : first.within(from, to).position();
         int length = (checksEntries ? last : last.within(from, to)).endPosition() - start;
         if (runs.size() == 1 && !checksEntries) {
+            readAround(extent, first, first.within(from, to));
             open(extent).read(start, into, length);
             return;
         }
@@ -187,6 +192,16 @@ final class CopyReader implements Disk.Reader {
         }
     }
 
+    /** Brings the neighbours of a short part of a run into the page cache, if {@link ShortReads} expects them to be wanted. */
+    private void readAround(Extent extent, Run run, Run wanted) throws IOException {
+        int from = wanted.offset() - (wanted.offset() - run.offset()) % ShortReads.PIECE_BYTES;
+        Run piece = run.within(from, Math.max(wanted.end(), from + ShortReads.PIECE_BYTES));
+        if (usesPageCache(extent)) {
+            table.shortReads.prepare(
+                    open(extent), extent.key, piece.position(), piece.length(), wanted.length(), allocator);
+        }
+    }
+
     private RunIndex index(Extent extent) throws IOException {
         RunIndex index = extent.index;
         if (index == null) {
@@ -200,12 +215,14 @@ final class CopyReader implements Disk.Reader {
     }
 
     /** The page cache serves the next reader too, but would hold up the writes to an extent that is still being filled. */
+    private boolean usesPageCache(Extent extent) {
+        return extent.hasFooter && route == Route.CACHED;
+    }
+
     private Disk.Reader open(Extent extent) throws IOException {
         if (file == null || opened != extent) {
             close();
-            file = extent.hasFooter && route == Route.CACHED
-                    ? folder.openToRead(extent.name)
-                    : folder.openUncached(extent.name);
+            file = usesPageCache(extent) ? folder.openToRead(extent.name) : folder.openUncached(extent.name);
             opened = extent;
         }
         return file;

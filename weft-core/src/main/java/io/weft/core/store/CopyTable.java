@@ -24,6 +24,8 @@ final class CopyTable {
 
     private static final int BYTES_FOR_AN_INDEX = 512;
 
+    final ShortReads shortReads = new ShortReads();
+
     private final Consumer<Extent> onFreed;
     private final Long2ObjectLinkedOpenHashMap<Copy> copies = new Long2ObjectLinkedOpenHashMap<>();
     private final Set<Copy> unsealed = new LinkedHashSet<>();

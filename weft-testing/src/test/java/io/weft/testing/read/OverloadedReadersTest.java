@@ -125,7 +125,8 @@ class OverloadedReadersTest {
         scene.cluster.set("segment.bytes", "512KiB").set("push.readers", "0");
         scene.start().startLoad(ofMillis(1));
         List<App> apps = IntStream.range(0, 4)
-                .mapToObj(i -> scene.app("app-" + i, reader -> reader.topics("t").bufferBytes(1 << 20)))
+                .mapToObj(
+                        i -> scene.app("app-" + i, reader -> reader.topics("t").bufferBytes(1 << 20)))
                 .toList();
         scene.run(3_000);
         assertThat(apps).allMatch(app -> app.machine.traffic().bytesReceived(Service.FEED) > 1 << 20);
@@ -142,7 +143,8 @@ class OverloadedReadersTest {
 
         assertThat(scene.end() - apps.get(0).reader.position()).isGreaterThan(4_000);
         assertThat(apps.subList(1, 4))
-                .allSatisfy(app -> assertThat(scene.end() - app.reader.position()).isLessThan(50));
+                .allSatisfy(
+                        app -> assertThat(scene.end() - app.reader.position()).isLessThan(50));
     }
 
     private static void spendBudgets(SimCluster cluster) {
