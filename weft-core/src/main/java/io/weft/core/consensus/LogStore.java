@@ -180,8 +180,12 @@ final class LogStore {
         }
     }
 
-    /** Starts a write now, and not at the end of the turn, unless one is in flight. */
+    /** Starts a write unless one is in flight. A follower's starts at once, and a leader's as soon as it has sent the entry. */
     void flush() {
+        loop.afterFrames(this::startWrite);
+    }
+
+    private void startWrite() {
         if (writing != null) {
             return;
         }
