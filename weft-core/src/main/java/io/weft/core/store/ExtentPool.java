@@ -55,6 +55,9 @@ final class ExtentPool {
 
     private static final long SHRINK_NS = LogHead.TICK_NS / 32;
 
+    /** A light load's median feels every cut, and it frees little, so they come this many times less often. */
+    private static final int LIGHT_LOAD_SLOWDOWN = 8;
+
     private final Disk folder;
     private final MarkKeeper mark;
     private final Loop loop;
@@ -75,8 +78,9 @@ final class ExtentPool {
 
     private boolean started;
     private long heavyNs;
+    private long takenNs;
 
-    /** @param amidLoad whether a heavy load freed it. Such files go bit by bit, to spare the load that follows */
+    /** @param amidLoad whether it was freed amid a load. Such files go bit by bit, so as not to hold that up */
     record Spare(Extent extent, BlockFile file, long sinceNs, boolean amidLoad) {
         boolean isLarge() {
             return extent.fileBytes > LARGE_BYTES;
@@ -92,6 +96,7 @@ final class ExtentPool {
         this.mark = mark;
         this.loop = loop;
         this.heavyNs = loop.nowNs() - IDLE_NS;
+        this.takenNs = heavyNs;
         follow(settings);
     }
 
@@ -129,7 +134,8 @@ final class ExtentPool {
      * what the load needs grow old.
      */
     synchronized @Nullable Spare take(int expectedBytes, boolean heavy) {
-        heavyNs = heavy ? loop.nowNs() : heavyNs;
+        takenNs = loop.nowNs();
+        heavyNs = heavy ? takenNs : heavyNs;
         long mostBytes = Math.max(SLIGHT_BYTES, 8L * expectedBytes);
         Predicate<Spare> fits = spare -> spare.extent.fileBytes <= mostBytes && (heavy || !spare.isLarge());
         Spare spare = pollLast(fits.and(other -> other.extent.fileBytes >= expectedBytes / 2));
@@ -227,7 +233,7 @@ final class ExtentPool {
 
     private Spare open(Extent extent) throws IOException {
         try {
-            return new Spare(extent, folder.openBlocks(extent.name), loop.nowNs(), isBusy());
+            return new Spare(extent, folder.openBlocks(extent.name), loop.nowNs(), isInUse());
         } catch (IOException e) {
             StoreFiles.delete(folder, extent.name);
             throw e;
@@ -252,7 +258,7 @@ final class ExtentPool {
                 && spare.equals(shrinking.get())
                 && spare.extent.fileBytes > SHRINK_BYTES
                 && tryCut(spare.extent)) {
-            loop.schedule(SHRINK_NS, () -> shrink(spare));
+            loop.schedule(nextCutNs(), () -> shrink(spare));
         } else {
             shrinking.compareAndSet(spare, null);
             delete(spare);
@@ -281,13 +287,25 @@ final class ExtentPool {
         return loop.nowNs() - heavyNs < IDLE_NS;
     }
 
+    private synchronized boolean isInUse() {
+        return loop.nowNs() - takenNs < IDLE_NS;
+    }
+
+    /** A pool that is filling up must hurry, or it would have to delete whole files. */
+    private synchronized long nextCutNs() {
+        boolean light = isInUse() && loop.nowNs() - heavyNs > LogHead.TICK_NS;
+        return light && spares.size() < 2 * MOST_SPARES ? LIGHT_LOAD_SLOWDOWN * SHRINK_NS : SHRINK_NS;
+    }
+
     private synchronized boolean isWanted(Extent extent, int coming) {
         boolean crowds =
                 !extent.hasFooter && passingBytes() < MOST_PASSING_BYTES && extent.fileBytes > 2L * passingBytes();
+        boolean large = extent.fileBytes > LARGE_BYTES;
+        // What a heavy load has left must not cost a light one its own files.
+        long rivals = spares.stream().filter(spare -> large || !spare.isLarge()).count();
         return !extent.unfit
                 && !crowds
-                && spares.size() + coming
-                        < (isBusy() && extent.fileBytes > LARGE_BYTES ? MOST_SPARES_AMID_LOAD : MOST_SPARES)
+                && rivals + coming < (large && isInUse() ? MOST_SPARES_AMID_LOAD : MOST_SPARES)
                 && extent.fileBytes <= extentBytes() + 2L * ExtentFormat.MAX_COMMIT_BYTES;
     }
 

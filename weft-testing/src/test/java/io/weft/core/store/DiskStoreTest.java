@@ -160,6 +160,29 @@ class DiskStoreTest {
         assertThat(large.disk.usedBytes()).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {30, 100})
+    void aLightLoadSeesThemGoMoreSlowlyWheneverTheyAreFreed(int freedAtStep) {
+        LoneStore large = new LoneStore(1, "2MiB");
+        large.start();
+        large.append(23, 1 << 20, 1);
+        large.seal(1);
+
+        long mostFreed = 0;
+        for (int step = 0; step < 300; step++) {
+            if (step == freedAtStep) {
+                large.delete(1);
+            }
+            large.append(1, 100, 2);
+            long before = large.disk.usedBytes();
+            large.idle(100);
+            mostFreed = Math.max(mostFreed, before - large.disk.usedBytes());
+        }
+
+        assertThat(mostFreed).isBetween(1L, 2L << 20);
+        assertThat(large.disk.usedBytes()).isLessThan(1 << 20);
+    }
+
     @Test
     void aTailCacheThatGrowsInTheBackgroundServesTheRightBytesAndIsGivenBack() {
         LoneStore large = new LoneStore(1, "32MiB");
