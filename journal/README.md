@@ -82,6 +82,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [What limits the main job?](main-job.md) | On one shared disk, that disk's queue sets the p99, so few brokers write. On tmpfs, the kernel's copies set the rate |
 | [How long should a broker keep the files that a trim frees?](freed-files.md) | For a second, until the log made it needless. Extents are kept while any is reused |
 | [What does one acknowledgement cost, in time and in cores?](commit-latency.md) | Mostly wake-ups and rounds. So shards run on the leader's thread, rounds are paced, and a light load uses few writers |
+| [Where does a light load's acknowledgement wait?](light-load.md) | For discards after a peak, and for writes that started before frames left. The rest is two syncs and ten cold threads |
 | [What does a batch cost the client and the broker?](small-batches.md) | Mostly cache misses, with no single hot spot |
 | [How many packets and wake-ups may a batch cost its publisher?](publishers-packets.md) | Small batches of a turn share a frame, and a steady crowd neither asks for credit nor pings |
 | [How much can one shard order?](shard-speed.md) | Between two and three million batches a second, limited by cache misses. The aim of five million is missed |

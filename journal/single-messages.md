@@ -89,7 +89,7 @@ So a writer whose appends queue still sends at 128 KiB, which gives 1.00 to 1.05
 
 Spinning doubled the median. We think that the kernel wakes a thread on its waker's processor, where it then waits for the spin. That was not traced.
 
-Having the leader [send before it writes](alternatives/send-before-writing.patch) might save 0.1 ms. It made followers sync more than `LeadershipTest` allows in one seed, and was left out unmeasured.
+Having the leader [send before it writes](alternatives/send-before-writing.patch) might save 0.1 ms. It made followers sync more than `LeadershipTest` allows in one seed, and was left out unmeasured. [Another form](light-load.md) of it was taken later.
 
 ## Together
 
