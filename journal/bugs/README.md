@@ -20,6 +20,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | Bug | What happened | Stated in |
 | --- | --- | --- |
 | [held-request-lands-after-later-record](kafka/held-request-lands-after-later-record.md) | Without idempotence, a request that the network held landed after a later record | [Order](../../docs/kafka-limits.md#order). Kafka does the same |
+| [leaders-churn-when-starved](cluster/leaders-churn-when-starved.md) | When all voters were short of processors, the lead kept changing |
 | [librdkafka-one-in-flight-reordered](kafka/librdkafka-one-in-flight-reordered.md) | librdkafka with `max.in.flight=1` gets a record stored after later ones when a listener pauses | [Order](../../docs/kafka-limits.md#order) |
 | [kafkajs-equal-sends-lost-at-restart](kafkajs/kafkajs-equal-sends-lost-at-restart.md) | An idempotent kafkajs lost an acknowledged record after a restart, if its records were equal | [kafkajs](../../docs/kafka-limits.md#kafkajs). The loss is fixed, but a retry can fail |
 | [kafkajs-stays-at-hung-home](kafkajs/kafkajs-stays-at-hung-home.md) | kafkajs stays at a home that hangs | [kafkajs](../../docs/kafka-limits.md#kafkajs) |
@@ -59,7 +60,6 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [leader-dies-when-name-leads-to-other-voter](cluster/leader-dies-when-name-leads-to-other-voter.md) | The root's leader died when a running voter's name led to another voter |
 | [leader-that-cannot-dial-fells-everyone](cluster/leader-that-cannot-dial-fells-everyone.md) | A node that could not dial was elected, and declared all healthy nodes dead again and again |
 | [leader-without-new-connections-keeps-lead](cluster/leader-without-new-connections-keeps-lead.md) | A leader that took no new connections kept the lead |
-| [leaders-churn-when-starved](cluster/leaders-churn-when-starved.md) | When all voters were short of processors, the lead kept changing |
 | [listed-node-keeps-unreachable-leader](cluster/listed-node-keeps-unreachable-leader.md) | A leader without new connections kept the lead while another node was listed as slow |
 | [move-waits-for-ever](cluster/move-waits-for-ever.md) | `weft admin move` waited for ever if its move was called off |
 | [moved-cluster-never-starts](cluster/moved-cluster-never-starts.md) | With a raised `failure.timeout`, a cluster whose addresses had changed never started |

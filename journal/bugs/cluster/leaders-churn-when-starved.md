@@ -41,3 +41,17 @@ Side by side at a load of about 100, the builds without and with the correction 
 In `StarvedVotersTest`, whoever leads stalls for up to 0.4, 0.9 or 2.5 s. The lead changed 13 to 15 times a minute, and now once at most.
 
 **Cost.** While the lead churns, and for 15 s after, a frozen leader is replaced after 0.5 to 4 s.
+
+## Still open: every node stalls for seconds
+
+Eight simulated nodes each ran only for a part of every period, out of step with the others, for 90 s. About 3,600 batches were offered.
+
+| Running, of each period | Acknowledged | Longest wait | Lost | Unknown |
+| --- | --- | --- | --- | --- |
+| 100 of 400 ms | 3,471 | 2 s | 0 | 0 |
+| 100 of 1,000 ms | 3,406 | 11 s | 0 | 0 |
+| 30 of 1,000 ms | 3,428 | 24 s | 0 | 0 |
+| 200 of 2,000 ms | 1,076 | 86 s | 868 | 573 |
+
+The length of the stalls matters more than the share of a processor. Each hop waits for its node's next turn, and the delivery timeout runs out. The backlog was gone at most 2.2 s after
+the stalls had ended, so this does not feed itself as [a starved client](../../starved-client.md) did. `StarvedVotersTest.soDoNodesThatAllStallForSecondsAtATime` is expected to fail.

@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Voters that are late for want of processors, and the long election timeout that an operator then sets. */
 class StarvedVotersTest {
@@ -59,6 +60,17 @@ class StarvedVotersTest {
     }
 
     @Test
+    void nodesThatRunForAThirtiethOfEachSecondAcknowledgeEverything() {
+        acknowledgeEverything(ofMillis(30), ofSeconds(1));
+    }
+
+    @Test
+    @ExpectedToFail("cluster/leaders-churn-when-starved")
+    void soDoNodesThatAllStallForSecondsAtATime() {
+        acknowledgeEverything(ofMillis(200), ofSeconds(2));
+    }
+
+    @Test
     void leadersThatWerePunctualUntilTheyFrozeAreEachReplacedAtOnce() {
         SimCluster cluster = new SimCluster(1, 2).start();
         for (int freeze = 0; freeze < 8; freeze++) {
@@ -70,6 +82,20 @@ class StarvedVotersTest {
             assertThat(cluster.metric("weft.root.leader")).isEqualTo(2);
             cluster.world().run(ofMillis(600));
         }
+    }
+
+    private static void acknowledgeEverything(Duration running, Duration period) {
+        SimCluster cluster = new SimCluster(1, 2);
+        IntStream.range(0, 3).forEach(i -> cluster.addNode("broker"));
+        SimLoad load = new SimLoad(cluster.start(), 12, 20, ofSeconds(30));
+        cluster.world().run(ofSeconds(1));
+        for (int id : cluster.ids()) {
+            cluster.machine(id).starve(running, period.multipliedBy(1000 + 37 * id).dividedBy(1000));
+        }
+        cluster.world().run(ofSeconds(90));
+        cluster.machines().forEach(machine -> machine.starve(period, period));
+
+        assertThat(load.finish()).matches(verdict -> verdict.lost() + verdict.unknown() == 0);
     }
 
     private static void keepStarvingTheLeader(SimCluster cluster) {
