@@ -56,7 +56,8 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [How does the log come to use all its disks?](even-disks.md) | The leader steers a light load by each broker's share, and moves closed copies for the rest |
 | [Does placement by capacity hold on separate machines?](eight-brokers.md) | It raises the peak to 94% of the links. The tail has another cause |
 | [What holds 48 brokers back?](forty-eight-brokers.md) | They carry 4 M a second. Packets, trips in series and starved machines set the tail |
-| [Why did faults at the peak last longer on 48 real brokers?](stalls-at-the-peak.md) | Probably for readers that fetched their pushes again. A change of brokers now moves only their share, and busy writers probe less |
+| [Why did faults at the peak last longer on 48 real brokers?](stalls-at-the-peak.md) | Probably for readers that fetched their pushes again. A change of brokers now moves only their share, and a stalled lane closes its credit |
+| [Why did a starved client stay behind?](starved-client.md) | It added packets to its own full link: signs of life, new connections, fetches of late pushes and keepalives |
 | [What offset does a trimmed batch's retry get?](trimmed-retry-has-no-offset.md) | Its first one, which the root notes before the trim |
 | [May a new group read the log when a compacted topic's files fail?](group-misses-tombstone-after-files-fail.md) | Not below a dropped tombstone. It waits |
 | [How does a trim know whom it hurts?](one-trim.md) | The indexers store their counts at its position first, and the root notes those of the commits that it passes |

@@ -188,6 +188,8 @@ The first host was short of processors in its third pair, and the first run of t
 `bench/overload --scenarios uneven` was run many times around 7276d3c4, on a machine with a load of 60 to 140 on 32 cores. The peak of a calm run is 42 MB/s.
 With priority for the processors, two runs carried 38 and 40 MB/s, with full shares and nothing lost or unknown. Without it, runs of 20 s carried 24, 40, 2.7, 13 and 41, and in the three poor ones messages timed out as lost.
 Runs of 8 to 10 s carried 22 to 42, and their first seconds were the slow ones. 3eaf2a6d fell to 18 beside the 22. A starved client is the likely cause, but the run of 2.7 was not traced.
+Starving only the client gives the same picture, though not so low a figure. Stopped for 90 ms of each 100, the client of 7276d3c4 carried 11 MB/s with a least share of 25%, and that of d91e79a8 16 MB/s and 58%.
+On half of one core they carried 14 MB/s and 0%, and 16 MB/s and 60%. Messages timed out in all four runs.
 
 ## What it costs
 

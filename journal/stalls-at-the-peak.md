@@ -59,3 +59,34 @@ The simulator gives packets no cost, so it shows no gain in time. Its slowest ac
 With one batch in flight, a killed broker cost 162, 194 and 384 ms in those three.
 
 A broker also tells busy connections their credit, 0.4 times for each batch. Leaving that out while the credit still covers what is unanswered saved a seventh of those in one second and none in another, and was not kept.
+
+**This was taken back.** On 48 real brokers at 3.2 and 3.6 M/s, it cut data packets between brokers from 4,915 and 5,529 a second to 4,700 and 5,054. That is 2 to 4% of a broker's packets, and no gain in time showed.
+
+## Two killed brokers
+
+They cost 1.5 s at 74% of the links, and we suspected the new neighbourhoods. **It was most likely [one starved client](starved-client.md).** Its bare round trips took 50 to 80 ms for just those five seconds,
+while the brokers' stayed at 5 to 6 ms and the cluster acknowledged its full rate. Whether the kill set it off is not known: it had two such spells with no fault.
+Among 24 simulated brokers at 74%, two kills cost 64 and 72 ms.
+
+## A lost zone that has the leader
+
+Twelve brokers at 40%, with two batches in flight. A trace of the slowest batches, and of each link's use, showed two causes.
+
+- **A batch was taken back by a broker that had dropped it.** The client had left that broker for its silence, and its next word was `RESEND`, since the segment had been closed. The batch then waited a second
+  for the client's next question, and took 1,378 ms. `BrokerChoiceTest.aSilentBrokerDoesNotTakeBackWhatItHasDropped` took 2 s.
+- **The slowest broker took twice as much during the stall as the quickest,** and needed 400 ms to copy it. Its pool had never had to close. Now a stall closes it to 25 ms of the lane's recent rate.
+
+| Slowest ack for eight seeds, ms | |
+| --- | --- |
+| With the first fix | 621, 569, 467, 544, 628, 645, 697, 720 |
+| And the pool closes to 80 ms | 455, 470, 464, 474, 552, 606, 596, 632 |
+| **To 30 ms or less,** which here is the least pool | 445, 545, 447, 493, 555, **643**, 565, 513 |
+
+One seed still misses 600 ms. The slowest deliveries took 467 to 701 ms, and three of eight miss it.
+
+## After a slow disk
+
+`FleetTest`'s seven faults in a row passed only three seeds of eight. A broker that had avoided its own disk sent three copies of each batch over its link. Its quickest replica was then remote,
+so it took a queue of 120 ms for a slow sync, and kept its pool open. With that mended, six seeds stay within 500 ms. The others had 542 ms for the killed broker and 789 for the lost owner, with the remaining links full.
+
+A replica that was slow for a second is avoided for ten. Making that two helped the faults in between, but five seeds passed, and the killed broker cost up to 775 ms. It was not kept.

@@ -109,6 +109,19 @@ class ThinCluster(cluster.Cluster):
                     [*self.namespaces[node], self.launcher, "node", "--config", self.home / f"node-{node}.conf"],
                     stdin=subprocess.DEVNULL, stdout=log, stderr=log, env={**os.environ, "WEFT_JAVA_OPTS": self.options.jvm})
 
+    def begin_load(self, words: list[object], warmup_s: float, stderr: int | None = None) -> subprocess.Popen[bytes]:
+        """Starts a weft bench with --in-step, and returns once its warm-up has ended."""
+        load = subprocess.Popen(list(map(str, words)), stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                                stderr=stderr, env=self.environment())
+        self.processes.append(load)
+        if not load.stdout.readline():
+            raise RuntimeError("weft bench could not open its publishers")
+        start = time.time() + 0.5
+        load.stdin.write(b"%d\n" % (start * 1000))
+        load.stdin.flush()
+        time.sleep(start + warmup_s - time.time())
+        return load
+
     def down(self) -> None:
         """Kills the nodes."""
         for process in self.running.values():

@@ -90,7 +90,8 @@ class StarvedVotersTest {
         SimLoad load = new SimLoad(cluster.start(), 12, 20, ofSeconds(30));
         cluster.world().run(ofSeconds(1));
         for (int id : cluster.ids()) {
-            cluster.machine(id).starve(running, period.multipliedBy(1000 + 37 * id).dividedBy(1000));
+            cluster.machine(id)
+                    .starve(running, period.multipliedBy(1000 + 37 * id).dividedBy(1000));
         }
         cluster.world().run(ofSeconds(90));
         cluster.machines().forEach(machine -> machine.starve(period, period));
