@@ -100,3 +100,8 @@ The leader's pause cost 500 ms and was over within the second, so its three seco
 It lost 18% of its processors over the whole run. 123,776 messages timed out. It is not known how much of that was the host, and how much the client's own resends and fetches. That is the next thing to trace, on one machine.
 
 Two killed brokers cost 1.5 s, where df251d3b had 0.4 on faster links. Both runs with the new neighbourhoods were slow there, so those are a suspect.
+
+## Fifth question
+
+Written before the run. A starved client was found to keep itself behind [in four ways](stalls-at-the-peak.md), on a link with a modelled cost for each packet. Was that what happened on real machines?
+If so, ten minutes at 78% of the links should now leave no client behind, and two killed brokers should cost under 500 ms.
