@@ -43,6 +43,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [A file for each segment, or one log for each disk?](segment-files-or-log.md) | The log. Files are nearly as quick, but would need a second path for light loads |
 | [How does one log for each disk serve every load?](one-log.md) | A heavy load stays in it. All else moves to a file for each copy. Few writers serve only light loads now |
 | [What stalls the main job, and where do its cores go?](stalls.md) | First touches of memory, discards and read-ahead. The cores go to hand-offs between threads |
+| [Why does the main job not hold 20 ms for a minute?](disk-and-memory.md) | A virtual disk slows down beside copies in memory, and each of its stalls counts three times. Fewer or other commits do not help |
 | [How does a loop make a write durable without waiting?](asynchronous-writes.md) | With io_uring through JNA, and with threads where that is forbidden |
 | [What should the loss of one of a broker's disks cost?](several-disks.md) | Its copies and one incarnation |
 | [Does the store keep its promises on real file systems?](store-on-real-disks.md) | One loss, fixed: a growing copy whose file was deleted went on counting |
