@@ -58,6 +58,21 @@ Polling gains 0.1 to 0.3 ms for a quarter of a core at only a hundred batches a 
 
 Slower cuts have a price: a broker that is written to keeps up to 108 free extents for minutes. A disk that is short of room still takes them at once.
 
+## The result
+
+Release 0.3 and 67f2a8d5 ran side by side on a busy machine, three times, so that both met the same noise. They also shared each other's background work.
+
+```sh
+bench/point --retention 1GiB --prime 15 --prime-rate 50000 --warmup 2 --seconds 25 --rates 6400
+```
+
+| | Ack p50 / p99, ms | Cores | Wake-ups a second |
+| --- | --- | --- | --- |
+| 0.3 | 3.3/8.3, 2.8/6.5, 2.4/6.2 | 1.1, 1.1, 0.9 | 8,600 to 8,900 |
+| 67f2a8d5 | 3.2/8.3, 2.7/6.9, 2.2/6.2 | 1.1, 1.0, 0.8 | 6,800 to 7,000 |
+
+Directly after a peak they ran in turn, and that machine's other work decided the result: 6.4, 2.9 and 6.3 ms for 0.3, against 5.3, 5.5 and 2.7.
+
 ## What the machine forbids
 
 A probe in C made one durable write every 5 ms, on a busy machine. Cells are the median of the slowest writer, in µs, from one run of 100 writes each.
@@ -81,7 +96,7 @@ Neither did it matter to spare commits their `statfs`.
 
 ## The cores
 
-A profile at 250,000 a second has no Java method above 2%. A round of one writer costs 1.25 ms of CPU in its broker, three stores and a push, of which the bytes are about a fifth. So we tried fewer writers again.
+A profile at 250,000 a second has no Java method above 2%. A round of one writer costs 1.25 ms of CPU in its broker, three stores and a push, of which we put the bytes at a fifth. So we tried fewer writers again.
 
 | At 500,000/s | Cores | p50 |
 | --- | --- | --- |
