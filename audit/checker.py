@@ -11,6 +11,7 @@ from collections import defaultdict
 from functools import lru_cache
 from itertools import groupby
 
+from feature_rules import FeatureRules
 from group_rules import GroupRules
 from histories import NEVER, SLACK_NS, History, Report, Sent, highest_before, kafka_hash
 from kafka_rules import KafkaRules
@@ -404,4 +405,5 @@ class Checker(GroupRules, KafkaRules, OperationRules):
 def check_folder(folder):
     gc.disable()  # Millions of events and no garbage: collecting would only cost time.
     paths = sorted(folder.glob("*.history"))
-    return Checker([History(path.stem, path.read_text(errors="replace")) for path in paths]).check()
+    histories = [History(path.stem, path.read_text(errors="replace")) for path in paths]
+    return (FeatureRules if any(history.header.get("features") for history in histories) else Checker)(histories).check()

@@ -109,20 +109,27 @@ class Cluster:
         run(*tools.weft("init", "--dir", folder, "--faults", faults, "--nodes", addresses,
                         *options, *([] if tls else ["--insecure"])), stderr=subprocess.DEVNULL)
         for node in self.nodes:
-            with open(self.config(node), "a") as config:
-                config.write(f"machine = host-{node}\n")
-                if node in self.stores:
-                    config.write(f"kafka.port = {KAFKA_PORT + node}\nkafka.partitions = 4\n")
-                else:
-                    config.write("roles = relay\n")
+            self.configure(node)
         for node in range(1, 2 * faults + 2):
             run(*tools.weft("init", "--config", self.config(node)), stderr=subprocess.DEVNULL)
+
+    def configure(self, node: int) -> None:
+        role = f"kafka.port = {KAFKA_PORT + node}\nkafka.partitions = 4" if node in self.stores else "roles = relay"
+        with open(self.config(node), "a") as config:
+            config.write(f"machine = host-{node}\n{role}\n")
+
+    def close(self) -> None:
+        self.kill(list(self.processes))
 
     def config(self, node):
         return self.folder / f"node-{node}.conf"
 
     def data(self, node):
         return self.folder / f"data-{node}"
+
+    def folders(self, node: int) -> list[Path]:
+        """Those in its `data.dir`."""
+        return [self.data(node)]
 
     def get(self, node, path):
         """The HTTP status of a node's answer, or 0 if it gave none."""
@@ -177,24 +184,27 @@ class Cluster:
         self.start(crashed)
 
     def wipe(self, node):
-        shutil.rmtree(self.data(node))
+        for folder in self.folders(node):
+            shutil.rmtree(folder)
 
     def copy_disk(self, node):
         """Keeps a copy of a node's folder as it is at one instant."""
         self.send([node], signal.SIGSTOP)
         time.sleep(0.1)
-        shutil.rmtree(self.folder / f"old-{node}", ignore_errors=True)
-        run("cp", "-a", "--sparse=always", self.data(node), self.folder / f"old-{node}")
+        for disk, folder in enumerate(self.folders(node)):
+            shutil.rmtree(self.folder / f"old-{node}-{disk}", ignore_errors=True)
+            run("cp", "-a", "--sparse=always", folder, self.folder / f"old-{node}-{disk}")
         self.send([node], signal.SIGCONT)
 
     def restore_disk(self, node):
         self.wipe(node)
-        (self.folder / f"old-{node}").rename(self.data(node))
+        for disk, folder in enumerate(self.folders(node)):
+            shutil.move(self.folder / f"old-{node}-{disk}", folder)
 
     def files(self, node, of_root=False):
         """The root's files, or those in all of a node's other folders."""
-        return sorted(path for path in self.data(node).glob("*/**/*")
-                      if path.is_file() and path.is_relative_to(self.data(node) / "root") == of_root)
+        return sorted(path for folder in self.folders(node) for path in folder.glob("*/**/*")
+                      if path.is_file() and path.is_relative_to(folder / "root") == of_root)
 
     def flip_bits(self, node, random, in_root):
         """Flips one bit in the written part of eight of the store's files, and of some of the root's."""

@@ -292,13 +292,13 @@ class Recording:
         time.sleep(3)  # A revocation takes "about a second".
         self.attempt("may-not", *describe, env=env)
 
-    def await_acknowledgement(self, when):
-        """Waits until the witness has a message acknowledged that it sends from now on."""
+    def await_acknowledgement(self, when, client="witness"):
+        """Waits until the client has a message acknowledged that it sends from now on."""
         deadline = time.monotonic() + self.patience
-        offsets = {path: path.stat().st_size for path in self.folder.glob("witness*-plain-*")}
+        offsets = {path: path.stat().st_size for path in self.folder.glob(f"{client}*-plain-*")}
         while time.monotonic() < deadline:
             time.sleep(0.1)
-            for path in self.folder.glob("witness*-plain-*"):
+            for path in self.folder.glob(f"{client}*-plain-*"):
                 with open(path) as file:
                     file.seek(offsets.get(path, 0))
                     events = [line.split() for line in file.read().split("\n")[1:-1]]
@@ -432,10 +432,13 @@ class Recording:
         asked = time.monotonic_ns()
         status = self.await_status(lambda status: status["ready"], "ready")
         self.history.event("bounds", asked, status["start"], status["end"])
-        self.read_with_command(status["end"])
-        self.start_client("last", (), "read:final")
+        self.read_at_end(status["end"])
         self.tell_all(f"finish {status['end']}")
         self.history.event("finished", status["end"])
+
+    def read_at_end(self, end: int) -> None:
+        self.read_with_command(end)
+        self.start_client("last", (), "read:final")
 
     def kill_clients(self):
         for name in list(self.clients):

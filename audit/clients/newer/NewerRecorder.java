@@ -20,6 +20,14 @@ public final class NewerRecorder extends Recorder {
       case "survivor" -> new Survivor(this).run();
       case "kafka-survivor" -> new KafkaSurvivor(this).run();
       case "kafka-restarts" -> new KafkaRestarts(this, random).run();
+      case "feature-publish" -> new FeatureWriters(this, random).publish(parts[1].split(","));
+      case "publish-if" -> new FeatureWriters(this, random).publishIf();
+      case "follow" -> new FeatureReaders(this, random, parts[0]).follow(parts[1]);
+      case "replay" -> new FeatureReaders(this, random, parts[0]).replay(parts[1].split(","), false);
+      case "by-key" -> new FeatureReaders(this, random, parts[0]).replay(parts[1].split(","), true);
+      case "read-all" -> new FeatureReaders(this, random, parts[0]).readAll(parts[1].split(","));
+      case "lagging-group" -> new FeatureReaders(this, random, parts[0]).lagInGroup(parts[1]);
+      case "consume" -> new FeatureReaders(this, random, parts[0]).consume(parts[1].split(","));
       default -> super.run(client, random);
     }
   }
