@@ -34,10 +34,10 @@ public final class TopicScan {
                 .bufferBytes(Batches.MAX_BYTES / 4);
     }
 
-    /** A node's client for scans that publishers wait for, which replicas do not pace. Call it on the loop. */
-    public static Weft unpacedClient(Loop loop, String address) {
+    /** A node's client for scans that load a shard's keys. Call it on the loop. */
+    public static Weft keysClient(Loop loop, String address) {
         Weft weft = Weft.inNode(List.of(loop), address);
-        weft.homeLoop().fetchUnpaced();
+        weft.homeLoop().loadKeysOnly();
         return weft;
     }
 

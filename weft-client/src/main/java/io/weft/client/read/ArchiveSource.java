@@ -150,7 +150,7 @@ public final class ArchiveSource implements ChunkSource {
             int aheadBytes = (int) Math.min(Integer.MAX_VALUE, AHEAD_FACTOR * takenBytes);
             home.archive()
                     .call(
-                            new ReadArchive(wanted, part.from, to, bytes, aheadBytes, part.stop, home.isUnpaced()),
+                            new ReadArchive(wanted, part.from, to, bytes, aheadBytes, part.stop, home.loadsKeys()),
                             affinity)
                     .start(answer -> take(part, answer), failure -> onFailure(part, failure));
         }

@@ -63,6 +63,7 @@ public final class ReadLoop {
     private IntConsumer fetched = bytes -> {};
     private long refreshedNs;
     private long nextBeatNs;
+    private boolean loadsKeys;
 
     /** The loops take consecutive lanes from a random one. If each drew its own, some of a server's loops would get most. */
     private ReadLoop(
@@ -143,13 +144,14 @@ public final class ReadLoop {
         sharing = false;
     }
 
-    /** Has replicas and the archive serve all that this loop fetches from now on outside their background budget. Call it on the loop. */
-    public void fetchUnpaced() {
+    /** From now on its reads are for a shard's keys: nobody paces them, and they may lack headers and values. Call it on the loop. */
+    public void loadKeysOnly() {
+        loadsKeys = true;
         context.fetcher().unpaced();
     }
 
-    boolean isUnpaced() {
-        return context.fetcher().isUnpaced();
+    boolean loadsKeys() {
+        return loadsKeys;
     }
 
     /** Asks any node. */

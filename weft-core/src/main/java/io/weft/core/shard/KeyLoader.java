@@ -91,7 +91,7 @@ final class KeyLoader {
         long from = Collections.max(loads, Comparator.comparingLong(Load::to)).from;
         loads.removeIf(load -> load.to <= from);
         queue.removeAll(loads);
-        weft = weft != null ? weft : TopicScan.unpacedClient(loop(), NodeSettings.address(host.settings()));
+        weft = weft != null ? weft : TopicScan.keysClient(loop(), NodeSettings.address(host.settings()));
         running = new SharedRead(weft, topic, loads);
     }
 

@@ -103,11 +103,11 @@ public final class ArchiveMessages {
      *
      * @param aheadBytes how much more the reader is likely to ask for soon
      * @param stop the answer ends here at the latest, since another request has the rest
-     * @param unpaced whether publishers wait for it, so that it is served outside the background budget. Only a node may say so
+     * @param loadsKeys whether it is for a shard's keys, so that headers and values may be left out. Calls wait for that, so a node's is not paced
      */
     @Tag(0x41C4C003)
     public record ReadArchive(
-            Wanted wanted, long from, long to, int maxBytes, int aheadBytes, long stop, boolean unpaced)
+            Wanted wanted, long from, long to, int maxBytes, int aheadBytes, long stop, boolean loadsKeys)
             implements Request<Archived> {
         public ReadArchive(Wanted wanted, long from, long to, int maxBytes, int aheadBytes) {
             this(wanted, from, to, maxBytes, aheadBytes, to, false);

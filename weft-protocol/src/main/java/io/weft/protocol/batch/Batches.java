@@ -88,7 +88,7 @@ public final class Batches {
     }
 
     /** A message's checksum also covers all that its row and its place say about it. */
-    static int checksum(int bodyCrc, String topic, int routing, int place) {
+    public static int checksum(int bodyCrc, String topic, int routing, int place) {
         return bodyCrc ^ ((topic.hashCode() * 0x9E3779B9 + routing) * 0x85EBCA6B + place) * 0xC2B2AE35;
     }
 }

@@ -65,6 +65,15 @@ public final class Body {
         return copy(keyIndex, keyLength);
     }
 
+    /** Appends this body without its headers and its value. One that has no key goes whole. */
+    public void copyKeyOnly(ByteBuf out) {
+        if (keyLength < 0) {
+            out.writeBytes(bytes, start, end - start);
+        } else {
+            out.writeBytes(bytes, start, keyIndex + keyLength - start).writeZero(2);
+        }
+    }
+
     /** A copy of the value. */
     public byte @Nullable [] value() {
         return copy(valueIndex, valueLength);

@@ -130,10 +130,6 @@ public final class Fetcher {
         return this;
     }
 
-    public boolean isUnpaced() {
-        return unpaced;
-    }
-
     /** For what every node may want at once, such as a slice: it favours a replica by its lane. */
     public Fetcher spread() {
         favoured = lane;

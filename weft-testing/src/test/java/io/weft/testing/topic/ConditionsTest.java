@@ -264,13 +264,14 @@ class ConditionsTest {
     void aNewOwnerIsNotPacedWhileCallsWaitForItsKeys(boolean archived) {
         start(CONDITIONAL);
         Publisher plain = cluster.await(weft.publisher().openAsync());
+        List<Long> positions = new ArrayList<>();
         byte[] value = new byte[1000];
         new Random(1).nextBytes(value);
         for (int round = 0; round < 30; round++) {
             IntStream.range(1000 * round, 1000 * (round + 1))
                     .mapToObj(i -> weft.publishIf("loads", bytes("key-" + i), 0, value))
                     .toList()
-                    .forEach(cluster::await);
+                    .forEach(call -> positions.add(cluster.await(call).position()));
         }
         cluster.world().run(Duration.ofSeconds(archived ? 10 : 2));
 
@@ -294,6 +295,10 @@ class ConditionsTest {
         assertThat(cluster.metric("weft.shard.conditions") - answers)
                 .as("answers to 800 calls, of which those below the floor get two or more")
                 .isLessThan(1000);
+        assertThat(cluster.metric("weft.archive.fetched.bytes")).as("of 30 MB").isLessThan(3_000_000);
+        for (int i = 0; i < 30_000; i += 101) {
+            assertThat(publishIf("key-" + i, 0)).isEqualTo(conflict(positions.get(i)));
+        }
     }
 
     @Test

@@ -45,7 +45,7 @@ public record ArchiveFile(String name, FileInfo info, Source source) {
             CompletableFuture<Done> beforeLast = completedFuture(new Done());
             for (List<Footer.Block> section : footer.sections()) {
                 CompletableFuture<Done> next = beforeLast.thenCompose(
-                        done -> check(section.stream().map(Footer.Block::part).toList(), decoder));
+                        done -> check(Stream.concat(section.stream(), section.stream().map(Footer.Block::forKeys)).map(Footer.Block::part).distinct().toList(), decoder));
                 beforeLast = last;
                 last = next;
             }

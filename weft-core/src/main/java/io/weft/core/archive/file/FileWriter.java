@@ -1,5 +1,6 @@
 package io.weft.core.archive.file;
 
+import io.weft.protocol.batch.Batches;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -51,6 +52,9 @@ public final class FileWriter implements AutoCloseable {
     private final IntArrayList bodyStarts = IntArrayList.of(0);
     private final ByteBuf bodies;
 
+    /** The rows of its blocks of conditional topics, by their numbers in the file. */
+    private final Map<Integer, ConditionalBlock> conditionalBlocks = new LinkedHashMap<>();
+
     // The open block.
     private final IntArrayList blockRows = new IntArrayList();
     private final IntOpenHashSet keyCrcs = new IntOpenHashSet();
@@ -70,6 +74,8 @@ public final class FileWriter implements AutoCloseable {
      */
     public record Written(
             ByteBuf bytes, FileInfo info, Map<String, List<Place>> after, Map<String, List<Long>> slotEnds) {}
+
+    private record ConditionalBlock(String topic, IntArrayList rows) {}
 
     public FileWriter(ByteBufAllocator allocator, long from) {
         this(allocator, from, SECTION_BYTES);
@@ -259,6 +265,8 @@ public final class FileWriter implements AutoCloseable {
                     cells.getLong(row * Rows.COLUMNS + Rows.POSITION) + 1)));
             topic.lastRows.clear();
         }
+        conditionalBlocks.forEach(this::addKeysOnly);
+        conditionalBlocks.clear();
         sectionEnds.add(end);
         cells.clear();
         bodyStarts.size(1);
@@ -285,16 +293,43 @@ public final class FileWriter implements AutoCloseable {
         return position;
     }
 
-    private void endBlock(TopicWriter topic, int firstRun) {
-        plain.clear().ensureWritable(Integer.BYTES + blockBytes).writeInt(blockRows.size());
+    private void writeColumns(IntArrayList rows) {
+        plain.clear().writeInt(rows.size());
         for (int column = 0; column < Rows.COLUMNS; column++) {
             long previous = 0;
-            for (int i = 0; i < blockRows.size(); i++) {
-                long value = cells.getLong(blockRows.getInt(i) * Rows.COLUMNS + column);
+            for (int i = 0; i < rows.size(); i++) {
+                long value = cells.getLong(rows.getInt(i) * Rows.COLUMNS + column);
                 plain.writeLong(value - previous);
                 previous = column < Rows.DIFFERENCED ? value : 0;
             }
         }
+    }
+
+    /** It overwrites the rows' cells, so it comes last in a section. */
+    private void addKeysOnly(int number, ConditionalBlock source) {
+        ByteBuf keys = Unpooled.buffer();
+        long[] all = cells.elements();
+        source.rows.forEach((int row) -> {
+            int at = row * Rows.COLUMNS;
+            int start = keys.writerIndex();
+            body.parse(bodies, bodyStarts.getInt(row), bodyStarts.getInt(row + 1)).copyKeyOnly(keys);
+            int crc = checksums.crc(keys, start, keys.writerIndex() - start);
+            int routing = (int) (all[at + Rows.CHECKS] >>> 32);
+            long partitionAndPlace = all[at + Rows.LAYOUT] >>> 32;
+            all[at + Rows.LAYOUT] = partitionAndPlace << 32 | keys.writerIndex();
+            all[at + Rows.CHECKS] = Rows.checks(routing, Batches.checksum(crc, source.topic, routing, (int) partitionAndPlace & 0xFFFF));
+        });
+        Footer.Block block = blocks.get(number);
+        writeColumns(source.rows);
+        if (plain.writeBytes(keys).writerIndex() <= block.plainBytes() / 2) {
+            Footer.KeysOnly copy = new Footer.KeysOnly(plain.writerIndex(), parts.add(plain));
+            blocks.set(number, block.with(block.plainBytes(), block.part(), copy));
+        }
+    }
+
+    private void endBlock(TopicWriter topic, int firstRun) {
+        plain.clear().ensureWritable(Integer.BYTES + blockBytes);
+        writeColumns(blockRows);
         blockRows.forEach((int row) -> plain.writeBytes(bodies, bodyStarts.getInt(row), bodyBytes(row)));
         LongSummaryStatistics positions = blockRows
                 .intStream()
@@ -308,11 +343,14 @@ public final class FileWriter implements AutoCloseable {
                 positions.getMin(),
                 positions.getMax() + 1,
                 plain.writerIndex(),
-                parts.add(plain)));
+                parts.add(plain), null));
         keyCrcs.forEach((int keyCrc) -> {
             topic.keyCrcs.add(keyCrc);
             topic.keyBlocks.add(blocks.size() - 1);
         });
+        if (topic.topic.settings().conditional()) {
+            conditionalBlocks.put(blocks.size() - 1, new ConditionalBlock(topic.topic.name(), blockRows.clone()));
+        }
         keyCrcs.clear();
         blockRows.clear();
         blockBytes = 0;

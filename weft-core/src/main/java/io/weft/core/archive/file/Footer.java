@@ -1,5 +1,6 @@
 package io.weft.core.archive.file;
 
+import io.weft.protocol.wire.Added;
 import static io.weft.protocol.wire.MalformedException.require;
 
 import io.weft.protocol.wire.Sized;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * The last {@link Part} of a file, which lists the others. Whoever refers to a part has its checksum, from the manifest down.
  *
  * <pre>
- * sections  for each: its blocks of {@link Rows}, by topic and partition
+ * sections  for each: its blocks of {@link Rows}, by topic and partition, and then their {@link KeysOnly} copies
  * topics    for each: its {@link TopicPage}, its {@link SlotPage} and its {@link KeyPage}s
  * times     {@link OrderTimes}
  * footer
@@ -50,7 +51,21 @@ public record Footer(int version, long[] sectionEnds, List<Block> blocks, List<T
             long first,
             long end,
             int plainBytes,
-            Part part) {}
+            Part part,
+            @Added @Nullable KeysOnly keysOnly) {
+        /** The smallest block that has its keys. */
+        public Block forKeys() {
+            return keysOnly == null ? this : with(keysOnly.plainBytes, keysOnly.part, null);
+        }
+
+        Block with(int newPlainBytes, Part newPart, @Nullable KeysOnly copy) {
+            return new Block(section, topic, firstPartition, lastPartition, first, end, newPlainBytes, newPart, copy);
+        }
+    }
+
+    /** A copy of a conditional topic's block without headers and values, from which a shard loads its keys. There is none unless it halves the block. */
+    @Sized
+    public record KeysOnly(int plainBytes, Part part) {}
 
     @Sized
     public record TopicEntry(String name, Part page, Part slots, List<Part> keys) {}

@@ -220,7 +220,7 @@ public final class ArchiveServer implements ArchivedCounts {
         long aheadBytes =
                 Math.min(request.aheadBytes(), sources.rows().aheadBytes() / Math.max(lastReaders, readers.size()));
         Loop loop = sources.loop();
-        boolean isPaced = !request.unpaced() || reader != Principal.TRUSTED;
+        boolean isPaced = !request.loadsKeys() || reader != Principal.TRUSTED;
         answer(
                 request.wanted().filter().topics(),
                 reply,
@@ -252,7 +252,7 @@ public final class ArchiveServer implements ArchivedCounts {
                 (int) Math.min(read.maxBytes(), mostBytes),
                 read.aheadBytes(),
                 read.stop(),
-                read.unpaced());
+                read.loadsKeys());
     }
 
     private static CompletableFuture<Void> quotaTurn(Throttle quotas, Connection connection) {

@@ -190,6 +190,7 @@ final class RangeRead {
                                 && wanted.hasPartition(block.firstPartition(), block.lastPartition())
                                 && wanted.filter().wants(footer.topicOf(block))
                                 && reader.may(Principal.Right.READ, footer.topicOf(block)))
+                .map(section -> request.loadsKeys() ? section.forKeys() : section)
                 .toList();
     }
 

@@ -19,6 +19,10 @@ record Section(ArchiveFile file, Footer footer, List<Block> blocks, long first, 
                 .map(blocks -> of(file, footer, blocks));
     }
 
+    Section forKeys() {
+        return of(file, footer, blocks.stream().map(Block::forKeys).toList());
+    }
+
     static Section of(ArchiveFile file, Footer footer, List<Block> blocks) {
         return new Section(
                 file,
