@@ -41,6 +41,9 @@ final class ConditionalCalls {
     private static final int CALL_BYTES = 768;
     private static final long FIRST_PATIENCE_NS = 5 * Times.FAST_TICK_NS;
 
+    /** So many waiting calls ask their shard again in a tick, and for each of those that it decides. */
+    private static final int REPEATS = 8;
+
     private final Weft weft;
     private final PublishLoop publishing;
     private final ReadLoop reading;
@@ -54,6 +57,10 @@ final class ConditionalCalls {
     private final HandOff<Runnable> fromCallers;
     private final KeySearches searches;
     private final Set<OpenCall> open = new LinkedHashSet<>();
+
+    /** Those that search below their shard's floor, and have no copy under way. The next to ask again comes first. */
+    private final Set<OpenCall> waiting = new LinkedHashSet<>();
+
     private @Nullable KeyedSender sender;
     private @Nullable Runnable onDrained;
     private volatile boolean used;
@@ -148,10 +155,23 @@ final class ConditionalCalls {
                 .filter(call -> nowNs - call.startNs >= call.timeoutNs)
                 .toList()
                 .forEach(OpenCall::timeOut);
-        open.forEach(call -> call.askAgainIfDue(nowNs));
+        askAgain();
         sender().onTick(nowNs);
         searches.dropUnwanted();
         keepTicking();
+    }
+
+    /**
+     * A new owner loads its keys, and may be done before the searches are. Each repeat costs as much as a publish, which slows that
+     * loading. So only a few calls ask, and the rest follow as those are decided.
+     */
+    private void askAgain() {
+        long nowNs = loop.nowNs();
+        waiting.stream()
+                .limit(REPEATS)
+                .takeWhile(call -> nowNs - call.startNs >= FIRST_PATIENCE_NS)
+                .toList()
+                .forEach(call -> call.send(call.unchangedSince));
     }
 
     private Call<Long> originOf(String name) {
@@ -192,7 +212,6 @@ final class ConditionalCalls {
         /** Whether it is searching below its shard's floor. */
         private boolean belowFloor;
 
-        private long askAgainNs = Long.MAX_VALUE;
         private boolean ended;
 
         OpenCall(ConditionalBatch messages, int reservedBytes) {
@@ -248,7 +267,7 @@ final class ConditionalCalls {
         private void send(long position) {
             if (!ended) {
                 unchangedSince = Math.max(unchangedSince, position);
-                askAgainNs = Long.MAX_VALUE;
+                waiting.remove(this);
                 sender().withdraw(batch);
                 sender().send(batch, unchangedSince);
             }
@@ -262,8 +281,7 @@ final class ConditionalCalls {
 
         @Override
         public void onBelowFloor(long floor) {
-            long nowNs = loop.nowNs();
-            askAgainNs = nowNs + Math.max(FIRST_PATIENCE_NS, (nowNs - startNs) / 2);
+            waiting.add(this);
             if (!belowFloor) {
                 belowFloor = true;
                 // The further it looks, the longer the floor takes to pass it again.
@@ -286,14 +304,7 @@ final class ConditionalCalls {
 
         private void endSearchBelowFloor() {
             belowFloor = false;
-            askAgainNs = Long.MAX_VALUE;
-        }
-
-        /** A new owner loads its keys, and may be done before a long search is. */
-        void askAgainIfDue(long nowNs) {
-            if (nowNs >= askAgainNs) {
-                send(unchangedSince);
-            }
+            waiting.remove(this);
         }
 
         @Override
@@ -395,6 +406,9 @@ final class ConditionalCalls {
             }
             ended = true;
             open.remove(this);
+            if (belowFloor && !waiting.remove(this)) {
+                askAgain();
+            }
             sender().withdraw(batch);
             batch.release();
             room.release(reservedBytes);

@@ -171,6 +171,10 @@ public final class ArchiveSource implements ChunkSource {
         if (answer.end() > part.from) {
             int bytes = Chunks.cost(part.from, answer.end(), answer.bytes().readableBytes());
             takenBytes += bytes;
+            if (home.loadsKeys()) {
+                // No budget paces these. An answer that held a thin link for long would cause the next takeover.
+                takenBytes = Math.min(takenBytes, 3L * bytes * TICK_NS / Math.max(1, home.loop().nowNs() - askedNs));
+            }
             if (wanted.filter().isAll()
                     && wanted.key() == null
                     && takenBytes > MOST_OPEN * ArchiveMessages.MAX_READ_BYTES) {

@@ -147,6 +147,11 @@ public final class ReadLoop {
     /** From now on its reads are for a shard's keys: nobody paces them, and they may lack headers and values. Call it on the loop. */
     public void loadKeysOnly() {
         loadsKeys = true;
+        fetchUnpaced();
+    }
+
+    /** Has replicas serve all that this loop fetches from now on outside their background budget. Call it on the loop. */
+    public void fetchUnpaced() {
         context.fetcher().unpaced();
     }
 

@@ -1,5 +1,7 @@
 package io.weft.testing.topic;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import io.weft.protocol.front.Status;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -263,42 +265,42 @@ class ConditionsTest {
     @ValueSource(booleans = {false, true})
     void aNewOwnerIsNotPacedWhileCallsWaitForItsKeys(boolean archived) {
         start(CONDITIONAL);
-        Publisher plain = cluster.await(weft.publisher().openAsync());
-        List<Long> positions = new ArrayList<>();
-        byte[] value = new byte[1000];
-        new Random(1).nextBytes(value);
-        for (int round = 0; round < 30; round++) {
-            IntStream.range(1000 * round, 1000 * (round + 1))
-                    .mapToObj(i -> weft.publishIf("loads", bytes("key-" + i), 0, value))
-                    .toList()
-                    .forEach(call -> positions.add(cluster.await(call).position()));
-        }
+        List<Long> positions = fill(30, 1000);
         cluster.world().run(Duration.ofSeconds(archived ? 10 : 2));
-
         double answers = cluster.metric("weft.shard.conditions");
-        List<CompletableFuture<Long>> waitsNs = new ArrayList<>();
 
-        for (int i = 0; i < 800; i++) {
-            if (i == 200) {
-                weft.admin().reshard(3);
-            }
-            long startNs = cluster.world().nowNs();
-            waitsNs.add(weft.publishIf("loads", bytes("new-" + i), 0, null)
-                    .thenApply(decision -> cluster.world().nowNs() - startNs));
-            plain.publish("plain", null);
-            cluster.world().run(Duration.ofMillis(5));
-        }
-
-        long longestNs = waitsNs.stream().mapToLong(cluster::await).max().orElseThrow();
-        assertThat(cluster.status().shards()).hasSize(3);
-        assertThat(Duration.ofNanos(longestNs)).isLessThan(Duration.ofSeconds(1));
+        assertThat(longestCallThroughAReshard(1)).isLessThan(Duration.ofSeconds(1));
         assertThat(cluster.metric("weft.shard.conditions") - answers)
                 .as("answers to 800 calls, of which those below the floor get two or more")
                 .isLessThan(1000);
         assertThat(cluster.metric("weft.archive.fetched.bytes")).as("of 30 MB").isLessThan(3_000_000);
-        for (int i = 0; i < 30_000; i += 101) {
+        for (int i = 0; i < positions.size(); i += 101) {
             assertThat(publishIf("key-" + i, 0)).isEqualTo(conflict(positions.get(i)));
         }
+    }
+
+    @Test
+    void aLongLoadCausesNoFurtherTakeoverAndFewRepeats() {
+        startLargeTopic();
+        double answers = cluster.metric("weft.shard.conditions");
+        long generation = lastGeneration();
+
+        longestCallThroughAReshard(10);
+
+        assertThat(lastGeneration() - generation)
+                .as("three shards begin, and gather on one node")
+                .isLessThanOrEqualTo(6);
+        assertThat(cluster.metric("weft.shard.conditions") - answers)
+                .as("answers to 8,000 calls")
+                .isLessThan(20_000);
+    }
+
+    @Test
+    @ExpectedToFail("publishing/old-conditions-stall-after-takeover")
+    void aTakeoverCostsLittleHoweverManyMessagesTheTopicHas() {
+        startLargeTopic();
+
+        assertThat(longestCallThroughAReshard(10)).isLessThan(Duration.ofSeconds(2));
     }
 
     @Test
@@ -373,6 +375,55 @@ class ConditionsTest {
         public boolean mayAll(Right right) {
             return right == only;
         }
+    }
+
+    /** Thin links stand in for many millions of messages. */
+    private void startLargeTopic() {
+        start(CONDITIONAL);
+        fill(100, 1);
+        cluster.world().run(Duration.ofSeconds(10));
+        cluster.machines().forEach(machine -> cluster.world().network().cap(machine, 2 << 20));
+    }
+
+    private long lastGeneration() {
+        return cluster.status().shards().stream().mapToLong(Status.Shard::generation).max().orElseThrow();
+    }
+
+    /** Returns the position of each key's message. */
+    private List<Long> fill(int thousands, int valueBytes) {
+        List<Long> positions = new ArrayList<>();
+        byte[] value = new byte[valueBytes];
+        Random random = new Random(1);
+        for (int round = 0; round < thousands; round++) {
+            IntStream.range(1000 * round, 1000 * (round + 1))
+                    .mapToObj(i -> {
+                        random.nextBytes(value);
+                        return weft.publishIf("loads", bytes("key-" + i), 0, value);
+                    })
+                    .toList()
+                    .forEach(call -> positions.add(cluster.await(call).position()));
+        }
+        return positions;
+    }
+
+    private Duration longestCallThroughAReshard(int callsInAStep) {
+        Publisher plain = cluster.await(weft.publisher().openAsync());
+        List<CompletableFuture<Long>> waitsNs = new ArrayList<>();
+        for (int step = 0; step < 800; step++) {
+            if (step == 200) {
+                weft.admin().reshard(3);
+            }
+            long startNs = cluster.world().nowNs();
+            for (int i = 0; i < callsInAStep; i++) {
+                waitsNs.add(weft.publishIf("loads", bytes("new-" + waitsNs.size()), 0, null)
+                        .thenApply(decision -> cluster.world().nowNs() - startNs));
+            }
+            plain.publish("plain", null);
+            cluster.world().run(Duration.ofMillis(5));
+        }
+        long longestNs = waitsNs.stream().mapToLong(cluster::await).max().orElseThrow();
+        assertThat(cluster.status().shards()).hasSize(3);
+        return Duration.ofNanos(longestNs);
     }
 
     private void replaceShards(int count) {
