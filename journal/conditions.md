@@ -125,3 +125,39 @@ The machine was shared, so the times are hints.
 No call failed. The second pair shows no gain, so the budget is not the only limit. We guess at processor time, but did not trace it.
 A node loads for one shard at a time, each passes over the topic, and a waiting call asks again only after half as long as it has waited.
 The clients' repeats and reads by key are unchanged, and their share was not measured.
+
+## What else slowed the loading
+
+The guess was wrong. Within seconds a conditional topic is in the archive, whose server paced the loader by a budget of its own. The simulated test had resharded before that.
+
+Three real nodes ran `weft bench conditions --rate 10000 --since version --warmup 8`, with `weft admin reshard 3` at 300,000 to 400,000 messages.
+The machine had a load of 25 to 70 on 32 cores, so the times are hints. Each step is on top of the last, and each figure is one run's longest call, in seconds.
+
+| Step | Values of 100 bytes | Of 1,000 |
+| --- | --- | --- |
+| Before | 4.9 | 34.6 with 14,361 failed calls, 28.7 |
+| The archive does not pace it | 3.8 | |
+| A node's shards share one read, which runs ahead of them | 2.5, and 6.1 for 960,000 messages | 8.0, 8.7 |
+| Blocks without values | | 3.2, 2.7 |
+| Few repeats, and answers of about 50 ms | 11.6 | 3.8, 2.2 |
+| Answers of about 150 ms | 1.8 | |
+
+In the run of 11.6 s the shards moved twice more, for a reason that was not traced. Small answers may have added to it: where a request itself takes over 50 ms, they stay small. So the bound was raised.
+
+The last two steps came from the simulator, with 2,000 calls a second and links of 2 MiB a second. With 5,000 messages, fewer repeats took the longest call from 1.3 to 0.9 s.
+With 100,000, calls timed out: an answer held the link for a second, the shards moved, and the loading began again, five times in 14 s. With bounded answers it took 11 s, and in six seeds no shard moved again.
+
+Reasoned about, and not built: pages of key hashes and positions, which would save the loader's hashing but need their own rules for floors and trims; and reading many keys in one request, which for versions
+reads a block for each key. Both still grow with the topic.
+
+## Speed with the question about deletions
+
+Five nodes on a quiet 32-core AMD EPYC with JDK 25, with blocks without values: `weft bench conditions --rate 140000 --warmup 16 --seconds 8 --since version`. No call failed, and there was no violation.
+
+| Appends a second | p50 / p99, ms |
+| --- | --- |
+| 104,039 | 5.8 / 22.4 |
+| 105,244 | 5.2 / 15.3 |
+| 106,276 | 4.7 / 14.0 |
+
+The first run misses the aim of 20 ms. Why was not traced.

@@ -312,7 +312,7 @@ offsets into positions for the other rules.
 | --- | --- | --- |
 | `f2` | Bits were flipped on two nodes, and 58 s later two others were wiped. One segment's last copy was damaged, and the log stopped and said so | The test was wrong. It slept for as long as a round takes at `scrub.rate`, but the scrub yields to publishers, and that node's round took over 70 s. It now waits for two complete rounds by a new metric. A reviewer agreed, and found that the first form also counted rounds that a busy broker cuts short. It was not ruled out that the index's writers make the scrub yield more |
 | `f1-tls-heavy` | 82 records were acknowledged to Kafka's producer with the offset -1 | All had been trimmed by then, which the changelog allows and 0.3 did not do. [It is fixed](trimmed-retry-has-no-offset.md) |
-| `f1-tls-trim` | 50 s after all nodes had been killed, an admin's trim failed as "accepted", and could not say which groups lose messages. It happened 50 s after it was asked for | **Open.** The answer was true, but a replay of one sample's stretch should not take that long. Not traced. The likely cause is that digests of old batches are fetched within the background budget |
+| `f1-tls-trim` | 50 s after all nodes had been killed, an admin's trim failed as "accepted", and could not say which groups lose messages. It happened 50 s after it was asked for | The command [now waits](bugs/retention/trim-outwaits-full-disks-and-admins.md). But a replay of one sample's stretch should not take that long. Not traced. The likely cause is that digests of old batches are fetched within the background budget |
 
 ## The audit of e21b46d7
 

@@ -67,6 +67,9 @@ Shares count values only, and the quota counts their headers too. The usual p99 
 The nodes were still warming up in the first row: against the run after alone it is 1.5 to 2.0. The script now warms them for longer. The two seconds in which the flood's twenty clients
 start and connect are left out. In the first of them the other's p99 was 10 to 25 ms, and with Kafka's 41 to 63.
 
+With the longer warm-up, Weft's client got 0.97 of its quota in three runs. The other's p99 was 4.0, 3.3, 3.9; 3.5, 3.6, 3.4; and 3.6, 3.9, 3.5 ms, which is 0.86, 1.04 and 1.10 times its usual.
+In the flood's first second it was 11 to 13 ms. Kafka's client was not run again.
+
 The main job without users, at 400,000 a second, took 15.3, 16.0 and 15.5 CPU seconds for a GB, and before the change 19.7, 16.4 and 15.8.
 It sent 1.53, 1.52 and 1.54 million packets, and before 1.13, 1.47 and 1.54. The first run before was disturbed.
 

@@ -87,7 +87,7 @@ An independent review read every test that changed or went since release 0.3. "T
 | Earlier test | What its replacement left out | What it showed | Now |
 | --- | --- | --- | --- |
 | `LargeBatchesTest.retentionGetsOnHoweverLongOneBatchTakes` | Fetches of 6 s. The slowest left took 300 ms | Retention never trimmed. An indexer gave up a read after 4 s, and began again from nothing | Its patience doubles, up to 64 s, and the trim comes within 20 s. The cost: a stretch that cannot be read holds up other replays for that long. `SlowTrimTest` |
-| `DeferredTrimTest.theTrimOfAFullLogIsNotRefused` | Slow fetches beside full disks | The trim forced itself after 4 s, so offsets jumped and consumers that had lost nothing were reset | It waits while the disks take the index's counts. `TrimTest`, which **asks less** in one thing: the command may fail as "accepted" meanwhile |
+| `DeferredTrimTest.theTrimOfAFullLogIsNotRefused` | Slow fetches beside full disks | The trim forced itself after 4 s, so offsets jumped and consumers that had lost nothing were reset | It waits while the disks take the index's counts. `TrimTest`, in which the command waits too |
 | `DeletionFenceTest`, the retries | A deletion on an empty log. The new form first published a message | A retry was acknowledged in a partition that did not hold it | Fixed, and restored in `RecreatedTopicTest` |
 | `RetentionPaceTest.aLoadThatOutrunsTheLeader` | Fetches of 1 s | Two of its three cases failed. Retention by time kept 70,000 messages | That [now keeps 3,000](one-trim.md#slow-fetches), and is restored in `SlowTrimTest`. For the case with restarts, see below |
 

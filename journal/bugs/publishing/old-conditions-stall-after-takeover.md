@@ -4,12 +4,20 @@
 
 **How it showed.** With 200,000 to 330,000 messages in the topic and 3,000 calls a second, such calls waited for 3 to 20 s after each takeover, and some timed out.
 
-**Cause.** Replicas took the new owner's `KeyLoader` for a reader that catches up, and paced it by their background budget, whose floor is 384 KiB a second.
+**Causes and fixes.** [The figures](../../conditions.md#what-else-slowed-the-loading).
 
-**Fix.** Its fetches are marked as unpaced, as a repair's are. No format changes. [The figures](../../conditions.md#loading-outside-the-budget).
+| Cause | Fix |
+| --- | --- |
+| Replicas and the archive paced the new owner's `KeyLoader` like a reader that catches up | Neither does |
+| Each shard of a node read the whole topic in turn | They share one read |
+| It read every value | The archive keeps the keys apart too |
+| Every waiting call was sent again and again | Eight ask in each tick, and the rest follow once those are decided |
+| Unpaced answers of 2 MiB held a thin link for so long that the shards moved again | Their size follows their speed |
 
-**Test.** `ConditionsTest.aNewOwnerIsNotPacedWhileCallsWaitForItsKeys`.
+**Tests.** In `ConditionsTest`: `aNewOwnerIsNotPacedWhileCallsWaitForItsKeys` and `aLongLoadCausesNoFurtherTakeoverAndFewRepeats`.
+The shared read saves processor time, which the simulator does not count, so it was only measured.
 
-**Cost.** Loading now competes with appends, with one range at a time for each node. What that does to other publishers' latency was not measured.
+**Cost.** The archive stores each key of a conditional topic once more. Loading competes with appends, and what that does to other publishers' latency was not measured.
 
-**What remains.** One of two comparisons on real nodes showed no gain, for a reason that was not traced. Calls still wait until their shard has read the topic, which takes seconds at this size and grows with it. What is read from the archive, such as a compacted topic's files, is still paced.
+**Open.** The wait still grows with the number of messages, once calls come faster than their client can read single keys.
+`aTakeoverCostsLittleHoweverManyMessagesTheTopicHas` is expected to fail. To end that takes an index by key that is merged across files, or a standby that keeps the table. Neither was built.

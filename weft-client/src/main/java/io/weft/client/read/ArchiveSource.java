@@ -173,7 +173,9 @@ public final class ArchiveSource implements ChunkSource {
             takenBytes += bytes;
             if (home.loadsKeys()) {
                 // No budget paces these. An answer that held a thin link for long would cause the next takeover.
-                takenBytes = Math.min(takenBytes, 3L * bytes * TICK_NS / Math.max(1, home.loop().nowNs() - askedNs));
+                takenBytes = Math.min(
+                        takenBytes,
+                        3L * bytes * TICK_NS / Math.max(1, home.loop().nowNs() - askedNs));
             }
             if (wanted.filter().isAll()
                     && wanted.key() == null

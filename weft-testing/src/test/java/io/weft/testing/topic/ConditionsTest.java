@@ -1,7 +1,5 @@
 package io.weft.testing.topic;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import io.weft.protocol.front.Status;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,6 +15,7 @@ import io.weft.protocol.batch.BatchBuilder;
 import io.weft.protocol.batch.Batches;
 import io.weft.protocol.batch.Compression;
 import io.weft.protocol.batch.Routing;
+import io.weft.protocol.front.Status;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.Endpoint;
@@ -49,6 +48,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ConditionsTest {
     private static final Map<String, String> CONDITIONAL = Map.of("conditional", "true");
@@ -386,7 +386,10 @@ class ConditionsTest {
     }
 
     private long lastGeneration() {
-        return cluster.status().shards().stream().mapToLong(Status.Shard::generation).max().orElseThrow();
+        return cluster.status().shards().stream()
+                .mapToLong(Status.Shard::generation)
+                .max()
+                .orElseThrow();
     }
 
     /** Returns the position of each key's message. */

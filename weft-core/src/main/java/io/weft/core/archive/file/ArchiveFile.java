@@ -44,8 +44,12 @@ public record ArchiveFile(String name, FileInfo info, Source source) {
                     check(Stream.concat(pages, Stream.of(footer.times())).toList(), decoder);
             CompletableFuture<Done> beforeLast = completedFuture(new Done());
             for (List<Footer.Block> section : footer.sections()) {
-                CompletableFuture<Done> next = beforeLast.thenCompose(
-                        done -> check(Stream.concat(section.stream(), section.stream().map(Footer.Block::forKeys)).map(Footer.Block::part).distinct().toList(), decoder));
+                CompletableFuture<Done> next = beforeLast.thenCompose(done -> check(
+                        Stream.concat(section.stream(), section.stream().map(Footer.Block::forKeys))
+                                .map(Footer.Block::part)
+                                .distinct()
+                                .toList(),
+                        decoder));
                 beforeLast = last;
                 last = next;
             }

@@ -1,10 +1,10 @@
 package io.weft.core.archive.file;
 
-import io.weft.protocol.batch.Batches;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.weft.protocol.batch.BatchReader;
+import io.weft.protocol.batch.Batches;
 import io.weft.protocol.batch.Body;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.record.Records;
@@ -312,12 +312,14 @@ public final class FileWriter implements AutoCloseable {
         source.rows.forEach((int row) -> {
             int at = row * Rows.COLUMNS;
             int start = keys.writerIndex();
-            body.parse(bodies, bodyStarts.getInt(row), bodyStarts.getInt(row + 1)).copyKeyOnly(keys);
+            body.parse(bodies, bodyStarts.getInt(row), bodyStarts.getInt(row + 1))
+                    .copyKeyOnly(keys);
             int crc = checksums.crc(keys, start, keys.writerIndex() - start);
             int routing = (int) (all[at + Rows.CHECKS] >>> 32);
             long partitionAndPlace = all[at + Rows.LAYOUT] >>> 32;
             all[at + Rows.LAYOUT] = partitionAndPlace << 32 | keys.writerIndex();
-            all[at + Rows.CHECKS] = Rows.checks(routing, Batches.checksum(crc, source.topic, routing, (int) partitionAndPlace & 0xFFFF));
+            all[at + Rows.CHECKS] = Rows.checks(
+                    routing, Batches.checksum(crc, source.topic, routing, (int) partitionAndPlace & 0xFFFF));
         });
         Footer.Block block = blocks.get(number);
         writeColumns(source.rows);
@@ -343,7 +345,8 @@ public final class FileWriter implements AutoCloseable {
                 positions.getMin(),
                 positions.getMax() + 1,
                 plain.writerIndex(),
-                parts.add(plain), null));
+                parts.add(plain),
+                null));
         keyCrcs.forEach((int keyCrc) -> {
             topic.keyCrcs.add(keyCrc);
             topic.keyBlocks.add(blocks.size() - 1);

@@ -1,8 +1,8 @@
 package io.weft.core.archive.file;
 
-import io.weft.protocol.wire.Added;
 import static io.weft.protocol.wire.MalformedException.require;
 
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Sized;
 import java.util.Collection;
 import java.util.List;
