@@ -7,14 +7,14 @@ import io.weft.protocol.index.Entries;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** One step of a {@link DigestFeed}: an ordered batch, a hole or a marker. */
+/** One step of a {@link DigestFeed}: an ordered batch, a hole or a marker. It is used again once the feed has passed it. */
 public final class Digest {
-    private final long epoch;
-    private final long position;
-    private final int messages;
+    private long epoch;
+    private long position;
+    private int messages;
     private final DigestHeader header = new DigestHeader();
 
-    long segment = Entries.HOLE;
+    long segment;
 
     /** With the length, the record that has or gives its rows. That is the batch's own if it is from before format 4. */
     int offset;
@@ -25,10 +25,14 @@ public final class Digest {
     @Nullable
     ByteBuf rows;
 
-    Digest(long epoch, long position, int messages) {
+    /** Makes it a hole, or a marker if it has no messages. */
+    Digest reset(long epoch, long position, int messages) {
         this.epoch = epoch;
         this.position = position;
         this.messages = messages;
+        header.clear();
+        segment = Entries.HOLE;
+        return this;
     }
 
     /** The number of the epoch that ordered it. */

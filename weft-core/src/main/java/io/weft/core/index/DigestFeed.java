@@ -41,6 +41,9 @@ public final class DigestFeed {
 
     private final ArrayDeque<Digest> unplanned = new ArrayDeque<>();
 
+    /** Passed since the scan was last asked for more, and known to no fetch. */
+    private final List<Digest> spent = new ArrayList<>();
+
     /** By the first digest of each. */
     private final Map<Digest, Fetcher.Fetch> fetches = new LinkedHashMap<>();
 
@@ -91,11 +94,15 @@ public final class DigestFeed {
         return null;
     }
 
-    /** Passes the digest that {@link #peek} gave. */
+    /** Passes the digest that {@link #peek} gave, which must not be kept. */
     public void advance() {
         Digest done = planned.isEmpty() ? unplanned.remove() : planned.remove();
         passed = Math.max(passed, done.endPosition());
-        requestedBytes -= done.requested ? done.length : 0;
+        if (done.requested) {
+            requestedBytes -= done.length;
+        } else {
+            spent.add(done);
+        }
         readAhead();
     }
 
@@ -146,7 +153,8 @@ public final class DigestFeed {
         }
         if (scan != null && !awaitsStep && planned.size() + unplanned.size() < AHEAD_DIGESTS) {
             awaitsStep = true;
-            index.askForMore(scan);
+            index.askForMore(scan, new ArrayList<>(spent));
+            spent.clear();
         }
     }
 

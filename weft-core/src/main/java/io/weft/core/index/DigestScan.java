@@ -6,8 +6,10 @@ import io.weft.core.epoch.SliceEntries;
 import io.weft.protocol.index.DigestHeader;
 import io.weft.protocol.index.Entries;
 import io.weft.protocol.net.Loop;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 
 /**
  * The half of a {@link DigestFeed} that runs on the index server's loop. Each time that it is asked, it picks the feed's
@@ -23,6 +25,8 @@ final class DigestScan {
     private final TopicBuckets buckets;
     private final Listener listener;
     private final Granted slice = new Granted();
+    private final List<Digest> digests = new ArrayList<>();
+    private final Queue<Digest> spares = new ArrayDeque<>();
 
     private volatile long hurriedUntilNs;
     private volatile boolean cancelled;
@@ -74,8 +78,10 @@ final class DigestScan {
         return cancelled;
     }
 
-    void askForMore() {
+    /** Takes over digests that nothing refers to any more. New ones for all batches would be most of a node's garbage. */
+    void askForMore(List<Digest> passed) {
         asked = true;
+        spares.addAll(passed);
     }
 
     void pump(Epochs epochs) {
@@ -111,20 +117,20 @@ final class DigestScan {
     }
 
     private void step(List<Epoch> run, Epochs epochs) {
-        List<Digest> digests = new ArrayList<>();
+        digests.clear();
         Epoch first = run.get(0);
         if (first.number() != nextEpoch) {
-            digests.add(new Digest(first.number() - 1, position, 0));
+            digests.add(spare().reset(first.number() - 1, position, 0));
             dueEpoch = epochs.endEpoch();
         }
         for (Epoch epoch : run) {
             if (epoch.slices() == 0) {
-                digests.add(new Digest(epoch.number(), epoch.endPosition(), 0));
+                digests.add(spare().reset(epoch.number(), epoch.endPosition(), 0));
             }
             slice.start(epoch);
             while (slice.next()) {
                 if (slice.messages() > 0 && slice.endPosition() > from) {
-                    pick(epoch, epochs.entries(slice), digests);
+                    pick(epoch, epochs.entries(slice));
                 }
             }
             nextEpoch = epoch.number() + 1;
@@ -132,10 +138,14 @@ final class DigestScan {
         }
         recoveries = epochs.recoveries();
         asked = false;
-        listener.onStep(digests, position);
+        listener.onStep(new ArrayList<>(digests), position);
     }
 
-    private void pick(Epoch epoch, SliceEntries batch, List<Digest> digests) {
+    private Digest spare() {
+        return spares.isEmpty() ? new Digest() : spares.remove();
+    }
+
+    private void pick(Epoch epoch, SliceEntries batch) {
         DigestHeader header = batch.digest;
         while (batch.next()) {
             long first = batch.firstPosition();
@@ -143,7 +153,7 @@ final class DigestScan {
             boolean wanted = hole || (header.isKnown() ? buckets.mayWant(header) : buckets.mayWant(batch.tag, first));
             if (wanted && batch.endPosition() > from) {
                 int passed = hole ? (int) Math.max(0, from - first) : 0;
-                Digest digest = new Digest(epoch.number(), first + passed, batch.messages - passed);
+                Digest digest = spare().reset(epoch.number(), first + passed, batch.messages - passed);
                 if (!hole) {
                     digest.header().copyFrom(header);
                     digest.segment = batch.segment;

@@ -46,9 +46,9 @@ public final class LocalIndex implements EpochSource {
         onServer(started -> started.pump(scan));
     }
 
-    void askForMore(DigestScan scan) {
+    void askForMore(DigestScan scan, List<Digest> passed) {
         onServer(started -> {
-            scan.askForMore();
+            scan.askForMore(passed);
             started.pump(scan);
         });
     }

@@ -78,7 +78,7 @@ class DigestFeedTest {
         probes.forEach(probe -> probe.assertAgreesWithAReader(0));
         assertThat(probes.get(1).digests)
                 .as("markers after its own first")
-                .filteredOn(Digest::isMarker)
+                .filteredOn(FeedProbe.Seen::isMarker)
                 .hasSizeGreaterThan(1);
         new FeedProbe(cluster, end / 2).assertAgreesWithAReader(end / 2);
     }
@@ -94,7 +94,7 @@ class DigestFeedTest {
         publish(100);
         probe.await(end);
 
-        assertThat(probe.digests.stream().filter(Digest::isBatch))
+        assertThat(probe.digests.stream().filter(FeedProbe.Seen::isBatch))
                 .hasSize(100)
                 .allMatch(batch -> batch.header().topic() == Topics.id("t")
                         && batch.header().partition(12) == 5)

@@ -12,6 +12,7 @@ import io.weft.core.index.ListedTopics;
 import io.weft.core.index.LocalIndex;
 import io.weft.core.membership.NodeAgent;
 import io.weft.protocol.batch.Topics;
+import io.weft.protocol.index.DigestHeader;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Service;
 import io.weft.testing.cluster.SimCluster;
@@ -28,7 +29,7 @@ public final class FeedProbe {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
 
     final SimMachine machine;
-    final List<Digest> digests = new ArrayList<>();
+    final List<Seen> digests = new ArrayList<>();
     ListedTopics listed = ListedTopics.UNKNOWN;
     private final SimCluster cluster;
     private final IntPredicate buckets;
@@ -38,6 +39,14 @@ public final class FeedProbe {
     private boolean pulling = true;
     private long position;
     private boolean trimmed;
+
+    /** What a digest said before the feed passed it. */
+    record Seen(boolean isMarker, boolean isHole, boolean isBatch, int messages, boolean hasRows, DigestHeader header) {
+        Seen(Digest digest) {
+            this(digest.isMarker(), digest.isHole(), digest.isBatch(), digest.messages(), digest.hasRows(), new DigestHeader());
+            header.copyFrom(digest.header());
+        }
+    }
 
     private record Row(long position, long topic, int slot, long timestampMs) {}
 
@@ -85,8 +94,8 @@ public final class FeedProbe {
 
     public long lostPositions() {
         return digests.stream()
-                .filter(Digest::isHole)
-                .mapToLong(Digest::messages)
+                .filter(Seen::isHole)
+                .mapToLong(Seen::messages)
                 .sum();
     }
 
@@ -124,7 +133,7 @@ public final class FeedProbe {
                 next.forEach((at, topic, partitioning, slot, bodyBytes, timestampMs) ->
                         rows.add(new Row(at, topic, slot, timestampMs)));
             }
-            digests.add(next);
+            digests.add(new Seen(next));
             feed.advance();
             position = next.endPosition();
         }
