@@ -21,6 +21,7 @@ import io.weft.protocol.publish.DeleteName;
 import io.weft.protocol.publish.NameNote;
 import io.weft.protocol.publish.OpenPublisher;
 import io.weft.protocol.wire.Done;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -38,6 +39,9 @@ public final class Sequencer<S extends Tenant.State<S>> implements Tenant.Lane<S
     private final Descriptor stray = new Descriptor();
     private final SessionNumbers brokers = new SessionNumbers();
     private final ShardOutcomeFrames strays = new ShardOutcomeFrames(brokers);
+    // Where descriptors lie in the frame at hand.
+    private final IntArrayList undecided = new IntArrayList();
+    private final IntArrayList taken = new IntArrayList();
     private ShardSettings settings;
     /** Null until the node has joined. */
     private @Nullable ShardRunner placements;
@@ -140,21 +144,41 @@ public final class Sequencer<S extends Tenant.State<S>> implements Tenant.Lane<S
     }
 
     private void onDescriptors(Session session, ByteBuf frame) {
-        Descriptors.check(frame);
+        Descriptors.find(frame, undecided);
         int from = brokers.retain(session);
-        int at = frame.readerIndex();
-        while (at < frame.writerIndex()) {
-            Shard shard = ownerOf(Buckets.ofPublisher(Descriptors.publisher(frame, at)));
+        while (!undecided.isEmpty()) {
+            Shard shard = ownerAt(frame, undecided.getInt(0));
+            takeAllOf(shard, frame);
             if (shard != null) {
-                at = shard.orderer.onDescriptors(from, frame, at);
+                shard.orderer.onDescriptors(from, frame, taken);
             } else {
-                stray.read(from, frame, at);
-                strays.add(stray, ShardOutcomes.NOT_NOW, 0);
-                at = Descriptors.next(frame, at);
+                taken.forEach(at -> {
+                    stray.read(from, frame, at);
+                    strays.add(stray, ShardOutcomes.NOT_NOW, 0);
+                });
             }
         }
         strays.send();
         brokers.release(from);
+    }
+
+    /** A frame mixes the descriptors of gathered shards. Each takes all of its own at once, so that it can read their rows ahead. */
+    private void takeAllOf(@Nullable Shard shard, ByteBuf frame) {
+        taken.clear();
+        int left = 0;
+        for (int i = 0; i < undecided.size(); i++) {
+            int at = undecided.getInt(i);
+            if (ownerAt(frame, at) == shard) {
+                taken.add(at);
+            } else {
+                undecided.set(left++, at);
+            }
+        }
+        undecided.size(left);
+    }
+
+    private @Nullable Shard ownerAt(ByteBuf frame, int at) {
+        return ownerOf(Buckets.ofPublisher(Descriptors.publisher(frame, at)));
     }
 
     private void onOpen(ShardRequests.Open open, Reply<OpenPublisher.Result> reply) {
