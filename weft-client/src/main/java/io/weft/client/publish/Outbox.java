@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 public final class Outbox {
     /** From this size on, a batch that outgrows its buffer is finished rather than copied to a larger one. */
     private static final int COSTLY_COPY_BYTES = 16 << 10;
+    /** A batch is charged for its whole buffer, so one huge batch must not make those after it huge too. */
+    private static final int MOST_GUESSED_BYTES = 128 << 10;
     /**
      * A batch's timeout runs from its last message. It gathers messages for only this part of the timeout beyond its linger,
      * so its first one hears little later than is due.
@@ -37,6 +39,7 @@ public final class Outbox {
     private @Nullable ArrayDeque<Flush> flushes;
     private @Nullable OpenBatch open;
     private int expectedBytes;
+    private int largestRecentBytes;
     private int keylessRouting;
     private long bufferedBytes;
     private long messagesAccepted;
@@ -104,7 +107,7 @@ public final class Outbox {
     /** A builder of about the size that the last batch needed, for any thread. */
     public BatchBuilder newBuilder(int leastBytes) {
         // The size is only a guess, so a stale one will do and needs no lock.
-        return new BatchBuilder(loop.allocator(), Math.max(expectedBytes, leastBytes + 32));
+        return new BatchBuilder(loop.allocator(), Math.max(expectedBytes, leastBytes + 32), Math.min(largestRecentBytes, MOST_GUESSED_BYTES));
     }
 
     /** Spreads batches of messages without keys over group members and partitions. Threads may race here harmlessly. */
@@ -252,6 +255,7 @@ public final class Outbox {
 
     private void accept(BatchBuilder builder, long createdNs, PublishReceipt receipt) {
         expectedBytes = builder.bytes();
+        largestRecentBytes = Math.max(expectedBytes, largestRecentBytes - largestRecentBytes / 32);
         Batch batch = new Batch(builder, options.compression(), format.getAsInt(), createdNs, receipt);
         if (lastFinished == null) {
             firstFinished = batch;

@@ -17,9 +17,10 @@ public final class BatchBuilder {
     private static final int ROW_INTS = 4;
     private static final int MAX_VARINT_BYTES = 5;
 
-    private final ByteBuf out;
+    private final int largeBytes;
     private final Records checksums = new Records();
     private final List<String> topics = new ArrayList<>(1);
+    private ByteBuf out;
     private int[] rows = new int[ROW_INTS];
     private int messages;
     private int tableBytes;
@@ -30,6 +31,12 @@ public final class BatchBuilder {
 
     /** The buffer grows if it must, which copies it, so a good guess of the size saves time. */
     public BatchBuilder(ByteBufAllocator allocator, int expectedBytes) {
+        this(allocator, expectedBytes, 0);
+    }
+
+    /** @param largeBytes what to expect instead, if a batch that was to be small turns out large */
+    public BatchBuilder(ByteBufAllocator allocator, int expectedBytes, int largeBytes) {
+        this.largeBytes = largeBytes;
         int capacity = Math.max(expectedBytes, Batches.HEADER_BYTES);
         out = capacity <= SmallBuffer.MOST_BYTES ? new SmallBuffer(allocator, capacity) : allocator.buffer(capacity);
         out.writerIndex(Batches.HEADER_BYTES);
@@ -107,6 +114,7 @@ public final class BatchBuilder {
             pins = pins == null ? new BitSet() : pins;
             pins.set(messages, pinned);
         }
+        leaveHeapFor(bytes() + overheadBytes(topic) + (key == null ? 0 : key.length) + valueLength);
         int start = out.writerIndex();
         int end = start;
         try {
@@ -180,6 +188,14 @@ public final class BatchBuilder {
     }
 
     /** A topic that the batch lacks would get the next number. */
+    /** On the heap, a batch would leave twice its size in garbage as it grew, and be copied once more to be sent. */
+    private void leaveHeapFor(int bytes) {
+        if (bytes > SmallBuffer.MOST_BYTES && out instanceof SmallBuffer small) {
+            out = small.alloc().buffer(Math.max(largeBytes, bytes)).writeBytes(small);
+            small.release();
+        }
+    }
+
     private int numberOf(String topic) {
         int known = !topics.isEmpty() && topics.get(lastTopic).equals(topic) ? lastTopic : topics.indexOf(topic);
         if (known < 0) {

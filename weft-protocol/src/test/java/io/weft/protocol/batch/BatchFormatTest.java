@@ -149,6 +149,27 @@ class BatchFormatTest {
     }
 
     @Example
+    void aBatchThatOutgrowsItsSmallBufferLeavesTheHeapWithItsBytes() {
+        UnpooledByteBufAllocator direct = new UnpooledByteBufAllocator(true);
+        BatchBuilder grown = new BatchBuilder(direct, 0, 64 << 10);
+        BatchBuilder large = new BatchBuilder(direct, 64 << 10);
+        byte[] value = new byte[1000];
+        for (int i = 0; i < 60; i++) {
+            value[i] = (byte) i;
+            grown.add("t", i, i, null, List.of(), value, 0, value.length);
+            large.add("t", i, i, null, List.of(), value, 0, value.length);
+        }
+
+        ByteBuf bytes = grown.finish(Compression.NONE);
+        large.finish(Compression.NONE);
+
+        assertThat(bytes.isDirect()).isTrue();
+        assertThat(grown.crcAfterHeader()).isEqualTo(large.crcAfterHeader());
+        grown.discard();
+        large.discard();
+    }
+
+    @Example
     void aChangedBodyRoutingNumberOrPlaceFailsTheMessagesChecksum() {
         ByteBuf selection = Unpooled.buffer();
         read(build(List.of(small()), Compression.NONE)).copySelected(i -> true, selection);
