@@ -133,7 +133,32 @@ Every standby, and every index server with a reader or an indexer, unpacks each 
 
 So the nodes' [lower limits on inlining](#the-compiler) make code that reads buffers byte by byte half as slow again. Three single nodes side by side, with depths of 6, 10 and 15, showed no difference for a message, but their clients were overloaded.
 
-A quarter of the garbage is the two objects that a feed of digests makes for each batch. That was left.
+## Garbage, and descriptors of several shards
+
+**Problem.** On a quiet machine, `dispatch` at 500,000/s had a median of 8.9 ms and a p99 of 111. Near its peak the client paused for 12 to 17 ms at a time, and nodes for 4 to 9 on average.
+Under `single`, the leader paused five times as often as the other nodes, because it runs the gathered shards' indexer too.
+
+Other options for the client's collector did not help `dispatch`. One run each, ack p50/p99 in ms:
+
+| | `dispatch`, 500,000/s | Its peak | `single` on twelve nodes, 400,000/s | Its peak |
+| --- | --- | --- | --- | --- |
+| **G1** | 8.9/111 | 806,000 | 12.7/72 | 523,000 |
+| ZGC | 9.5/176 | 661,000 | 14.8/92 | 450,000 |
+| G1 with early promotion and a heap that is touched at the start | 8.6/114 | 748,000 | 12.0/51 | 552,000 |
+
+The changes were measured only by counts, in single runs at 200,000/s on a busy machine. **No gain in latency has been shown.**
+
+| Change | Why | Before | After |
+| --- | --- | --- | --- |
+| **A batch that outgrows its small buffer leaves the heap** | A buffer starts at the last batch's size, and `dispatch` sends 64 messages as 63 and 1. So each large batch doubled its way up on the heap | The client makes 330 MB/s of garbage, by the collector's log | 89, by a profile |
+| **Digests are used again** | A feed made two objects for each batch | 53% of the leader's garbage, under `single` | 0.6%, under `dispatch` |
+| **Each shard takes all of its descriptors in a frame at once** | Frames mix the gathered shards, so rows were read ahead for one or two descriptors at a time | Ordering is 3.4% of the nodes' samples, and 2.6% at 100,000/s | 2.9% and 2.2% |
+| [A lane goes round fewer slots](alternatives/fewer-ring-slots.patch). Not kept | After one overload it touches all that it ever made | About 10,000 dirty cards in a pause | About 3,000, but no shorter pauses and no less processor time |
+
+The last two rows' runs at 200,000/s were at a load of over 100, and their readers fell behind on both sides.
+
+**Wrong guesses.** We looked for a saturated thread. In one run on a busy machine, at a peak of 578,000 single messages a second on eight nodes, the busiest was the leader's, at 55%.
+A sync then took 6 ms on the shared disk, a commit 14, and the order 36. Credit, quotas and conditions are not among the profile's top items.
 
 ## A crowd that waits
 

@@ -107,7 +107,10 @@ public final class Outbox {
     /** A builder of about the size that the last batch needed, for any thread. */
     public BatchBuilder newBuilder(int leastBytes) {
         // The size is only a guess, so a stale one will do and needs no lock.
-        return new BatchBuilder(loop.allocator(), Math.max(expectedBytes, leastBytes + 32), Math.min(largestRecentBytes, MOST_GUESSED_BYTES));
+        return new BatchBuilder(
+                loop.allocator(),
+                Math.max(expectedBytes, leastBytes + 32),
+                Math.min(largestRecentBytes, MOST_GUESSED_BYTES));
     }
 
     /** Spreads batches of messages without keys over group members and partitions. Threads may race here harmlessly. */

@@ -43,7 +43,13 @@ public final class FeedProbe {
     /** What a digest said before the feed passed it. */
     record Seen(boolean isMarker, boolean isHole, boolean isBatch, int messages, boolean hasRows, DigestHeader header) {
         Seen(Digest digest) {
-            this(digest.isMarker(), digest.isHole(), digest.isBatch(), digest.messages(), digest.hasRows(), new DigestHeader());
+            this(
+                    digest.isMarker(),
+                    digest.isHole(),
+                    digest.isBatch(),
+                    digest.messages(),
+                    digest.hasRows(),
+                    new DigestHeader());
             header.copyFrom(digest.header());
         }
     }
@@ -93,10 +99,7 @@ public final class FeedProbe {
     }
 
     public long lostPositions() {
-        return digests.stream()
-                .filter(Seen::isHole)
-                .mapToLong(Seen::messages)
-                .sum();
+        return digests.stream().filter(Seen::isHole).mapToLong(Seen::messages).sum();
     }
 
     void await(long end) {
