@@ -34,4 +34,27 @@ These are single runs at 50,000 a second with 128 groups, of which 30 were 25 s 
 
 On [48 brokers](forty-eight-brokers.md) a client's twelve readers fell behind retention. The budget cannot explain that, since its floor is half as much again as all readers take together.
 A simulated client with twelve readers, 16 brokers and 64 MB/s was paused for 2 to 5 s. On links of 85 and 74 MB/s it gained 0.3 and 0.14 s a second, which is nine tenths of what they allow.
-But within half a second of the tail it was sent up to 1.7 times what it needed, in some seconds. Late pushes that are also fetched are a likely part of that, and so is the overlap while a reader joins the shared tail.
+But within half a second of the tail it was sent up to 1.7 times what it needed, in some seconds.
+
+**Open.** With no pushes that waste is gone, and so is the lag. With them, a client that needs 86% of its link stays 0.1 to 0.5 s behind, also since late pushes are awaited for longer.
+A lag that grows until retention overtakes it was not reproduced.
+
+## A cold replay
+
+These are 2 GB after a restart, in a new process, on a starved host: two replays on each of three clusters, in GB/s.
+
+| Build | Cold | From the page cache |
+| --- | --- | --- |
+| Release 0.3 | 1.81, 1.81, 1.85, 1.79, 1.69, 1.77 | 1.99, 1.90, 2.01 |
+| 747ea8ba | 1.19, 1.19, 1.13, 1.29, 1.30, 1.39 | 1.73, 1.67, 1.82 |
+
+So it is three tenths slower there, and **that is not mended**. I first suspected the new client's start, but crossing the releases' clients and servers showed only noise. This is what a replay of 1.5 GB asks of the disk, which others used too.
+
+| Build | Bytes read for each replayed | Requests |
+| --- | --- | --- |
+| Release 0.3 | 1.15 | 2,400 |
+| Through the page cache, which stays | 1.5 | 7,000 |
+| Past it | 1.2 | 13,000 |
+
+A copy lies in runs of about 120 KB between other copies, so reading ahead wastes bytes, and not reading ahead costs requests. At 37 µs a request and 0.21 ms a megabyte, both take 0.3 to 0.4 s longer than 0.3's files, which is about the gap.
+A cure would have to change the layout: put each commit's first copies side by side, and read them in one request across segments.

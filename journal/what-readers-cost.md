@@ -48,6 +48,9 @@ Publishing changed between the two builds as well.
 
 Four loops had a quarter of the subscribers each, so turns came round sooner, and by key the feed's cores rose from 2.0 to 2.7. They now rest for each other's frames. That was not timed.
 
+A third trial, at 747ea8ba, was starved too. By topic, 150,000 and 200,000 a second had a delivery p99 of 141 and 221 ms, and an ack p99 of 139 and 167. By key, 50,000 and 100,000 had 604 and 833. Higher rates fell behind.
+In profiles, sleeping, waking and socket calls were over half of the feed loops, the clients' loops and the members' threads. No part of the readers' own code stood out, so nothing was changed.
+
 ## Catching up
 
 **The index.** Thirty late groups of small messages spent more on scanning the index than on reading: 1.3 cores, on the loops that the tail needs. They took equal turns, so they never met.
