@@ -191,6 +191,16 @@ Runs of 8 to 10 s carried 22 to 42, and their first seconds were the slow ones. 
 Starving only the client gives the same picture, though not so low a figure. Stopped for 90 ms of each 100, the client of 7276d3c4 carried 11 MB/s with a least share of 25%, and that of d91e79a8 16 MB/s and 58%.
 On half of one core they carried 14 MB/s and 0%, and 16 MB/s and 60%. Messages timed out in all four runs.
 
+`bench/overload` at d91e79a8, on an idle machine with 32 cores and three or four clusters at a time. Each scenario had a new cluster, and the peaks were 39.7 to 42.8 MB/s. Nothing was lost, unknown or wrong.
+
+| Scenario | Part of the peak | Least share |
+| --- | --- | --- |
+| `uneven`, three runs | 93%, 95%, 91% | 100% |
+| `overload` | 95% | 78% |
+| `large` | 91% | 83% |
+| `bursts`, `all-nodes`, `clients`, `cold-start` | 95%, 93%, 98%, 92% | |
+| `leader`, `node` | **Just under 90%, and 87%** | |
+
 ## What it costs
 
 - A crowd with large batches pays a round trip at any load: with a pool of 2 MB, more than 128 connections that send 64 KiB.

@@ -83,6 +83,8 @@ Twelve brokers at 40%, with two batches in flight. A trace of the slowest batche
 | **To 30 ms or less,** which here is the least pool | 445, 545, 447, 493, 555, **643**, 565, 513 |
 
 One seed still misses 600 ms. The slowest deliveries took 467 to 701 ms, and three of eight miss it.
+On five nodes of one machine, `bench/point --rates 0 --prime 5 --warmup 2 --seconds 4` gave 580, 743 and 509 thousand a second at 4b2600cb, and 534, 569 and 594 at d91e79a8, which closes the pool.
+Those runs were too short to rule out a small cost.
 
 ## After a slow disk
 
