@@ -155,7 +155,8 @@ The changes were measured only by counts, in single runs at 200,000/s on a busy 
 | **Each shard takes all of its descriptors in a frame at once** | Frames mix the gathered shards, so rows were read ahead for one or two descriptors at a time | Ordering is 3.4% of the nodes' samples, and 2.6% at 100,000/s | 2.9% and 2.2% |
 | [A lane goes round fewer slots](alternatives/fewer-ring-slots.patch). Not kept | After one overload it touches all that it ever made | About 10,000 dirty cards in a pause | About 3,000, but no shorter pauses and no less processor time |
 
-The last two rows' runs at 200,000/s were at a load of over 100, and their readers fell behind on both sides.
+The last two rows' runs at 200,000/s were at a load of over 100, and their readers fell behind on both sides. The run with the changes was far worse, with a p99 of 20 s against 118 ms.
+Side by side at 100,000/s and a load of 28, the kept changes made no difference. `single` had 7.0/22 and 8.3/27 before, and 7.1/22 and 8.2/33 after. `dispatch` had 6.1/14 and 5.7/17 before, and 6.0/14 and 5.8/17 after.
 
 **Wrong guesses.** We looked for a saturated thread. In one run on a busy machine, at a peak of 578,000 single messages a second on eight nodes, the busiest was the leader's, at 55%.
 A sync then took 6 ms on the shared disk, a commit 14, and the order 36. Credit, quotas and conditions are not among the profile's top items.
