@@ -84,7 +84,29 @@ Pacing had cut the sequencers' packets, but raised the wait for ordering from 13
 Written before the run. Pacing is now shorter, readers keep their pushes through a stall, and a broker that dies or returns moves only its own share of connections. The simulator showed neither long stall.
 Are they gone, and does 4 M/s hold for ten minutes, with a slow disk among the faults? Do eight sequencers carry 2.5 M single messages?
 
-These machines were slower. [The tables](../docs/scale.md#what-do-48-brokers-carry) are of 0c320d71, and the second run is of e35e5c7b.
+These machines were slower. The first run is of 0c320d71, and the second of e35e5c7b. Cells are the ack p50 / p99 and the delivery p99, in ms.
+
+| Messages/s | First run, on links that allow 4.1 M | Second run, 4.3 M |
+| --- | --- | --- |
+| 2,800,000 | 35 / 75, 82 | |
+| 3,200,000 | 43 / 86, 90 | 38 / 136, 1,177 |
+| 3,600,000 | 52 / 120, 156 | 48 / 284, 1,536 |
+| 4,000,000 | 64 / 280, 2,589 | |
+
+Both runs went on for ten minutes with failures. One broker's disk was also held to 30 MiB/s for half a minute.
+
+| | 4,000,000/s | 3,200,000/s |
+| --- | --- | --- |
+| Ack p50 / p99, and delivery p99, ms | 58 / 209, 3,154 | 38 / 613, 8,188 |
+| Slowest ack, ms: two brokers killed | 3,768 | 1,475 |
+| A broker paused for 5 s, and its return | 614 | Hidden by one starved client |
+| A shard's owner killed | 1,188 | The same |
+| The leader paused | 500 | 498 |
+| The slow disk | 668 | 655 |
+| With no failure, in single clients | 14,352 | 96,993 |
+| Acknowledged in the whole run, with no violation and no unknown outcome | 2,625 M | 2,062 M |
+| Timed out, and reported to the publisher as lost | None | 123,776 |
+| Trimmed before their group had read them | 2.6 M, from a log of about 11 s | 5.8 M |
 
 **Single messages.** Eight sequencers carried and delivered 2.5 M/s, at a p99 of 189 ms. The wait for ordering at 1.8 M fell from 36 to 26 ms. No rate was within 100 ms.
 
@@ -105,3 +127,17 @@ Two killed brokers cost 1.5 s, where df251d3b had 0.4 on faster links. Both runs
 
 Written before the run. A starved client was found to keep itself behind [in four ways](stalls-at-the-peak.md), on a link with a modelled cost for each packet. Was that what happened on real machines?
 If so, ten minutes at 78% of the links should now leave no client behind, and two killed brokers should cost under 500 ms.
+
+Both runs are of e5ed55d5. [The tables](../docs/scale.md#what-do-48-brokers-carry) are of the second, with the clients on the steadiest machines.
+
+| First run, with clients on any machines, and links that allow 4.5 M | Carried | Ack p50 / p99, ms | The median client's p99 | The worst's |
+| --- | --- | --- | --- | --- |
+| 3.2 M | 3.14 M | 44 / 8,159 | 112 | 13,861 |
+| 3.6 M | 3.61 M | 46 / 1,441 | 106 | 8,413 |
+| 4.0 M | 3.82 M | 159 / 4,960 | 3,541 | 5,841 |
+
+**In part.** A machine that stays starved still sets the p99. But in the second run starved clients came back: the worst wait fell from 97 s to 7, no message timed out, and no reader lost any.
+Those were other machines, and their spells were shorter, which may be the fix or luck. Our guess about the neighbourhoods was wrong: the earlier 1.5 s had been one client's spell.
+
+At 4 M nearly all clients fell behind, where earlier builds had carried it on thinner links. It is one step of 10 s, and was not traced. Credit now closes further in a stall, which is a suspect.
+The ten minutes ran at 74%, since the rate was chosen before the links were measured.
