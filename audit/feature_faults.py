@@ -9,7 +9,7 @@ from faults import Faults
 from feature_cluster import FeatureCluster
 from recording import Recording
 
-OWN = ("power_cut", "power_cut_everywhere", "start_without", "fail_disk", "replace_disk", "fill_disk")
+OWN = ("power_cut", "power_cut_everywhere", "start_without", "fail_disk", "replace_disk", "fill_disk", "trim_near_end")
 OF_STORE = ("kill_store", "hang_store", "break_requests")
 SHARED = ("pause", "wipe", "old_disk", "flip", "storm", "reshard", "stutter", "partition", "one_way_cut", "shatter")
 
@@ -89,6 +89,13 @@ class FeatureFaults(Faults):
         self.expect_progress("with one disk of each node full")
         for path in ballast:
             path.unlink()
+
+    def trim_near_end(self) -> None:
+        """Kept topics must stay whole, also those that keep less than the log and so had no copy."""
+        self.note("trim", self.status["end"])
+        self.expect_progress("before a trim")
+        self.recording.history.event("trim", self.status["end"])
+        self.admin("trim", self.status["end"], again_on="read to learn what")
 
     def carry_on(self, when: str) -> None:
         time.sleep(4)

@@ -18,7 +18,7 @@ FRAMING_BYTES = 128  # The most that a message's key, header and framing add to 
 @dataclass(frozen=True)
 class Topic:
     settings: str = ""
-    keeps_s: float = LOG_RETENTION_S
+    keeps_s: float | None = None  # None leaves it to the log.
     keeps_bytes: float = NEVER
 
     @property
@@ -65,7 +65,8 @@ class Message:
         self.before: Message | None = None  # Of the same topic and key.
         self.after: Message | None = None
         self.confirmed = NEVER  # When a client first knew that it was in the log.
-        self.expires = self.compacts = NEVER  # The earliest that retention, and compaction, may take it.
+        self.leaves_log: float = batch.sent + LOG_RETENTION_S * SECOND  # Each of these is the earliest that it may.
+        self.expires = self.compacts = NEVER
 
     def __str__(self) -> str:
         return f"{self.id} ({self.content}) at {self.position}"
@@ -94,6 +95,10 @@ class Log:
                 message.before, key[-1].after = key[-1], message
             partition.append(message)
             key.append(message)
+        for _, time, (position,) in (event for history in histories for event in history.all("trim")):
+            for message in self.messages:
+                if message.position < int(position):
+                    message.leaves_log = min(message.leaves_log, time)
         for (topic, _), messages in self.partitions.items():
             set_lifetimes(TOPICS.get(topic, Topic()), messages)
 
@@ -127,7 +132,7 @@ def set_lifetimes(topic: Topic, partition: list[Message]) -> None:
     """Ages count from the sending, which is before the ordering, so no deletion is called early that was not."""
     totals = list(accumulate(message.size + FRAMING_BYTES for message in partition))
     for message, total in zip(partition, totals):
-        message.expires = message.batch.sent + topic.keeps_s * SECOND
+        message.expires = message.batch.sent + topic.keeps_s * SECOND if topic.keeps_s else message.leaves_log
         if (enough := bisect_left(totals, total + topic.keeps_bytes)) < len(partition):
             message.expires = min(message.expires, partition[enough].batch.sent)
         if topic.compact:

@@ -3,8 +3,7 @@
 from bisect import bisect_left
 from functools import cache
 
-from feature_log import (LOG_RETENTION_S, PUBLISH_QUOTA, READ_QUOTA, SECOND, TOMBSTONE_S, TOPIC_QUOTA,
-                         Batch, Log, Message)
+from feature_log import PUBLISH_QUOTA, READ_QUOTA, SECOND, TOMBSTONE_S, TOPIC_QUOTA, Batch, Log, Message
 from histories import NEVER, Event, History, Report
 
 PASSING_ERRORS = {"read": {"UNAVAILABLE", "UNREACHABLE"}, "open": {"UNAVAILABLE", "UNREACHABLE"},
@@ -30,7 +29,7 @@ class Read:
         self.values: set[tuple[str, str]] = set()  # The keys for which it holds a value.
 
     def expires(self, message: Message) -> float:
-        return message.batch.sent + LOG_RETENTION_S * SECOND if self.whole_log else message.expires
+        return message.leaves_log if self.whole_log else message.expires
 
     def take(self, event: Event) -> None:
         kind, time, fields = event
@@ -57,7 +56,7 @@ class Read:
             self.report.violation("offset", f"{self.name} got {message} as {offset[0]}, not {message.offset}")
         (self.values.discard if message.is_tombstone else self.values.add)((message.topic, message.key))
         self.next, self.position = self.next + 1, position + 1
-        is_old = time > message.confirmed + 1.5 * LOG_RETENTION_S * SECOND
+        is_old = time > message.leaves_log + 20 * SECOND
         self.report.counts["read past the log's retention" if is_old else "read"] += 1
 
     def take_trim(self, time: int) -> None:

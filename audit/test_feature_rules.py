@@ -87,6 +87,9 @@ def main() -> None:
         assert old in CORRECT[name], old
         found = violations(CORRECT | {name: CORRECT[name].replace(old, new)})
         assert rule in found, f"{rule} was planted with {new!r} for {old!r}, and {found} was found"
+    trimmed = CORRECT | {"run": CORRECT["run"] + "; trim 29 3", "tail": CORRECT["tail"] + "; trimmed 30 3; at 31 3"}
+    assert not violations(trimmed), "an admin may trim the log early"
+    assert "missing" in violations(trimmed | {"kept": "open 31 kept - start; at 32 3"}), "but not a kept topic"
     sources = "".join(path.read_text() for path in Path(__file__).parent.glob("feature_*.py"))
     assert set(re.findall(r'violation\("([a-z-]+)"', sources)) == {rule for rule, *_ in PLANTED}
     print(f"The rules for features pass a correct record, and catch all {len(PLANTED)} planted violations.")
