@@ -139,6 +139,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [How are the promises tested?](fault-tests.md) | By a seeded simulator of the production classes, faults on real processes, fuzzing and an audit that shares no code |
 | [What did reading the code and trying awkward input find?](reviews.md) | Faults that no random test had met |
 | [How many times does the code declare?](time-constants.md) | About 400. Those that many parts share have one home |
+| [Does release 0.4 keep its promises?](final-check-0.4.md) | Each promise with its check and verdict, every run, and what is not checked |
 | [How is speed measured without flattering it?](benchmark.md) | Open loop, with every byte checked, and one generator for Weft and its peers |
 | [What breaks on hundreds of machines?](many-machines.md) | Uneven brokers, cold code, resends after a failure, and nodes that crowd the root |
 
