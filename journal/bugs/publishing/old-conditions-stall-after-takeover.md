@@ -21,3 +21,11 @@ The shared read saves processor time, which the simulator does not count, so it 
 
 **Open.** The wait still grows with the number of messages, once calls come faster than their client can read single keys.
 `aTakeoverCostsLittleHoweverManyMessagesTheTopicHas` is expected to fail. To end that takes an index by key that is merged across files, or a standby that keeps the table. Neither was built.
+
+## An independent run with keys from the archive
+
+At ef83f1e5, three real nodes took 86,000 calls on three conditional topics in 140 s: one kept, one compacted with tombstones, and one
+deleted and created again twice. Each key had one caller, so every decision was known beforehand. The whole log was trimmed before each
+of two kills of the leader, two pauses, two kills of all nodes and three reshardings. No decision was wrong and no call failed.
+Replays and 75 reads by key matched the acknowledgements. On an overloaded machine, the slowest call took 11.6 s when all nodes
+were killed, and otherwise 2.8 s. The run had no object store, power cut or full disk.
