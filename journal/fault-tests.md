@@ -343,3 +343,8 @@ In the first run, one of Kafka's consumers took over a minute to catch up by abo
 
 The same command and seed, at a load of 200. Six scenarios passed. In `f1-tls-heavy` two Kafka producers never finished, because [some of their retries were never answered](trimmed-retry-has-no-offset.md).
 With the fix for that, 70a4faf0 passed the scenario in its one run, on a less busy machine.
+
+## Publishing and reading, before release 0.4
+
+Two runs at ef83f1e5 had three nodes and a relay, messages of up to 8 MiB with every compression, and kills, pauses and trims. The first raised 12 alarms among 244,757 messages, all after a client's pause of 7 s.
+Its groups never committed, so they went back to their start, as the manual says. With commits, the second had no violation among 363,749, but did not draw that pause.

@@ -5,7 +5,6 @@ import io.weft.protocol.index.DigestHeader;
 import io.weft.protocol.index.Tags;
 import io.weft.protocol.publish.KeyedBatches;
 import io.weft.protocol.wire.MalformedException;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /**
  * The layout of a descriptor. A {@code DESCRIPTORS} frame is any number of them, from a broker to the {@code SHARD}
@@ -35,12 +34,10 @@ public final class Descriptors {
 
     private Descriptors() {}
 
-    /** Lists where a frame's descriptors begin. Throws unless they are all whole. */
-    static void find(ByteBuf frame, IntArrayList indexes) {
-        indexes.clear();
+    /** Throws unless a frame's readable bytes are whole descriptors. */
+    static void check(ByteBuf frame) {
         int at = frame.readerIndex();
         while (at + BYTES <= frame.writerIndex()) {
-            indexes.add(at);
             at = next(frame, at);
         }
         MalformedException.require(at == frame.writerIndex(), "truncated descriptor");

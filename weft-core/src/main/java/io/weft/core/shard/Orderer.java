@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.publish.Outcomes;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -84,12 +83,12 @@ final class Orderer {
         return holds.size();
     }
 
-    /** Takes the descriptors at some indexes of a frame, which are all this shard's. */
-    void onDescriptors(int from, ByteBuf frame, IntArrayList indexes) {
+    /** Takes the descriptors from an index on for as long as they are this shard's, and returns where it stopped. */
+    int onDescriptors(int from, ByteBuf frame, int start) {
         ageNs = loop.nowNs() - startNs;
-        for (int i = 0; i < indexes.size(); ) {
-            for (int end = prefetch(frame, indexes, i); i < end; i++) {
-                int at = indexes.getInt(i);
+        int at = start;
+        for (int end = prefetch(frame, at); at < end; end = prefetch(frame, at)) {
+            for (; at < end; at = Descriptors.next(frame, at)) {
                 descriptor.read(from, frame, at);
                 if (slices.isFull()) {
                     hints.add(descriptor, ShardOutcomes.NOT_NOW, 0);
@@ -108,6 +107,7 @@ final class Orderer {
         metrics.repeated().increment(repeatedInFrame);
         heldInFrame = 0;
         repeatedInFrame = 0;
+        return at;
     }
 
     /** Hands the holds back to their brokers, for the next owner. */
@@ -130,11 +130,11 @@ final class Orderer {
     }
 
     /** Prefetches for a run of this shard's descriptors, and returns where the run ends. */
-    private int prefetch(ByteBuf frame, IntArrayList indexes, int start) {
+    private int prefetch(ByteBuf frame, int start) {
         int end = start;
         prefetcher.clear();
-        while (end < indexes.size() && prefetcher.hasRoom()) {
-            prefetcher.add(Descriptors.publisher(frame, indexes.getInt(end++)));
+        while (end < frame.writerIndex() && prefetcher.hasRoom() && prefetcher.add(Descriptors.publisher(frame, end))) {
+            end = Descriptors.next(frame, end);
         }
         prefetcher.readRowsAndOutcomes();
         prefetcher.readHolds(holds);

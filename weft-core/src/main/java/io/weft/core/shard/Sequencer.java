@@ -21,7 +21,6 @@ import io.weft.protocol.publish.DeleteName;
 import io.weft.protocol.publish.NameNote;
 import io.weft.protocol.publish.OpenPublisher;
 import io.weft.protocol.wire.Done;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -39,9 +38,6 @@ public final class Sequencer<S extends Tenant.State<S>> implements Tenant.Lane<S
     private final Descriptor stray = new Descriptor();
     private final SessionNumbers brokers = new SessionNumbers();
     private final ShardOutcomeFrames strays = new ShardOutcomeFrames(brokers);
-    // Where descriptors lie in the frame at hand.
-    private final IntArrayList undecided = new IntArrayList();
-    private final IntArrayList taken = new IntArrayList();
     private ShardSettings settings;
     /** Null until the node has joined. */
     private @Nullable ShardRunner placements;
@@ -144,41 +140,21 @@ public final class Sequencer<S extends Tenant.State<S>> implements Tenant.Lane<S
     }
 
     private void onDescriptors(Session session, ByteBuf frame) {
-        Descriptors.find(frame, undecided);
+        Descriptors.check(frame);
         int from = brokers.retain(session);
-        while (!undecided.isEmpty()) {
-            Shard shard = ownerAt(frame, undecided.getInt(0));
-            takeAllOf(shard, frame);
+        int at = frame.readerIndex();
+        while (at < frame.writerIndex()) {
+            Shard shard = ownerOf(Buckets.ofPublisher(Descriptors.publisher(frame, at)));
             if (shard != null) {
-                shard.orderer.onDescriptors(from, frame, taken);
+                at = shard.orderer.onDescriptors(from, frame, at);
             } else {
-                taken.forEach(at -> {
-                    stray.read(from, frame, at);
-                    strays.add(stray, ShardOutcomes.NOT_NOW, 0);
-                });
+                stray.read(from, frame, at);
+                strays.add(stray, ShardOutcomes.NOT_NOW, 0);
+                at = Descriptors.next(frame, at);
             }
         }
         strays.send();
         brokers.release(from);
-    }
-
-    /** A frame mixes the descriptors of gathered shards. Each takes all of its own at once, so that it can read their rows ahead. */
-    private void takeAllOf(@Nullable Shard shard, ByteBuf frame) {
-        taken.clear();
-        int left = 0;
-        for (int i = 0; i < undecided.size(); i++) {
-            int at = undecided.getInt(i);
-            if (ownerAt(frame, at) == shard) {
-                taken.add(at);
-            } else {
-                undecided.set(left++, at);
-            }
-        }
-        undecided.size(left);
-    }
-
-    private @Nullable Shard ownerAt(ByteBuf frame, int at) {
-        return ownerOf(Buckets.ofPublisher(Descriptors.publisher(frame, at)));
     }
 
     private void onOpen(ShardRequests.Open open, Reply<OpenPublisher.Result> reply) {
