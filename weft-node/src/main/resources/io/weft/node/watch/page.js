@@ -115,14 +115,14 @@ function fillTable(id, rows) {
       ...rows.map((row) => html('tr', '', ...row.map((cell, i) => html('td', columns[i].className, cell)))));
 }
 
-function nodeRow(node, {status, sample, soundness}, rate) {
+function nodeRow(node, {status, sample, summary}, rate) {
   const vitals = sample.nodes.find((some) => some.node === node.id);
   const broker = vitals && node.roles.includes('broker');
   const slow = status.slowStages.filter((some) => some.node === node.id).map((some) => some.stage).sort();
   const [tone, state] = !node.up ? ['bad', 'down']
-    : soundness.unfit.includes(node.id) ? ['bad', 'disk failed or being checked']
-    : soundness.barred.includes(node.id) ? ['bad', 'cannot store']
-    : soundness.failedDisks.some(disk => disk.node === node.id) ? ['bad', 'a disk has failed']
+    : summary.unfit.includes(node.id) ? ['bad', 'disk failed or being checked']
+    : summary.barred.includes(node.id) ? ['bad', 'cannot store']
+    : summary.failedDisks.some(disk => disk.node === node.id) ? ['bad', 'a disk has failed']
     : slow.length > 0 ? ['warn', `slow: ${slow.join(', ')}`]
     : node.draining ? ['warn', 'draining'] : ['good', 'up'];
   const vote = status.absentVoters.includes(node.id) ? 'absent voter' : 'voter';
@@ -150,7 +150,7 @@ function slowness({slowStages}) {
 }
 
 function draw(overview, points) {
-  const {status, soundness: {healthy, survives}, groups} = overview;
+  const {status, summary: {healthy, survives}, groups} = overview;
   const up = status.nodes.filter((node) => node.up).length;
   const short = status.underReplicatedSegments;
   if (!status.ready) showState('bad', 'waiting', `The cluster waits for ${status.waitingFor}.`);
