@@ -208,3 +208,36 @@ On half of one core they carried 14 MB/s and 0%, and 16 MB/s and 60%. Messages t
 - A client of release 0.3 uploads unasked. If it has waited nearly all of its timeout by then, it gives up a batch that lies unread, and those bytes are wasted.
 - `RETRY` for a full table, a closed segment, and a batch over a size limit that is in doubt still cost an upload. None is for lack of room in the pool.
 - Fairness is for each lane. A client that is connected to more brokers than another gets more.
+
+## Figures of earlier builds
+
+Each figure is **one run**, except where three are given. Three to seven clusters shared a 32-vCPU machine, and with `--kafka` a difference of ten points is noise.
+A figure with ~ was worked out from the acknowledgements of each second, and its run's other counts were not kept.
+The peak was 39 to 44 MB/s with Weft's client, and 20 to 26 MB/s with Kafka's.
+
+| Scenario | Weft's client, 0.3 | Weft's client, 0.4 | Kafka's client, 0.3 | Kafka's client, 0.4 |
+| --- | --- | --- | --- | --- |
+| **At 150%:** the part of the peak that is carried, and the least share | | | | |
+| `overload` | 38%, 0% | 91%, 62% | 90%, 53% | **~84%, ~84% and ~90%**; 82% in an earlier run |
+| `uneven` | | **89%**, 99% | 107%, 100% | 102%, 100% |
+| `large` | | 102%, 85% | | ~101% |
+| **At 75%, in bursts:** the drain, as a part of the peak | | | | |
+| `bursts` | | ~99% | | ~95% |
+| **After 10 s of stall at 75%:** the drain, as a part of the peak | | | | |
+| `all-nodes` | 20% | 104% | 93% | 111% |
+| `leader` | | 93% | 96% | 95% |
+| `node` | | ~92% | | ~90% |
+| `clients` | | 97% | | |
+| `cold-start` | | 97% | | 109% |
+
+The bold figures miss the target of 90%. Empty cells were not measured. With Weft's client, 0.3 lost about 400,000 messages in each run, and left 237,000 and 544,000 with no outcome.
+In the other runs without ~ nothing was lost or unknown, and no run had a violation.
+
+Later builds of 0.4 ran these again at 150%, once each, on a busy machine. The drains were not measured again.
+
+| Client | Scenario | Part of the peak carried | Least share |
+| --- | --- | --- | --- |
+| Weft's | `overload` | 92% | 77% |
+| | `uneven` | **Just under 90%** | 100% |
+| Kafka's, whose peak rose from 24 to 33 MB/s | `overload` | 104% | 90% |
+| Weft's of 0.3 | `overload` | **78%**, and 2,720 timed out | 19% |

@@ -17,7 +17,7 @@ The audit had no client for any feature of 0.4. None of its faults lost unsynced
 | `publishIf` is linearizable | Ten clients contend for skewed keys, some with timeouts of 300 ms. Each success and conflict is held to the log's order | Kept |
 | HTTP stores a batch with a key once, also with a sequence or a condition | Requests hang up after 30 ms, race through three nodes, and are repeated minutes later | Kept |
 | Nothing is trimmed before the archive has it, and readers cross the border without a gap | MinIO is killed, paused and has connections broken while nodes fail. Replays, groups, HTTP and Kafka's consumer are followed message by message | Kept |
-| Each topic keeps what its retention says | Topics of 10 s, 80 s, 2 MiB and for ever, on a log of 40 s. A read may pass only what could have expired | Kept |
+| Each topic keeps what its retention says | Topics of 10 s, 80 s, 2 MiB and for ever, on a log of 40 s. A read may pass only what could have expired | **Broken [once](bugs/storage/sized-topic-hidden-early.md)** |
 | A reader is told of what it has lost, and not otherwise | The same reads, some of which dawdle | Kept |
 | Compaction keeps each key's last message at its position and offset, and no deletion is missed untold | A fifth of one topic's messages are tombstones, which stay for 15 s | Kept |
 | A read by key is exact | With and without `index.keys`, in Java and over HTTP | Kept |
@@ -57,3 +57,23 @@ Each has both clusters, on a machine that was busy with other work.
 | d91e79a8 | 1 | 100 | 197,093 | 43 | None. A first try did not start, since the audit set `data.dir` twice |
 | 23c057e7 | 2 | 250 | 443,627 | 109 | None |
 | ef83f1e5 | 3 | 110 | 226,295 | 37: admin's trims, power cuts, failed disks, the store's and short ones | None. A first try did not start, for a missing import in the rules |
+
+## The other checks
+
+After e2931560 the code changed twice: one change to the shards was taken back, and the web page was mended.
+
+| Check | Commit | Verdict |
+| --- | --- | --- |
+| `audit/features` again, seed 70134 | e2931560 | **Failed** with f = 1: [a topic kept less than its `retention.bytes`](bugs/storage/sized-topic-hidden-early.md) |
+| `audit/run --seconds 150`, seed 750362 | ef83f1e5 | All seven scenarios passed |
+| Simulator seeds -2,000 to 7,999 | 90dce013 | None failed |
+| The soak, 30 minutes | 2fab1901 | No violation in 9,014,992 messages |
+| `.ci/run` in a fresh clone, at a load of 100 | 2fab1901 | The rolling upgrade, the data of formats 1 to 3 and the tarball passed. **Four checks failed**, below |
+| Eight scripts of bugs in release 0.1 | e2931560 | All passed |
+| 120 scripts of later bugs | e273fb41 | 111 passed. One takes offsets for positions, and eight did not stage their case |
+
+- The web page drew no nodes, since a rename had missed its script. Fixed.
+- `PushbackTest` and `CrowdedReadersTest` failed for [one change](single-messages.md), which was taken back.
+- `KafkaBoundsTest` read 54 MB, where its bound is 40. That was not reproduced, and is not fixed. `ScanFilter`'s unfiltered trials are the suspect.
+
+One script did not stage its case because a disk with 45 MiB to spare was full for under 10 s, while extents and the files that they moved to both took room. With a wait there, it passed.

@@ -8,6 +8,7 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 
 | Bug | What happened |
 | --- | --- |
+| [sized-topic-hidden-early](storage/sized-topic-hidden-early.md) | A topic with `retention.bytes` kept less than that |
 | [forgotten-leader-of-replaced-voters](recovery/forgotten-leader-of-replaced-voters.md) | After a rollback with clocks behind, nodes can look for a forgotten leader for good |
 | [old-conditions-stall-after-takeover](publishing/old-conditions-stall-after-takeover.md) | After a takeover, conditions with old positions wait for seconds |
 | [restarts-outrun-slow-trims](retention/restarts-outrun-slow-trims.md) | Retention stands still while reads are slow and sequencers keep restarting |
