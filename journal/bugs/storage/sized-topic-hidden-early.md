@@ -9,4 +9,5 @@ It got 7,272 messages with 7,233,501 bytes of values. With the audit's allowance
 
 The faults just before it were a start without a voter, a resharding, two kills and a disk that was rolled back.
 
-`SizeWatch` asks the topic index where each partition should begin. One guess is that the index counted some bytes twice. Another is that the floors were right, and the read skipped messages.
+Each partition was read without a gap from its first message on. Partition 0 kept 1.46 MB of values, and the others 1.88 to 2.01. So its floor, at about 166,260, seems to have been set too high.
+`SizeWatch` takes floors from the topic index's `KEPT_BYTES` lookup, which is where to look first.
