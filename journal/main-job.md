@@ -829,3 +829,178 @@ The targets of release 0.2 stood as follows.
 | Two server cores at 5,000 single messages a second | Missed: 2.2 to 3.1 |
 | Ack p50 at light load no higher than BookKeeper's | Missed |
 | Twice BookKeeper's rate | Missed: 500,000 against about 400,000/s on the main job, and behind it on `dispatch` |
+
+## The light load and the peak of 0.4
+
+0.4 is a89afd95, 0.3 is d17d22c1, and "first" is 8f1126a. They took turns with BookKeeper (BK) and the disk on one 32-vCPU machine, with JDK 25. No run had a violation.
+
+```sh
+bench/point --retention 1GiB --prime 15 --prime-rate 100000 --warmup 1 --seconds 5 --rates 6400,0,6400
+bench/point --systems bookkeeper --retention 1GiB --prime 10 --prime-rate 400000 --warmup 1 --seconds 5 --rates 6400,500000,0
+```
+
+The first version ran with its own generator: `weft cluster up --set retention.bytes=1GiB`, then `weft bench --seconds 5` at 500,000/s, 6,400/s and the peak, after warm-ups of 10, 3 and 4 s.
+Seconds that the vCPUs waited for the host: 0.4 had 3.2, 1.6 and 0.6 in about 49 s, and all the others together 37.4, 5.8 and 5.8 in about 143 s.
+Each run shows ack p50/p99, delivery p99, server cores, client cores, and thousands acknowledged a second.
+
+```
+0.4 6400        2.9/7.6 8.7 1.2 0.1 6.4      3.2/11.0 12.3 1.6 0.1 6.4    2.7/8.8 8.5 1.1 0.1 6.4
+0.4 peak        107/249 259 9.3 3.6 845      111/252 265 9.0 3.1 823      118/224 244 8.8 3.0 795
+0.4 6400 again  2.8/6.7 7.2 0.9 0.1 6.4      2.7/7.5 7.8 0.8 0.1 6.4      2.6/7.8 7.3 0.8 0.1 6.4
+0.3 6400        2.9/8.9 9.1 1.0 0.1 6.4      3.2/8.1 8.5 1.1 0.2 6.4      2.7/7.6 7.8 1.0 0.1 6.4
+0.3 peak        95/365 374 10.4 2.9 847      108/411 420 9.5 3.1 745      102/449 462 9.1 2.8 774
+0.3 6400 again  2.5/21.5 21.6 0.8 0.1 6.4    3.2/8.4 8.7 0.9 0.1 6.4      2.9/8.7 9.1 0.9 0.1 6.4
+BK 6400         1.5/5.3 10.4 0.4 0.2 6.4     1.4/5.0 7.0 0.4 0.2 6.4      1.2/4.2 7.6 0.3 0.1 6.4
+BK 500k         3.4/10.2 15.0 6.3 3.6 500    3.4/11.9 16.5 6.5 3.5 500    3.8/10.1 14.4 6.1 3.6 500
+BK peak         122/147 166 7.8 3.9 789      132/157 261 6.2 3.5 724      145/165 177 5.7 3.4 663
+first 500k      16.9/37.6 50.6 8.1 2.0 502   17.7/35.0 62.9 7.8 2.0 500   16.9/47.8 52.4 7.7 2.0 500
+first 6400      3.5/6.9 8.4 0.9 0.3 6.4      3.0/7.3 8.3 0.8 0.2 6.4      3.5/8.2 9.3 0.9 0.2 6.4
+first peak      129/191 219 6.1 2.6 748      123/179 192 5.6 2.5 798      123/181 202 5.6 2.4 784
+```
+
+The bare disk, with five writers that each keep two synced direct writes of 1 MiB in flight for 3 s, took 3,934, 3,908 and 3,837 MB/s.
+
+**The peak shows no clear gain over 0.3**, where 98ac7f9b had gained a fifth. This peak followed priming at only 100,000/s, and both releases took about nine cores for it, against six or seven after 700,000/s.
+So the compilers may still have been at work. That was not checked, and a loss since 98ac7f9b is not ruled out. BookKeeper and the first version had heavier loads before their peaks.
+
+Steps of 500,000/s for 60 s, 700,000/s and `dispatch` were to follow on both releases. A mistyped flag stopped them, and they were not run again.
+
+## Release 0.2, and early builds of 0.4
+
+"This version" is release 0.2. The parts on groups in 0.4 and on overload measure early builds of 0.4.
+
+All figures are from 32-vCPU AMD EPYC virtual machines that run the nodes and the load together: JDK 25, one disk, f = 2 and default settings but for retention.
+On five nodes both versions keep only 1 GiB for each broker, since with 10 GB of files these disks fall to a fraction of their speed for seconds at a time.
+The figures are from `1f84d6dd` to `90137a3b` ([every run](main-job.md#295-the-figures-with-few-writers-on-one-machine)). Unless a section says otherwise, systems took turns, three times each, on fresh clusters. No run had a violation.
+Hosts are shared and drift, so **compare only within a table**. A star marks a run whose host was short of processors.
+
+Release 0.2 kept one machine's load on few writers, which saved syncs and cores. [scale.md](../docs/scale.md) has figures of separate machines.
+[benchmark.md](../docs/benchmark.md) defines the terms. Add `--weft ../old/bin/weft` to a command to measure release 0.1 (`2a076a4`).
+
+### The main job
+
+Five nodes, 1,000 publishers, batches of 64 incompressible 1 KiB messages, and one reader that checks every byte. The two rates ran on different hosts.
+
+```sh
+bench/point --retention 1GiB --prime 15 --rates 500000 --seconds 60
+```
+
+| Messages/s, for 60 s | Version | Ack p50 ms | Ack p99 | Delivery p99 | Server cores |
+| --- | --- | --- | --- | --- | --- |
+| **500,000** | This | 5.9, 6.3, 6.7 | **15.2, 18.9, 17.4** | 15.4, 19.4, 17.7 | 5.4 |
+| 600,000 | This | 6.2, 7.2, 7.8 | 20.03, 28, 50 | 21, 29, 56 | 5.6 to 5.7 |
+| 600,000 | 0.1 | 12.4\*, 8.4, 9.3 | 164\*, 20.02, 20.3 | 183\*, 21, 21 | 6.8 to 7.4 |
+
+At 600,000/s this version has the lower median and takes a sixth fewer cores, but **its tail is worse than that of 0.1** on a quiet host.
+Release 0.1 was not run for 60 s at 500,000/s, and it nearly held 600,000/s twice. So these runs do not show that the rate within the bound has risen.
+
+### Beside 0.1 and BookKeeper
+
+Five nodes. Each cell is the range of the ack p50, then each run's p99, in ms over 4 s. BookKeeper has one writer, and its second write goes to tmpfs.
+It was primed for 7 s, 0.1 for 13 s, and this version by the run of 60 s above.
+
+```sh
+bench/point --systems weft,bookkeeper --retention 1GiB --prime 13 --prime-rate 500000 --warmup 1 --seconds 4 \
+  --rates 6400,400000,500000,700000,0 --then='--workload dispatch --prime 3 --prime-rate 250000 --rates 250000,400000,550000'
+```
+
+| Workload | Messages/s | This version | 0.1 | BookKeeper |
+| --- | --- | --- | --- | --- |
+| `main` | 6,400 | 2.7-3.1 / 36, 82, 98 | 2.5-3.9 / 18\*, 11, 321 | 1.5-2.3 / 8.4\*, 5.3, 5.3 |
+| | 400,000 | 5.5-6.6 / 11, 23, 18 | 6.1-10 / 22\*, 13, 14 | 2.8-3.6 / 22\*, 16, 19 |
+| | 500,000 | 5.8-7.5 / 15, 14, 15 | 7.4-12 / 37\*, 29, 15 | 3.1-6.0 / 22\*, 23, 28 |
+| | 700,000 | 9.9-18 / 33, 30, 39 | 12-20 / 47\*, 32, 33 | Not run |
+| | Peak, thousand/s | 998, 854, 834 | 865\*, 931, 839 | 653\*, 747, 633 |
+| | Server cores at 500,000 | 5.1 to 5.2 | 6.6 to 7.5 | 6.5 to 7.0 |
+| `dispatch` | 250,000 | 5.0-7.8 / 15, 95, 64 | 6.6-14 / 45\*, 40, 21 | 2.0-3.4 / 13\*, 11, 11 |
+| | 400,000 | 6.3-9.9 / 36, 73, 84 | 8.6-33 / 153\*, 42, 43 | 3.0-4.2 / 40\*, 22, 35 |
+| | 550,000 | 13-19 / 175, 157, 170 | 14-54 / 285\*, 165, 153 | Not run |
+| | Cores at 250,000, servers + client | 4.7-5.5 + 4.4-5.3 | 8.6-8.9 + 6.8-7.7 | 6.3-7.2 + 5.9-6.6 |
+
+This version takes fewer cores than 0.1 at these rates, and has about the same peak. On `dispatch` its tail was worse in two runs of three.
+BookKeeper answers about twice as fast, and has a lower peak. Both versions ran 6,400/s just after a heavy load, and the cause of their long tail there was not traced.
+
+### Single messages on twelve nodes
+
+40,000 publishers and one reader, over 4 s, with 512 MiB of retention. **Release 0.1 did not take turns here.** On earlier hosts it held about 100,000/s of `single`, and took about 7 cores at 5,000/s.
+
+```sh
+bench/point --nodes 12 --retention 512MiB --workload single --warmup 1 --seconds 4 --prime 15 --rates 5000 \
+  --then='--prime 20 --prime-rate 200000 --rates 100000,200000,300000,400000' \
+  --then='--workload dispatch --prime 4 --prime-rate 100000 --rates 100000,250000' --then='--api futures --prime 3 --rates 100000'
+```
+
+| Workload | Messages/s | Ack p50 ms | Ack p99 | Server cores | Client cores, with the checker |
+| --- | --- | --- | --- | --- | --- |
+| `single` | 5,000 | 3.0 to 3.7 | 16\*, 7.9, 6.1 | 3.1\*, 2.3, 2.2 | 0.7 to 1.0 |
+| | 100,000 | 4.4 to 5.2 | 26\*, 18, 19 | 7.0 to 7.3 | 3.9 |
+| | 200,000 | 6.3 to 7.5 | 29\*, 18, 19.9 | 7.4 to 7.7 | 4.8 to 4.9 |
+| | 300,000 | 7.8 to 11 | 56\*, 34, 34 | 7.8 to 8.9 | 5.4 to 5.7 |
+| | 400,000 | 13 to 24 | 126\*, 42, 62 | 8.9 to 10.2 | 6.2 to 6.5 |
+| `dispatch` | 100,000 | 4.0 to 4.5 | 19.7\*, 45, 51 | 4.3 to 4.7 | 3.3 to 3.5 |
+| | 250,000 | 5.5 to 8.3 | 39\*, 30, 36 | 5.8 to 7.3 | 4.2 to 4.6 |
+| `single`, with futures | 100,000 | 3.6 to 3.7 | 36\*, 64, 12 | 3.9 to 4.1 | 3.7 to 4.1 |
+
+The rows ran in this order, and the last had a cluster that had been loaded for longer. So its lower server cores say nothing about futures.
+
+### Filtered reads
+
+These are one or two windows of 3 s at `226befe2`, **not three runs in turn**. Single messages ran on twelve nodes, and batches on five.
+The [journal](filtered-reads.md#361-three-hundred-clients-of-single-messages) has the other cases.
+
+```sh
+bench/point --nodes 12 --workload groups --reader-clients 300 --rates 200000 --prime 28 --prime-rate 80000 --seconds 3
+```
+
+| Readers | Messages/s | Ack p99 ms | Delivery p99 | Within 20 ms |
+| --- | --- | --- | --- | --- |
+| 300 topic groups in one client | 200,000 single | 16, 15 | 18, 17 | Yes |
+| The same in 300 clients | 200,000 single | 104, 61 | 108, 61 | No. Earlier windows, at lower rates, had 232 and 618 |
+| The same, release 0.1, three runs | 20,000 single | 64, 25, 28 | 153, 60, 58 | No |
+| 300 key-sharing groups in 300 clients | 30,000 single | 2,074, 288 | 2,511, 302 | No |
+| 300 topic groups in 300 clients | 300,000 in batches of 64 | 16 | 16 | Yes. At 500,000/s it was 65 |
+
+#### Groups in 0.4
+
+Five nodes, and **one window of 3 s** each, from a build before the release. The [journal](ways-to-read.md) has the builds and the other cases.
+
+```sh
+bench/groups 'groups 100000:14,100000,200000,400000 --warmup 4 --seconds 3' 'shared 50000:12,50000,200000 --warmup 6 --seconds 3'
+```
+
+| Groups | Messages/s | Ack / delivery p99, ms |
+| --- | --- | --- |
+| By topic | 100,000 | 12 / 17 |
+| | 200,000 | 17 / 23 |
+| | 400,000 | Timed out |
+| Sharing keys, with a group's members in one client | 50,000 | 25 / 35 |
+| | 200,000 | Fell behind |
+
+### When a node fails
+
+The longest that a publisher waited, on six nodes at `65e61bea`. **This rate overloads the disk**: with no fault the longest waits were 939, 1,195 and 555 ms.
+So the table shows the backlog more than the failover. Readers, which show how long the order stood still, waited under 500 ms.
+
+```sh
+bench/failover --retention 2GiB --rate 700000 --trials 1 --repairs 0 --seconds 2 --targets broker,root
+```
+
+| Node | Killed, ms | Paused, ms | Aim |
+| --- | --- | --- | --- |
+| Only a broker | 1,121, 1,752, 745 | 259, 133, 928 | 100: missed |
+| The root's leader | 349, 1,103, 1,227 | 1,347, 2,012, 1,300 | 250: missed |
+
+At 40,000/s on tmpfs, a paused leader cost about 430 ms the first time and 155 ms the third ([why](flow-control.md#321-throttling-only-queues)).
+
+### Overload on thin links
+
+This section measures release 0.4, with [`bench/overload`](../docs/benchmark.md#overload-on-thin-links) at its defaults: three nodes, f = 1, links of 200, 300 and 400 Mbit/s, data on tmpfs and JDK 17.
+Each figure is one run with Weft's client, on an idle machine. Nothing was lost or unknown. The target is 90% of the peak. [The journal](credit.md#figures-of-earlier-builds) has release 0.3 and Kafka's client.
+
+| Scenario | Part of the peak | Least share |
+| --- | --- | --- |
+| At 150%: `uneven` | 93%, 95%, 91% | 100% |
+| `overload` | 95% | 78% |
+| `large` | 91% | 83% |
+| The drain at 75%: `bursts`, `all-nodes`, `clients`, `cold-start` | 95%, 93%, 98%, 92% | |
+| `leader`, `node` | **Just under 90%, and 87%** | |
