@@ -26,13 +26,18 @@ class FormatsTest {
 
     @BeforeAll
     static void pinIfAsked() throws IOException {
-        String version = System.getProperty("weft.pin");
-        if (version != null) {
-            Files.write(FORMS, forms());
-            Path disks = StoredCluster.FOLDER.resolve(version + ".zip");
-            if (!Files.exists(disks)) {
-                StoredCluster.write(disks);
+        String release = System.getProperty("weft.pin");
+        if (release == null) {
+            return;
+        }
+        Files.write(FORMS, forms());
+        if (!release.isEmpty()) {
+            Path disks = StoredCluster.FOLDER.resolve(release + ".zip");
+            assertThat(disks).as("a release is pinned once").doesNotExist();
+            for (StoredArchive.Kind kind : StoredArchive.Kind.values()) {
+                ArchivePinner.write(release, kind);
             }
+            StoredCluster.write(disks);
         }
     }
 

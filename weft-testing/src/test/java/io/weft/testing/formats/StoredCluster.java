@@ -86,7 +86,7 @@ public final class StoredCluster {
                                 .count())
                         .sum())
                 .isPositive();
-        save(cluster, zip);
+        save(filesOf(cluster), zip);
     }
 
     private static void publish(SimCluster cluster, List<Publisher> publishers, int from, int end) {
@@ -96,22 +96,35 @@ public final class StoredCluster {
         }
     }
 
-    private static void save(SimCluster cluster, Path zip) throws IOException {
+    static void save(SortedMap<String, byte[]> files, Path zip) throws IOException {
         try (ZipOutputStream out = new ZipOutputStream(Files.newOutputStream(zip))) {
-            for (int id : cluster.ids()) {
-                SimDisk disk = cluster.machine(id).disk();
-                for (String path : disk.paths()) {
-                    ZipEntry entry = new ZipEntry(id + "/" + path);
-                    entry.setTimeLocal(LocalDateTime.of(2027, 1, 1, 0, 0));
-                    out.putNextEntry(entry);
-                    try (Disk.File file = open(disk, path)) {
-                        ByteBuf bytes = Unpooled.buffer((int) file.size());
-                        file.read(0, bytes, (int) file.size());
-                        out.write(ByteBufUtil.getBytes(bytes));
-                    }
-                }
+            for (Map.Entry<String, byte[]> file : files.entrySet()) {
+                ZipEntry entry = new ZipEntry(file.getKey());
+                entry.setTimeLocal(LocalDateTime.of(2027, 1, 1, 0, 0));
+                out.putNextEntry(entry);
+                out.write(file.getValue());
             }
         }
+    }
+
+    static SortedMap<String, byte[]> filesOf(SimCluster cluster) throws IOException {
+        SortedMap<String, byte[]> files = new TreeMap<>();
+        for (int id : cluster.ids()) {
+            files.putAll(filesOf(cluster.machine(id).disk(), id + "/"));
+        }
+        return files;
+    }
+
+    static SortedMap<String, byte[]> filesOf(SimDisk disk, String prefix) throws IOException {
+        SortedMap<String, byte[]> files = new TreeMap<>();
+        for (String path : disk.paths()) {
+            try (Disk.File file = open(disk, path)) {
+                ByteBuf bytes = Unpooled.buffer((int) file.size());
+                file.read(0, bytes, (int) file.size());
+                files.put(prefix + path, ByteBufUtil.getBytes(bytes));
+            }
+        }
+        return files;
     }
 
     public static SortedMap<String, byte[]> files(Path zip) throws IOException {

@@ -70,6 +70,7 @@ final class SimFetching {
     private final SimHost host;
     private final FetchHandler.Context context;
     private final Weft weft;
+    private boolean expectsGaps;
 
     /** A record as a consumer gets it. Its position is -1 unless the consumer has asked for that. */
     record Seen(long offset, long position, long timestampMs) {}
@@ -117,6 +118,12 @@ final class SimFetching {
                 : new LeaderEpochs(
                         lineage.number(),
                         lineage.ancestors().stream().collect(Collectors.toMap(Ancestor::number, Ancestor::sharedEnd)));
+    }
+
+    /** For a log in which a recovery may have left gaps, which are passed with empty batches. */
+    SimFetching expectGaps() {
+        expectsGaps = true;
+        return this;
     }
 
     boolean isAlive() {
@@ -241,6 +248,7 @@ final class SimFetching {
         long next = from;
         for (RecordBatch batch : recordsOf(answer).batches()) {
             assertThat(batch.countOrNull() > 0
+                            || expectsGaps
                             || context.topics()
                                     .topic(partition.topic())
                                     .settings()

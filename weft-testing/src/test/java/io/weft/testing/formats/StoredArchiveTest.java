@@ -1,0 +1,68 @@
+package io.weft.testing.formats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.client.Publisher;
+import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.formats.StoredArchive.Kind;
+import io.weft.testing.sim.SimMachine;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Disks, buckets and backups of each release with an archive give every reader what that release gave it. */
+class StoredArchiveTest {
+    static List<Arguments> pinned() throws IOException {
+        try (Stream<Path> zips = Files.list(StoredArchive.FOLDER)) {
+            return zips.map(zip -> zip.getFileName().toString().replaceFirst("-.*", ""))
+                    .distinct()
+                    .sorted()
+                    .flatMap(release -> Stream.of(Kind.values()).map(kind -> Arguments.of(release, kind)))
+                    .toList();
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("pinned")
+    void theDataOpensWholeAndTheLogGoesOn(String release, Kind kind) throws IOException {
+        StoredArchive stored = new StoredArchive(release, kind);
+        SimCluster cluster = stored.load();
+        assertWhole(kind, StoredArchive.startAndRead(cluster), stored.lines("contents.txt"));
+
+        cluster.machines().forEach(SimMachine::cutPower);
+        assertWhole(kind, StoredArchive.startAndRead(cluster), stored.lines("contents.txt"));
+
+        long end = cluster.status().end();
+        Publisher publisher = cluster.await(cluster.client("writer").publisher().openAsync());
+        assertThat(cluster.await(publisher.publish("new-kept", new byte[1]))).isEqualTo(end);
+        assertThat(cluster.metric("weft.root.damaged.logs") + cluster.metric("weft.store.damaged"))
+                .isZero();
+    }
+
+    @ParameterizedTest
+    @MethodSource("pinned")
+    void theBackupRestoresWhole(String release, Kind kind) throws IOException {
+        StoredArchive stored = new StoredArchive(release, kind);
+        assertWhole(kind, StoredArchive.startAndRead(stored.restore()), stored.lines("backup.txt"));
+    }
+
+    /** After a forced trim or a recovery, release 0.4 hid messages that it still had, so more may be found there. */
+    private static void assertWhole(Kind kind, List<String> found, List<String> pinned) {
+        assertThat(firstAbsent(pinned, found)).as("missing").isEmpty();
+        if (kind == Kind.BROKERS || kind == Kind.BUCKET) {
+            assertThat(firstAbsent(found, pinned)).as("unexpected").isEmpty();
+            assertThat(found).isEqualTo(pinned);
+        }
+    }
+
+    private static List<String> firstAbsent(List<String> lines, List<String> from) {
+        Set<String> present = Set.copyOf(from);
+        return lines.stream().filter(line -> !present.contains(line)).limit(20).toList();
+    }
+}
