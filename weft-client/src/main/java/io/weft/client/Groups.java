@@ -1,6 +1,5 @@
 package io.weft.client;
 
-import io.weft.client.read.Floors;
 import io.weft.client.read.ReadLoop;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.front.Buckets;
@@ -20,6 +19,7 @@ import io.weft.protocol.lag.LagMessages.AskLags;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Names;
 import io.weft.protocol.wire.Request;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -150,28 +150,23 @@ public final class Groups {
 
     /**
      * As {@link #reset}, to whatever is kept from a position on: the group is not told of what is trimmed or hidden by now.
-     * Returns where it resumes.
+     * Returns where it resumes with its present topics. A next member that names others begins where those do.
      */
     public long resetToKept(String group, long from) {
         return weft.await(resetToKeptAsync(group, from));
     }
 
     public CompletableFuture<Long> resetToKeptAsync(String group, long from) {
-        return turns.take(
-                checkName(group),
-                () -> stateOf(group).thenCompose(state -> {
-                    List<String> topics = state.map(GroupState::topics).orElse(List.of());
-                    return Weft.start(home.loop(), new Floors(home, topics).load())
-                            .thenCompose(floors -> log.boundsFor(topics).thenCompose(found -> {
-                                floors.beginWithin(found);
-                                Bounds bounds = new Bounds(found.start(), found.end());
-                                long position = bounds.check(Math.max(from, Math.max(bounds.start(), floors.lowest())));
-                                List<Offset> marks =
-                                        topics.isEmpty() ? List.of(PassedFloors.PENDING) : floors.marks(position);
-                                return change(revision -> new ResetGroup(group, position, revision, marks, false))
-                                        .thenApply(done -> position);
-                            }));
-                }));
+        return turns.take(checkName(group), () -> starts().reset(group, from, null));
+    }
+
+    /** The same from the first message that was ordered at or after a time. */
+    public long resetToKept(String group, Instant from) {
+        return weft.await(resetToKeptAsync(group, from));
+    }
+
+    public CompletableFuture<Long> resetToKeptAsync(String group, Instant from) {
+        return turns.take(checkName(group), () -> starts().reset(group, 0, from));
     }
 
     /** Forgets a group, if there is one. It must have no members. Commits under its last fence or a lower one stay fenced. */
@@ -237,30 +232,12 @@ public final class Groups {
         return stateOf(group).thenApply(Optional::isPresent);
     }
 
-    /**
-     * Has a reader accept what its group passes over. A group that begins now notes that first, for its later readers and its lag.
-     *
-     * @param fromKept whether a new group begins with whatever is kept from {@code start} on
-     */
-    CompletableFuture<Void> passHidden(String group, Floors floors, long start, boolean fromKept) {
-        return stateOf(group).thenCompose(state -> {
-            PassedFloors passed =
-                    new PassedFloors(state.map(GroupState::offsets).orElse(List.of()));
-            if (state.isPresent() ? !passed.isPending() : !fromKept) {
-                floors.accept(passed);
-                return CompletableFuture.completedFuture(null);
-            }
-            floors.accept();
-            long position = state.map(known -> known.positions()[0]).orElse(start);
-            List<Offset> marks = floors.marks(position);
-            return marks.isEmpty()
-                    ? CompletableFuture.completedFuture(null)
-                    : change(revision -> new ResetGroup(group, position, revision, marks, true));
-        });
+    GroupStarts starts() {
+        return new GroupStarts(weft, home, log, this);
     }
 
     /** Empty unless the group has a position. */
-    private CompletableFuture<Optional<GroupState>> stateOf(String group) {
+    CompletableFuture<Optional<GroupState>> stateOf(String group) {
         return Weft.start(
                 home.loop(),
                 (onReply, onFailure) -> home.askFront(
@@ -298,11 +275,11 @@ public final class Groups {
                         : CompletableFuture.completedFuture(asked));
     }
 
-    private CompletableFuture<Void> change(LongFunction<Request<Attempt>> atRevision) {
+    CompletableFuture<Void> change(LongFunction<Request<Attempt>> atRevision) {
         return Weft.start(home.loop(), home.change(atRevision)).thenAccept(made -> {});
     }
 
-    private <R> CompletableFuture<R> ask(Request<R> request) {
+    <R> CompletableFuture<R> ask(Request<R> request) {
         return Weft.start(home.loop(), (onReply, onFailure) -> home.askFront(request, onReply, onFailure));
     }
 

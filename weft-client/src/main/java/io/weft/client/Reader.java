@@ -245,7 +245,7 @@ public final class Reader implements AutoCloseable {
 
     /**
      * Goes on from another position. If that lies outside the log, the next polls throw. In a group this moves the keys
-     * that the reader has now, and the next commit stores that.
+     * that the reader has now, and the next commit stores that. A commit of earlier work passes no later message that was returned.
      *
      * <p>After a poll, {@code seek(position())} moves no slot back behind its commit, and earlier positions can still be
      * committed. The same holds for a seek to what is kept after a {@link TrimmedException}.

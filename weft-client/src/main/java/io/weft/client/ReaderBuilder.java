@@ -239,8 +239,8 @@ public final class ReaderBuilder {
 
     /** A reader that begins with whatever is kept has lost nothing. One whose group has a position goes on from there, and may have. */
     private CompletableFuture<Void> passHidden(Floors floors, String groupName, long position, boolean kept) {
-        if (!groupName.isEmpty() && (floors.end() > 0 || floors.archiveEnd() > 0)) {
-            return weft.groups().passHidden(groupName, floors, position, kept);
+        if (!groupName.isEmpty()) {
+            return weft.groups().starts().begin(groupName, floors, position, kept);
         } else if (kept) {
             floors.accept();
         }

@@ -1,13 +1,11 @@
 package io.weft.cli.pipe;
 
 import io.weft.cli.common.UsageException;
-import io.weft.client.GroupInfo;
 import io.weft.client.Log;
 import io.weft.client.ReaderBuilder;
 import io.weft.client.Weft;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
-import java.util.List;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 
@@ -62,14 +60,9 @@ public final class LogPlace {
     /** Makes a group resume here, and returns the position. */
     public long reset(Weft weft, String group) {
         if (isForKept) {
-            List<String> topics = weft.groups()
-                    .describeAsync(group)
-                    .thenApply(GroupInfo::topics)
-                    .exceptionally(isNew -> List.of())
-                    .join();
-            return weft.groups()
-                    .resetToKept(
-                            group, time.equals(Instant.MIN) ? 0 : weft.log().positionAt(time, topics));
+            return time.equals(Instant.MIN)
+                    ? weft.groups().resetToKept(group, 0)
+                    : weft.groups().resetToKept(group, time);
         }
         long found = find(weft.log());
         weft.groups().reset(group, found);

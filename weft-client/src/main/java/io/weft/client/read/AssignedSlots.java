@@ -15,14 +15,16 @@ import org.jspecify.annotations.Nullable;
  * different positions by their earlier owners, so it reads from the lowest and passes over what is below a slot's floor.
  * It belongs to the application's thread.
  *
- * <p>It keeps true that no commit passes a message that the application has not said it has dealt with, except by a seek.
- * A commit that can mean two things stores neither.
+ * <p>It keeps true that no commit passes a message that the application has not said it has dealt with, unless a seek
+ * left it out. * A commit that can mean two things stores neither.
  */
 public final class AssignedSlots {
     private final long[] floors = new long[Slots.COUNT];
     /** Below these, the application has said that all is dealt with, or the slot was another's. */
     private final long[] done = new long[Slots.COUNT];
-    /** The end of each slot's last message that the application was handed. */
+    /** Where seeks have sent the slots. That is done as soon as all that was handed over is. */
+    private final long[] sought = new long[Slots.COUNT];
+    /** The end of each slot's highest message that the application was handed, and that no seek has taken back. */
     private final long[] handed = new long[Slots.COUNT];
     /** For each slot, the pass since which it has been held without a break. */
     private final long[] heldSince = new long[Slots.COUNT];
@@ -30,6 +32,7 @@ public final class AssignedSlots {
     private final long[] readSince = new long[Slots.COUNT];
 
     private final Passes passes = new Passes();
+    private final Seeks seeks = new Seeks();
     private Pass pass = new Pass(this, 0, Slots.NONE, floors);
     private Slots slots;
     private Slots lost = Slots.NONE;
@@ -58,7 +61,7 @@ public final class AssignedSlots {
 
     /** The application has been handed the message at this position. */
     public void hand(int slot, long position) {
-        handed[slot] = position + 1;
+        handed[slot] = Math.max(handed[slot], position + 1);
         passes.hand(position);
     }
 
@@ -72,8 +75,15 @@ public final class AssignedSlots {
     /** Moves some of its slots, when reading has got to {@code reached}. Reading must start afresh, at {@link #lowest}. */
     public void seek(Slots moved, long position, long reached) {
         slots.stream().forEach(slot -> floors[slot] = Math.max(floors[slot], reached));
-        moved.stream().forEach(slot -> begin(slot, position));
+        moved.stream().forEach(slot -> {
+            floors[slot] = position;
+            sought[slot] = position;
+            handed[slot] = Math.min(handed[slot], position);
+            readSince[slot] = pass.number() + 1;
+            setDone(slot, Math.min(done[slot], position));
+        });
         beginPass(reached);
+        seeks.add(pass.number(), moved, position);
         if (moved.equals(slots)) {
             passes.onAllSought();
         }
@@ -85,16 +95,17 @@ public final class AssignedSlots {
      */
     public void resume(long position, long reached) {
         slots.stream().forEach(slot -> {
-            done[slot] = Math.max(done[slot], position);
-            floors[slot] = done[slot];
+            sought[slot] = Math.max(sought[slot], position);
+            setDone(slot, done[slot]);
+            floors[slot] = repeatsFrom(slot);
         });
         beginPass(reached);
     }
 
     /** Has the slots that are ahead of where reading has got to go back there, or to what has been dealt with. */
     public void repeatUncommitted(long reached) {
-        if (slots.stream().anyMatch(slot -> floors[slot] > Math.max(done[slot], reached))) {
-            slots.stream().forEach(slot -> floors[slot] = Math.max(done[slot], reached));
+        if (slots.stream().anyMatch(slot -> floors[slot] > Math.max(repeatsFrom(slot), reached))) {
+            slots.stream().forEach(slot -> floors[slot] = Math.max(repeatsFrom(slot), reached));
             beginPass(reached);
         }
     }
@@ -177,7 +188,7 @@ public final class AssignedSlots {
                     "this reader did not give that receipt: commit it with the one that did");
         }
         passes.finishUpTo(of.number(), position);
-        Slots meant = heldSince(of.number(), slot -> position <= done[slot]);
+        Slots meant = heldSince(of.number(), position, slot -> false);
         return commit(meant, slot -> readSince[slot] <= of.number() ? Math.max(of.floor(slot), position) : position);
     }
 
@@ -193,8 +204,8 @@ public final class AssignedSlots {
             return Optional.of(commit(slots.without(lost), slot -> done[slot]));
         }
         passes.finishUpTo(from.first(), position);
-        Slots least = heldSince(from.first(), slot -> hasReached(slot, position));
-        Slots most = heldSince(from.last(), slot -> hasReached(slot, position));
+        Slots least = heldSince(from.first(), position, slot -> hasReached(slot, position));
+        Slots most = heldSince(from.last(), position, slot -> hasReached(slot, position));
         if (most.without(least).stream().anyMatch(slot -> done[slot] < position)) {
             return Optional.empty();
         }
@@ -204,12 +215,15 @@ public final class AssignedSlots {
         return Optional.of(commit(most, slot -> position));
     }
 
-    /** The slots that it has had since a pass. Those that were sought since must pass a test. */
-    private Slots heldSince(long number, IntPredicate ifSought) {
+    /** The slots that it has had since a pass. Those that were sought to below a position since, and are not done that far, must pass a test. */
+    private Slots heldSince(long number, long position, IntPredicate ifSought) {
         return Slots.where(slot -> slots.has(slot)
                 && !lost.has(slot)
                 && heldSince[slot] <= number
-                && (readSince[slot] <= number || ifSought.test(slot)));
+                && (readSince[slot] <= number
+                        || position <= done[slot]
+                        || !seeks.wentBelow(slot, position, number)
+                        || ifSought.test(slot)));
     }
 
     private void beginPass(long reached) {
@@ -218,7 +232,7 @@ public final class AssignedSlots {
     }
 
     private boolean hasReached(int slot, long position) {
-        return position <= done[slot] || passes.haveReached(position, readSince[slot]);
+        return passes.haveReached(position, readSince[slot]);
     }
 
     private boolean hasOwnedAllAlong(int slot, Assignment next) {
@@ -234,8 +248,17 @@ public final class AssignedSlots {
     private void begin(int slot, long position) {
         floors[slot] = position;
         done[slot] = position;
+        sought[slot] = 0;
         handed[slot] = 0;
         readSince[slot] = pass.number() + 1;
+    }
+
+    private void setDone(int slot, long position) {
+        done[slot] = position < handed[slot] ? position : Math.max(position, sought[slot]);
+    }
+
+    private long repeatsFrom(int slot) {
+        return Math.max(done[slot], sought[slot]);
     }
 
     private LongStream floors() {
@@ -243,7 +266,7 @@ public final class AssignedSlots {
     }
 
     private List<Progress> commit(Slots of, IntToLongFunction upTo) {
-        of.stream().forEach(slot -> done[slot] = Math.max(done[slot], upTo.applyAsLong(slot)));
+        of.stream().forEach(slot -> setDone(slot, Math.max(done[slot], upTo.applyAsLong(slot))));
         return byPosition(of, done);
     }
 

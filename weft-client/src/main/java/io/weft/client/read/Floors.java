@@ -82,6 +82,17 @@ public final class Floors {
                 .orElse(0);
     }
 
+    /** Below this position, marks pass over every message of its topics. */
+    public long lowestUnder(PassedFloors passed) {
+        return topics.stream()
+                .mapToLong(name -> {
+                    Topic topic = latest.topics.get(name);
+                    return topic == null ? passed.floor(name) : passed.in(topic).lowestFloor();
+                })
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
     public Fate fate(String topic, long position, int partitioning) {
         if (!latest.hides(topic, position, partitioning)) {
             return Fate.KEPT;
@@ -96,6 +107,10 @@ public final class Floors {
     /** Takes the bounds with which the reader opens. */
     public void beginWithin(ReadBounds found) {
         bounds = found;
+    }
+
+    public ReadBounds bounds() {
+        return bounds;
     }
 
     boolean hasArchive() {

@@ -18,9 +18,9 @@ import java.util.stream.Stream;
  * says that, since floors differ between topics and partitions. So the group keeps a named offset, a <i>mark</i>, for each floor above its position.
  */
 public final class PassedFloors {
-    private static final String PREFIX = "#passed:";
+    static final String PREFIX = "#passed:";
 
-    /** For a group that names no topics yet. Its first reader puts the marks in its place. */
+    /** What release 0.4 stores in place of a {@link PendingReset}. */
     public static final Offset PENDING = new Offset(PREFIX + "*", 0, "");
 
     /** The group is told of what further floors hide. */
@@ -37,6 +37,18 @@ public final class PassedFloors {
 
     public static boolean isMark(Offset offset) {
         return offset.name().startsWith(PREFIX);
+    }
+
+    /** Empty for a mark that is of no one topic. */
+    static String topicOf(Offset mark) {
+        int slash = mark.name().indexOf('/');
+        return mark.name().substring(PREFIX.length(), slash < 0 ? mark.name().length() : slash);
+    }
+
+    /** Such a mark depends on how the reader has read, and not only on what is gone. */
+    static boolean isOfTombstones(Offset mark) {
+        return mark.name().equals(filesMark(0).name())
+                || mark.name().equals(tombstoneMark(topicOf(mark), 0).name());
     }
 
     /** For a group that begins at a position now. */
@@ -78,6 +90,10 @@ public final class PassedFloors {
         return highest.values().stream().limit(MOST_MARKS).toList();
     }
 
+    public long floor(String topic) {
+        return marks.getOrDefault(PREFIX + topic, 0L);
+    }
+
     public long loss(String topic) {
         return marks.getOrDefault(lossMark(topic, 0).name(), 0L);
     }
@@ -113,16 +129,12 @@ public final class PassedFloors {
                         .toList();
     }
 
-    public boolean isPending() {
-        return marks.containsKey(PENDING.name());
-    }
-
     /** The topic with the floors that the group passes over. */
     public Topic in(Topic topic) {
         long[] floors = IntStream.range(0, marks.isEmpty() ? 0 : topic.mostPartitions())
                 .mapToLong(partition -> marks.getOrDefault(name(topic, partition), 0L))
                 .toArray();
-        return topic.withFloors(marks.getOrDefault(PREFIX + topic.name(), 0L), floors);
+        return topic.withFloors(floor(topic.name()), floors);
     }
 
     private static String name(Topic topic, int partition) {

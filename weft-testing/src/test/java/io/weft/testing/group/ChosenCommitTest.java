@@ -143,7 +143,7 @@ class ChosenCommitTest extends InOneGroup {
         assertThatThrownBy(() -> app.reader.commitAsync(200)).isInstanceOf(IllegalArgumentException.class);
 
         scene.cluster.await(app.reader.commitAsync(50));
-        assertThat(leftAfter(app)).first().isEqualTo(100L);
+        assertThat(leftAfter(app)).first().isEqualTo(50L);
     }
 
     @Test

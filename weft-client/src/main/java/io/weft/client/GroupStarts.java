@@ -1,0 +1,127 @@
+package io.weft.client;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.weft.client.read.Floors;
+import io.weft.client.read.ReadLoop;
+import io.weft.protocol.group.GroupMessages.Attempt;
+import io.weft.protocol.group.GroupMessages.GroupState;
+import io.weft.protocol.group.GroupMessages.Offset;
+import io.weft.protocol.group.GroupMessages.ResetGroup;
+import io.weft.protocol.group.PassedFloors;
+import io.weft.protocol.group.PendingReset;
+import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Guarded;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides where a group begins that asks for whatever is kept, and what it passes over. Both depend on its topics, which only its next
+ * member knows. So a reset leaves a {@link PendingReset}, which a member with other topics completes before it joins.
+ */
+record GroupStarts(Weft weft, ReadLoop home, Log log, Groups groups) {
+    /** Goes to a time if there is one, or else to a position. Returns where the group's present topics resume. */
+    CompletableFuture<Long> reset(String group, long position, @Nullable Instant time) {
+        return groups.stateOf(group)
+                .thenCompose(state -> look(state.map(GroupState::topics).orElse(List.of())))
+                .thenCompose(own ->
+                        lookBeyond(own.topics()).thenCompose(others -> reset(group, position, time, own, others)));
+    }
+
+    /**
+     * Has a reader accept what its group passes over. A group that begins now notes that first, for its later readers and its lag.
+     *
+     * @param fromKept whether a new group begins with whatever is kept from {@code start} on
+     */
+    CompletableFuture<Void> begin(String group, Floors floors, long start, boolean fromKept) {
+        return groups.stateOf(group).thenCompose(state -> {
+            List<Offset> marks = floors.marks(start);
+            if (state.isEmpty() && fromKept && !marks.isEmpty()) {
+                return groups.change(revision -> new ResetGroup(group, start, revision, marks, true))
+                        .thenCompose(made -> begin(group, floors, start, false));
+            } else if (pendingFor(state, floors).isPresent()) {
+                return complete(group, floors).thenCompose(tried -> begin(group, floors, start, fromKept));
+            }
+            floors.accept(new PassedFloors(state.map(GroupState::offsets).orElse(List.of())));
+            return completedFuture(null);
+        });
+    }
+
+    private CompletableFuture<Long> reset(
+            String group, long position, @Nullable Instant time, Floors own, Floors others) {
+        return find(position, time, own)
+                .thenCompose(from -> find(position, time, others)
+                        .thenCombine(
+                                log.boundsAsync(),
+                                (theirs, whole) -> new PendingReset(theirs, time, whole.start(), whole.end()))
+                        .thenCompose(pending -> store(group, from, pending, own, others)));
+    }
+
+    private CompletableFuture<Long> store(String group, long from, PendingReset pending, Floors own, Floors others) {
+        long start = own.bounds().start();
+        long position = new Bounds(start, pending.end()).check(Math.max(from, start));
+        List<Offset> marks = pending.marks(own.topics(), own.marks(0), others.topics(), others.marks(0));
+        return groups.change(revision -> new ResetGroup(group, position, revision, marks, false))
+                .thenApply(done -> position);
+    }
+
+    /** It names a revision from before it read the group, so it overwrites no other member's work, and no later reset. */
+    private CompletableFuture<?> complete(String group, Floors floors) {
+        return groups.ask(new ResetGroup(group, 0, Guarded.NO_REVISION))
+                .thenCompose(asked -> groups.stateOf(group)
+                        .thenCompose(state -> pendingFor(state, floors)
+                                .map(pending -> complete(group, floors, pending, state.orElseThrow(), asked.revision()))
+                                .orElseGet(() -> completedFuture(asked))))
+                .thenApply(Attempt::made)
+                .exceptionallyCompose(thrown -> groups.stateOf(group)
+                        .thenCompose(state ->
+                                pendingFor(state, floors).isPresent() ? failedFuture(thrown) : completedFuture(false)));
+    }
+
+    private CompletableFuture<Attempt> complete(
+            String group, Floors floors, PendingReset pending, GroupState state, long revision) {
+        List<Offset> marks = pending.marksFor(floors.topics(), state.offsets(), floors.marks(0));
+        long start = Math.min(pending.logStart(), floors.lowestUnder(new PassedFloors(marks)));
+        return find(pending.from(), pending.time(), floors).thenCompose(found -> {
+            // What has gone since the reset may have moved the time's position up.
+            long from =
+                    pending.time() == null ? found : Math.min(found, Math.min(pending.from(), state.positions()[0]));
+            long position = Math.min(pending.end(), Math.max(from, start));
+            return groups.ask(
+                    new ResetGroup(group, position, revision, PassedFloors.joined(List.of(marks), position), false));
+        });
+    }
+
+    private static Optional<PendingReset> pendingFor(Optional<GroupState> state, Floors floors) {
+        return state.filter(known -> !known.topics().equals(floors.topics())).flatMap(PendingReset::in);
+    }
+
+    private CompletableFuture<Long> find(long position, @Nullable Instant time, Floors of) {
+        return time == null ? completedFuture(position) : log.positionFor(time, of.topics());
+    }
+
+    /** The topics that the group may name next. A reset takes no right to read those. */
+    private CompletableFuture<Floors> lookBeyond(List<String> own) {
+        return weft.topicsAsync()
+                .thenCompose(all -> look(all.stream()
+                        .filter(topic -> !own.contains(topic))
+                        .limit(PendingReset.MOST_OTHER_MARKS)
+                        .toList()))
+                .exceptionallyCompose(thrown ->
+                        thrown.getCause() instanceof WeftException refusal && refusal.code() == Failure.Code.DENIED
+                                ? look(List.of())
+                                : failedFuture(thrown));
+    }
+
+    private CompletableFuture<Floors> look(List<String> topics) {
+        return Weft.start(home.loop(), new Floors(home, topics).load())
+                .thenCompose(floors -> log.boundsFor(topics).thenApply(found -> {
+                    floors.beginWithin(found);
+                    return floors;
+                }));
+    }
+}
