@@ -12,7 +12,6 @@ import io.weft.kafka.common.Listeners;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -106,7 +105,9 @@ final class ClassicGroup {
             member.resumed = true;
             members.put(member.id, member);
         }
-        state = members.isEmpty() ? State.EMPTY : State.STABLE;
+        state = members.isEmpty() ? State.EMPTY : protocol.isEmpty() ? State.JOINING : State.STABLE;
+        phaseStartNs = usedNs;
+        notBeforeNs = usedNs;
         if (!roster.shown().equals(KafkaGroups.members(taken.offsets()))) {
             write(roster.toOffsets(generation));
         }
@@ -190,7 +191,18 @@ final class ClassicGroup {
         if (!order.admit(offsets, caller.connectedNs())) {
             throw caller.refuseAsLate();
         }
-        return write(KafkaGroups.withReadScope(offsets, caller.principal().readScope()));
+        return write(KafkaGroups.withReadScope(offsets, caller.principal().readScope()))
+                .whenComplete((done, thrown) -> {
+                    if (thrown != null
+                            && (Futures.is(thrown, Failure.Code.FULL) || Futures.is(thrown, Failure.Code.INVALID))) {
+                        order.onRefused(offsets.keySet());
+                    }
+                })
+                .copy(); // The caller may cancel it.
+    }
+
+    boolean hasOffset(String name) {
+        return order.has(name);
     }
 
     /** Refuses to say if there are members whose subscriptions cannot be read, as Kafka does. */
@@ -302,7 +314,8 @@ final class ClassicGroup {
     private void admit(String type, ClassicMember.Terms terms, @Nullable ClassicMember replaced) {
         List<ClassicMember> others =
                 members.values().stream().filter(member -> member != replaced).toList();
-        boolean shared = terms.protocols().stream().anyMatch(offered -> isSupported(offered.name(), others));
+        boolean shared =
+                terms.protocols().stream().anyMatch(offered -> ProtocolChoice.isSupported(offered.name(), others));
         if (type.isEmpty() || !shared || (!others.isEmpty() && !type.equals(protocolType))) {
             throw Errors.INCONSISTENT_GROUP_PROTOCOL.exception();
         }
@@ -345,34 +358,14 @@ final class ClassicGroup {
         order.onNewGeneration();
         if (members.isEmpty()) {
             state = State.EMPTY;
-            write(GroupRoster.EMPTY.toOffsets(generation));
+            write(new GroupRoster(protocolType, "", List.of()).toOffsets(generation));
             return;
         }
         state = State.SYNCING;
         assigned = false;
         phaseStartNs = loop.nowNs();
-        protocol = vote();
+        protocol = ProtocolChoice.vote(members.values());
         members.values().forEach(this::answerJoin);
-    }
-
-    /** Each member votes for its favourite among the protocols that all support. */
-    private String vote() {
-        Map<String, Integer> votes = new LinkedHashMap<>();
-        for (ClassicMember member : members.values()) {
-            member.terms.protocols().stream()
-                    .map(ClassicMember.Protocol::name)
-                    .filter(name -> votes.containsKey(name) || isSupported(name, members.values()))
-                    .findFirst()
-                    .ifPresent(name -> votes.merge(name, 1, Integer::sum));
-        }
-        return votes.entrySet().stream()
-                .max(Map.Entry.comparingByValue())
-                .map(Map.Entry::getKey)
-                .orElse("");
-    }
-
-    private static boolean isSupported(String name, Collection<ClassicMember> by) {
-        return by.stream().allMatch(member -> member.metadata(name) != null);
     }
 
     private void answerJoin(ClassicMember member) {
@@ -406,15 +399,21 @@ final class ClassicGroup {
             seats.add(new GroupRoster.Seat(member.id, member.terms, member.assignment));
         }
         int stored = generation;
-        write(new GroupRoster(protocolType, protocol, seats).toOffsets(stored))
-                .exceptionallyCompose(thrown -> Futures.is(thrown, Failure.Code.FULL) && generation == stored
-                        ? write(Map.of(GroupRoster.NAME, GroupRoster.EMPTY.toOffset(stored)))
-                        : failedFuture(thrown))
+        GroupRoster roster = new GroupRoster(protocolType, protocol, seats);
+        write(roster.toOffsets(stored))
+                .exceptionallyCompose(thrown -> writeIfFull(thrown, roster.outline(), stored))
+                .exceptionallyCompose(thrown -> writeIfFull(thrown, GroupRoster.EMPTY, stored))
                 .whenComplete((done, thrown) -> {
                     if (state == State.SYNCING && generation == stored && !deposed) {
                         onRosterStored(thrown == null);
                     }
                 });
+    }
+
+    private CompletableFuture<Void> writeIfFull(Throwable thrown, GroupRoster smaller, int stored) {
+        return Futures.is(thrown, Failure.Code.FULL) && generation == stored
+                ? write(Map.of(GroupRoster.NAME, smaller.toOffset(stored)))
+                : failedFuture(thrown);
     }
 
     private void onRosterStored(boolean succeeded) {

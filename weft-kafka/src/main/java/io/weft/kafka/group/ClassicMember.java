@@ -40,6 +40,13 @@ final class ClassicMember {
         private static final int OBJECT_BYTES = 512;
         private static final int PROTOCOL_BYTES = 96;
 
+        Terms withoutMetadata() {
+            List<Protocol> names = protocols.stream()
+                    .map(offered -> new Protocol(offered.name, new byte[0]))
+                    .toList();
+            return new Terms(instanceId, clientId, host, sessionMs, rebalanceMs, names);
+        }
+
         /** About what a member with these terms takes on the heap. */
         long bytes() {
             long bytes = OBJECT_BYTES + instanceId.length() + clientId.length();

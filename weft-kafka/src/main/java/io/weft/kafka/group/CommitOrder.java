@@ -5,6 +5,7 @@ import io.weft.kafka.common.Listeners;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.LongUnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -35,6 +36,11 @@ final class CommitOrder {
 
     private static final class Latest {
         long offset;
+        boolean isRemoved;
+
+        /** How many writes of it have not been refused. */
+        long writes;
+
         OptionalLong setNs = OptionalLong.empty();
     }
 
@@ -66,11 +72,27 @@ final class CommitOrder {
             }
         }
         OptionalLong connection = OptionalLong.of(connectedNs);
-        offsets.forEach((name, offset) -> set(name, Math.max(0, offset.offset())).setNs = connection);
+        offsets.forEach((name, offset) -> set(name, offset.offset()).setNs = connection);
         newestNs = newestNs.orElse(connectedNs) - connectedNs > 0 ? newestNs : connection;
         committedNs = System.nanoTime();
         committerNs = connection;
         return true;
+    }
+
+    /** None of these admitted offsets has been stored. */
+    void onRefused(Set<String> names) {
+        for (String name : names) {
+            Latest entry = latest.get(name);
+            if (entry != null && --entry.writes == 0) {
+                set(name, 0);
+                latest.remove(name);
+            }
+        }
+    }
+
+    /** It may also be true of an offset that has just been removed. */
+    boolean has(String name) {
+        return latest.containsKey(name);
     }
 
     /** Whether all that a connection brings now was sent after the last commit. */
@@ -86,6 +108,7 @@ final class CommitOrder {
     /** The generation fences the late commits of earlier members, and a tool that resets their offsets may not try twice. */
     void onNewGeneration() {
         newestNs = OptionalLong.empty();
+        latest.values().removeIf(each -> each.isRemoved);
         latest.values().forEach(each -> each.setNs = newestNs);
     }
 
@@ -99,8 +122,10 @@ final class CommitOrder {
 
     private Latest set(String name, long offset) {
         Latest entry = latest.computeIfAbsent(name, absent -> new Latest());
-        checksum += (offset - entry.offset) * (name.hashCode() | 1);
-        entry.offset = offset;
+        checksum += (Math.max(0, offset) - entry.offset) * (name.hashCode() | 1);
+        entry.offset = Math.max(0, offset);
+        entry.isRemoved = offset < 0;
+        entry.writes++;
         return entry;
     }
 

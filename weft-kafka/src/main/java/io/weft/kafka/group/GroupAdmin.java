@@ -13,6 +13,7 @@ import io.weft.protocol.net.Principal.Right;
 import io.weft.protocol.wire.Failure;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
@@ -32,7 +33,6 @@ import org.apache.kafka.common.protocol.Errors;
 public final class GroupAdmin {
     private static final int MAX_GROUPS_PER_REQUEST = 10_000;
     private static final int READS_AT_ONCE = 8;
-    private static final int FIRST_LIST_WITH_STATES = 4;
 
     private final Groups store;
     private final KafkaCoordinator coordinator;
@@ -97,8 +97,14 @@ public final class GroupAdmin {
                                     && !info.offsets().containsKey(GroupRoster.NAME)))
                     .isPresent();
             return onlyRead
-                    ? completedFuture(asStored(seen.orElseThrow().members()))
-                    : coordinator.with(caller, name, false, group -> completedFuture(group.describe()));
+                    ? completedFuture(asStored(seen))
+                    : coordinator.with(
+                            caller,
+                            name,
+                            false,
+                            group -> seen.isEmpty() && group.isEmpty()
+                                    ? failedFuture(Errors.UNKNOWN_MEMBER_ID.exception())
+                                    : completedFuture(group.describe()));
         });
     }
 
@@ -128,20 +134,25 @@ public final class GroupAdmin {
     private CompletableFuture<DescribedGroup> glance(Caller caller, String name) {
         ClassicGroup group = coordinator.held(name);
         DescribedGroup held = group == null ? new DescribedGroup() : group.describe();
-        if (!held.members().isEmpty() || caller.version() < FIRST_LIST_WITH_STATES) {
+        if (!held.members().isEmpty()) {
             return completedFuture(held);
         }
         // An empty group that is held here may have been deleted, and its name taken by Weft's readers.
         return KafkaCoordinator.read(store, caller, name)
                 .thenApply(seen -> group == null
                                 || seen.filter(KafkaCoordinator::isWeftsOwn).isPresent()
-                        ? asStored(seen.map(GroupInfo::members).orElse(List.of()))
+                        ? asStored(seen)
                         : held);
     }
 
-    /** It names no protocol, as for consumers that assign themselves. Java's tools would not describe one of another. */
-    private static DescribedGroup asStored(List<GroupInfo.Member> members) {
+    /** Without a roster it names no protocol, as for consumers that assign themselves. Java's tools would not describe one of another. */
+    private static DescribedGroup asStored(Optional<GroupInfo> group) {
+        List<GroupInfo.Member> members = group.map(GroupInfo::members).orElse(List.of());
+        GroupRoster roster = group.map(info -> info.offsets().get(GroupRoster.NAME))
+                .map(GroupRoster::of)
+                .orElse(GroupRoster.EMPTY);
         return new DescribedGroup()
+                .setProtocolType(roster.protocolType())
                 .setGroupState(members.isEmpty() ? "Empty" : "Stable")
                 .setMembers(members.stream()
                         .map(member -> new DescribedGroupMember().setMemberId(Long.toHexString(member.id())))

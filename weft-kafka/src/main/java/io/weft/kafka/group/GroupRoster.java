@@ -1,5 +1,6 @@
 package io.weft.kafka.group;
 
+import com.github.luben.zstd.Zstd;
 import io.netty.buffer.Unpooled;
 import io.weft.client.GroupInfo;
 import io.weft.client.GroupInfo.Offset;
@@ -9,10 +10,11 @@ import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 
-/** A generation's members and their assignments, as stored beside the offsets for the group's next coordinator. */
+/** A generation's members and their assignments, as stored beside the offsets for the group's next coordinator. It names no protocol if they must join again. */
 record GroupRoster(String protocolType, String protocol, List<Seat> seats) {
     /** The offset under this name is the generation. */
     static final String NAME = KafkaGroups.ROSTER;
@@ -20,15 +22,36 @@ record GroupRoster(String protocolType, String protocol, List<Seat> seats) {
     static final GroupRoster EMPTY = new GroupRoster("", "", List.of());
 
     private static final String VERSION = "1:";
+    private static final String COMPRESSED = "2:";
     private static final int MAX_BYTES = 192 << 10;
+    private static final int MAX_EXPANDED_BYTES = 16 << 20;
 
     record Seat(String id, ClassicMember.Terms terms, byte[] assignment) {}
 
-    /** A roster that is too large is left out, and then a change of coordinator costs a rebalance. */
+    /** Of a roster that is too large even when compressed, only the {@link #outline} is stored. */
     Offset toOffset(int generation) {
+        return new Offset(
+                generation,
+                equals(EMPTY) ? "" : note().or(() -> outline().note()).orElse(""));
+    }
+
+    private Optional<String> note() {
         byte[] bytes = Wire.toBytes(GroupRoster.class, this);
-        boolean kept = !seats.isEmpty() && bytes.length <= MAX_BYTES;
-        return new Offset(generation, kept ? VERSION + Base64.getEncoder().encodeToString(bytes) : "");
+        boolean compresses = bytes.length > MAX_BYTES && bytes.length <= MAX_EXPANDED_BYTES;
+        return Optional.of(compresses ? Zstd.compress(bytes) : bytes)
+                .filter(stored -> stored.length <= MAX_BYTES)
+                .map(stored -> (compresses ? COMPRESSED : VERSION)
+                        + Base64.getEncoder().encodeToString(stored));
+    }
+
+    /** The members without subscriptions and assignments. A change of coordinator then costs a rebalance. */
+    GroupRoster outline() {
+        return new GroupRoster(
+                protocolType,
+                "",
+                seats.stream()
+                        .map(seat -> new Seat(seat.id, seat.terms.withoutMetadata(), new byte[0]))
+                        .toList());
     }
 
     /** The roster, and the members as Weft's tools show them. */
@@ -62,12 +85,16 @@ record GroupRoster(String protocolType, String protocol, List<Seat> seats) {
 
     static GroupRoster of(Offset stored) {
         try {
-            return stored.note().startsWith(VERSION)
-                    ? Wire.read(
-                            Unpooled.wrappedBuffer(
-                                    Base64.getDecoder().decode(stored.note().substring(VERSION.length()))),
-                            GroupRoster.class)
-                    : EMPTY;
+            boolean isCompressed = stored.note().startsWith(COMPRESSED);
+            if (!isCompressed && !stored.note().startsWith(VERSION)) {
+                return EMPTY;
+            }
+            byte[] bytes = Base64.getDecoder().decode(stored.note().substring(VERSION.length()));
+            if (isCompressed) {
+                bytes = Zstd.decompress(
+                        bytes, (int) Math.max(0, Math.min(MAX_EXPANDED_BYTES, Zstd.getFrameContentSize(bytes))));
+            }
+            return Wire.read(Unpooled.wrappedBuffer(bytes), GroupRoster.class);
         } catch (RuntimeException e) {
             return EMPTY; // Anyone with the right to the group can write there. Its members then join again.
         }

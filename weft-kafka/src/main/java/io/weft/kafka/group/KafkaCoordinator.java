@@ -18,12 +18,15 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal.Right;
 import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.FencedInstanceIdException;
@@ -45,7 +48,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The groups that this listener coordinates, on the control loop. A group is taken over from the cluster when it is first
  * asked about, and let go when it belongs to another listener, has been fenced, or has long been empty. At its limit of
- * groups, or of memory, it tells clients to try later.
+ * groups, or of memory, it lets empty groups go, and then tells clients to try later.
  */
 public final class KafkaCoordinator {
     private static final Logger LOG = LoggerFactory.getLogger(KafkaCoordinator.class);
@@ -90,7 +93,7 @@ public final class KafkaCoordinator {
                         .map(offered -> new ClassicMember.Protocol(offered.name(), offered.metadata()))
                         .toList());
         Function<ClassicGroup, CompletableFuture<JoinGroupResponseData>> join = group -> {
-            reserve(terms.bytes(), request.memberId().isEmpty());
+            reserve(terms.bytes(), request.memberId().isEmpty(), request.groupId());
             return group.join(caller, request, terms, memberIds);
         };
         // An id from a deposed coordinator could look older than the one that it replaces.
@@ -105,7 +108,8 @@ public final class KafkaCoordinator {
                     request.assignments().stream()
                             .mapToLong(each -> each.assignment().length)
                             .sum(),
-                    false);
+                    false,
+                    request.groupId());
             return group.sync(request);
         });
     }
@@ -239,11 +243,12 @@ public final class KafkaCoordinator {
             return completedFuture(null);
         } else if (loading.containsKey(name)) {
             return loading.get(name);
-        } else if (groups.size() + loading.size() >= MAX_GROUPS) {
+        }
+        groups.remove(name);
+        if (!makeRoom(() -> groups.size() + loading.size() < MAX_GROUPS, name)) {
             throw Errors.COORDINATOR_NOT_AVAILABLE.exception();
         }
-        reserve(ClassicGroup.OBJECT_BYTES, true);
-        groups.remove(name);
+        reserve(ClassicGroup.OBJECT_BYTES, create, name);
         CompletableFuture<Void> loaded = new CompletableFuture<>();
         loading.put(name, loaded);
         Futures.pipe(takeOver(name, create).whenComplete((done, thrown) -> loading.remove(name)), loaded);
@@ -251,12 +256,32 @@ public final class KafkaCoordinator {
     }
 
     /** Counts bytes until the next tick has counted the groups again. Newcomers leave a quarter for rebalances. */
-    private void reserve(long bytes, boolean newcomer) {
-        if (bytes > 0 && memory.usedBytes() + bytes > memory.limitBytes() / 4 * (newcomer ? 3 : 4)) {
+    private void reserve(long bytes, boolean newcomer, String group) {
+        long mostBytes = memory.limitBytes() / 4 * (newcomer ? 3 : 4);
+        if (bytes > 0 && !makeRoom(() -> memory.usedBytes() + bytes <= mostBytes, group)) {
             memory.noteShortage();
             throw Errors.COORDINATOR_NOT_AVAILABLE.exception();
         }
         memory.take(bytes);
+    }
+
+    /** Lets other groups go that have no members, the longest unused first. The cluster has all their state. */
+    private boolean makeRoom(BooleanSupplier hasRoom, String forGroup) {
+        if (!hasRoom.getAsBoolean()) {
+            Iterator<String> idle = groups.entrySet().stream()
+                    .filter(entry ->
+                            entry.getValue().isEmpty() && !entry.getKey().equals(forGroup))
+                    .sorted(Comparator.comparingLong(entry -> entry.getValue().usedNs()))
+                    .map(Map.Entry::getKey)
+                    .toList()
+                    .iterator();
+            while (idle.hasNext() && !hasRoom.getAsBoolean()) {
+                ClassicGroup group = Objects.requireNonNull(groups.remove(idle.next()));
+                group.depose();
+                memory.giveBack(Math.min(group.bytes(), memory.usedBytes()));
+            }
+        }
+        return hasRoom.getAsBoolean();
     }
 
     private CompletableFuture<Void> takeOver(String name, boolean create) {
@@ -284,7 +309,11 @@ public final class KafkaCoordinator {
         if (!listeners.coordinates(name)) {
             throw Errors.NOT_COORDINATOR.exception();
         }
-        groups.put(name, new ClassicGroup(loop, process, listeners, taken));
+        // Its size shows only now, so one group at most passes the limit.
+        reserve(ClassicGroup.OBJECT_BYTES, false, name);
+        ClassicGroup group = new ClassicGroup(loop, process, listeners, taken);
+        groups.put(name, group);
+        memory.take(group.bytes() - ClassicGroup.OBJECT_BYTES);
     }
 
     private void tick() {

@@ -194,7 +194,7 @@ public final class Offsets {
         });
     }
 
-    /** The offsets of a topic to which a member subscribes stay. */
+    /** The offsets of a topic to which a member subscribes stay. Those of a deleted topic can go. */
     public CompletableFuture<OffsetDeleteResponseData> delete(Caller caller, OffsetDeleteRequestData request) {
         return coordinator
                 .with(caller, request.groupId(), false, group -> delete(caller, request, group))
@@ -215,6 +215,9 @@ public final class Offsets {
             for (OffsetDeleteRequestPartition partition : topic.partitions()) {
                 int index = partition.partitionIndex();
                 Errors error = topics.check(caller.principal(), Right.READ, topic.name(), index);
+                if (error == Errors.UNKNOWN_TOPIC_OR_PARTITION && group.hasOffset(topic.name() + "/" + index)) {
+                    error = Errors.NONE;
+                }
                 if (error == Errors.NONE && subscribed.contains(topic.name())) {
                     error = Errors.GROUP_SUBSCRIBED_TO_TOPIC;
                 } else if (error == Errors.NONE) {
