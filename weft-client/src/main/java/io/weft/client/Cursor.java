@@ -53,6 +53,9 @@ final class Cursor implements MessageView {
     /** Drops the chunk at hand. The next one must begin at the given position. */
     void reset(long newPosition) {
         if (chunk != null) {
+            batch.dropExpanded();
+            keyView.expanded = null;
+            valueView.expanded = null;
             chunk.release();
             chunk = null;
         }

@@ -79,7 +79,8 @@ public final class TopicScan {
     }
 
     private void follow(Reader reader, Consumer<MessageView> onMessage, Executor pace) {
-        done.whenComplete((finished, thrown) -> reader.closeAsync());
+        // A handler may cancel the scan, and a reader cannot close within its poll.
+        done.whenComplete((finished, thrown) -> home.loop().execute(reader::closeAsync));
         reader.onNews(() -> {
             if (!woken.getAndSet(true)) {
                 home.loop().execute(() -> poll(reader, onMessage, pace));

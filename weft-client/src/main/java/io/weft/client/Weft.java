@@ -112,8 +112,9 @@ public final class Weft implements AutoCloseable {
     }
 
     /** The same for a gateway that passes messages on as they come. Its readers see topics as users do, without what is hidden. */
-    public static Weft inGateway(List<? extends Loop> loops, String address, MemoryShare reads) {
+    public static Weft inGateway(List<? extends Loop> loops, String address, MemoryShare reads, MemoryShare expanded) {
         Weft weft = inNode(loops, address, reads);
+        weft.readLoops.forEach(loop -> loop.expandWithin(expanded));
         weft.gateway = true;
         return weft;
     }

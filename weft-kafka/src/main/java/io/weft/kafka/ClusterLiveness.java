@@ -62,6 +62,11 @@ public final class ClusterLiveness {
         return settledEnd;
     }
 
+    /** From any thread. */
+    boolean isLost() {
+        return lost;
+    }
+
     /** Completes at the first answer. */
     CompletableFuture<Void> first() {
         return first;

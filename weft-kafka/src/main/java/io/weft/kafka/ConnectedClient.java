@@ -12,9 +12,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.Futures;
 import io.weft.kafka.common.Software;
-import io.weft.kafka.fetch.EpochEnds;
 import io.weft.kafka.fetch.FetchHandler;
-import io.weft.kafka.fetch.OffsetFinder;
 import io.weft.kafka.produce.BatchOrigin;
 import io.weft.kafka.produce.PartitionWriters;
 import io.weft.kafka.produce.Producer;
@@ -30,10 +28,6 @@ import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import org.apache.kafka.common.message.FetchRequestData;
-import org.apache.kafka.common.message.InitProducerIdRequestData;
-import org.apache.kafka.common.message.ListOffsetsRequestData;
-import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -61,6 +55,7 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(ConnectedClient.class);
     private static final int MAX_REQUESTS = 64;
     private static final int MAX_OTHER_BYTES = 4 << 20;
+    private static final int CONNECTION_BYTES = 48 << 10;
     private static final long CHECK_NS = 10_000_000_000L;
     private static final long IDLE_NS = 600_000_000_000L;
     private static final RequestHeader BARE_TOKEN = new RequestHeader(ApiKeys.SASL_AUTHENTICATE, (short) 0, "", 0);
@@ -72,10 +67,11 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
     private final Login login;
     private final Producer producer;
     private final FetchHandler fetchHandler;
+    private final Dispatcher dispatcher;
     private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>();
+    private final Runnable send = this::send;
     private final long connectedNs = System.nanoTime();
     private Loop.@Nullable Timer checks;
-    private @Nullable CompletableFuture<?> inControl;
     private @Nullable Exchange holding;
     private long usedNs;
     private Software software = Software.PERHAPS_KAFKAJS;
@@ -85,8 +81,18 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
     /** Whether the socket has closed. What was read from it is then still served, if it waits for nothing. */
     private boolean draining;
 
-    /** Whether it is drained only because a request with acks=0 may lie behind one for metadata. No other is served. */
+    /** Whether it is drained only because a request with acks=0 may be among those unread. No other is served. */
     private boolean skimming;
+
+    /** What it counts in {@link UnreadAtClose}. */
+    private long leftBytes;
+
+    private String userAtClose = "";
+
+    /** Whether it has been answered since its login. */
+    private boolean welcomed;
+
+    private boolean aborted;
 
     /** Whether it takes no more requests, and closes once it has answered those that it has. */
     private boolean retiring;
@@ -130,6 +136,7 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
                         lane.control().liveness::settledEnd,
                         () -> lane.loop().execute(this::retire)));
         this.fetchHandler = new FetchHandler(lane.fetching());
+        this.dispatcher = new Dispatcher(lane, producer, fetchHandler);
     }
 
     @Override
@@ -162,18 +169,41 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
     public void channelInactive(ChannelHandlerContext context) {
         draining = true;
         usedNs = lane.loop().nowNs();
-        skimming = !waitsForNothing
-                && !retiring
-                && framer.hasUnread()
-                && exchanges.size() == 1
-                && exchanges.element().header.apiKey() == ApiKeys.METADATA;
-        waitsForNothing |= skimming;
+        lane.unreadAtClose().leave(send);
+        leftBytes = CONNECTION_BYTES + framer.unreadBytes();
+        userAtClose = user();
+        lane.unreadAtClose().count(userAtClose, leftBytes);
+        skimming = !waitsForNothing && !retiring && !aborted && mayLinger() && mayHaveUnseenSends();
+        if (skimming) {
+            waitsForNothing = true;
+            producer.abandon();
+        }
         if (waitsForNothing) {
+            fetchHandler.close();
+            send();
             framer.resume();
             endIfDrained();
         } else {
             end();
         }
+    }
+
+    /** A group's request may wait for minutes, and ends only with its connection. A producer sends none. */
+    private boolean mayHaveUnseenSends() {
+        ApiKeys api = holding == null ? null : holding.header.apiKey();
+        return api == ApiKeys.PRODUCE
+                || (framer.hasUnread() && (api == ApiKeys.METADATA || !dispatcher.waitsForControl()));
+    }
+
+    /** The clients of a listener that is cut off go on elsewhere, and what they left here must not be stored long after. */
+    private boolean mayLinger() {
+        return (login.isDone() || !login.needsCredentials())
+                && !lane.unreadAtClose().isOverfull()
+                && !lane.control().liveness.isLost();
+    }
+
+    boolean isSkimming() {
+        return skimming;
     }
 
     void retire() {
@@ -197,12 +227,10 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
         if (checks != null) {
             checks.cancel();
         }
-        if (inControl != null) {
-            inControl.cancel(false);
-        }
+        lane.unreadAtClose().count(userAtClose, -leftBytes);
         framer.close();
         producer.close();
-        fetchHandler.close();
+        dispatcher.close();
         send();
     }
 
@@ -242,6 +270,7 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
         if (channel.isActive()) {
             LOG.info("Closing the Kafka connection of {}: {}", channel.remoteAddress(), cause.toString());
         }
+        aborted = true;
         waitsForNothing = false;
         channel.close();
         endIfDrained();
@@ -307,7 +336,7 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
     }
 
     private CompletableFuture<ByteBuf> answer(Exchange exchange, AbstractRequest request) {
-        boolean unawaited = request.data() instanceof ProduceRequestData produce && produce.acks() == 0;
+        boolean unawaited = isUnawaited(request);
         if (skimming && !unawaited) {
             return completedFuture(Unpooled.EMPTY_BUFFER);
         }
@@ -315,6 +344,10 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
         return completedFuture(request)
                 .thenCompose(parsed -> admit(exchange, parsed))
                 .exceptionally(thrown -> refusal(exchange, request, Futures.cause(thrown)));
+    }
+
+    private static boolean isUnawaited(AbstractRequest request) {
+        return request.data() instanceof ProduceRequestData produce && produce.acks() == 0;
     }
 
     private CompletableFuture<ByteBuf> admit(Exchange exchange, AbstractRequest request) {
@@ -332,12 +365,12 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
             return Apis.topics(request.data())
                             .allMatch(topic -> topics.isResolved(topic) || !TopicTable.maySee(principal, topic))
                     ? handle(exchange, principal, request)
-                    : onLane(topics.refresh()).thenCompose(done -> handle(exchange, principal, request));
+                    : lane.after(topics.refresh()).thenCompose(done -> handle(exchange, principal, request));
         });
     }
 
     private CompletableFuture<ByteBuf> handle(Exchange exchange, Principal principal, AbstractRequest request) {
-        if (closed) {
+        if (closed || (skimming && !isUnawaited(request))) {
             return completedFuture(Unpooled.EMPTY_BUFFER);
         } else if (request.data() instanceof ProduceRequestData produce) {
             if (exchange.frame.pass() == null) {
@@ -355,27 +388,8 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
             holding = null;
             framer.resume();
             return answered;
-        } else if (request.data() instanceof FetchRequestData fetch) {
-            return lane.reads()
-                    .within(
-                            user(),
-                            fetch,
-                            () -> closed
-                                    ? completedFuture(Unpooled.EMPTY_BUFFER)
-                                    : fetchHandler.fetch(caller(exchange, principal), fetch, exchange::encode));
-        } else if (request.data() instanceof ListOffsetsRequestData list) {
-            return new OffsetFinder(lane.fetching(), caller(exchange, principal))
-                    .find(list)
-                    .thenApply(exchange::encode);
-        } else if (request.data() instanceof OffsetForLeaderEpochRequestData ends) {
-            return EpochEnds.find(lane.fetching(), principal, ends).thenApply(exchange::encode);
-        } else if (request.data() instanceof InitProducerIdRequestData init) {
-            return producer.newId(caller(exchange, principal), init).thenApply(exchange::encode);
         }
-        int lookupBytes = Apis.lookupBytes(request.apiKey());
-        return lookupBytes == 0
-                ? askControl(exchange, principal, request)
-                : lane.lookups().holding(lookupBytes, () -> askControl(exchange, principal, request));
+        return dispatcher.answer(caller(exchange, principal), request, exchange::encode);
     }
 
     private ByteBuf encode(Exchange exchange, ProduceResponseData response) {
@@ -383,19 +397,6 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
         response.setThrottleTimeMs(
                 Math.max(lane.requests().throttleMs(waitedNs), lane.users().throttleMs(user(), waitedNs)));
         return exchange.encode(Refusals.forVersion(response, exchange.header.apiVersion()));
-    }
-
-    private CompletableFuture<ByteBuf> askControl(Exchange exchange, Principal principal, AbstractRequest request) {
-        if (closed) {
-            return completedFuture(Unpooled.EMPTY_BUFFER);
-        }
-        CompletableFuture<ApiMessage> answer = lane.control().handle(caller(exchange, principal), request);
-        inControl = answer;
-        return onLane(answer)
-                .thenCompose(body -> (Apis.isLarge(body, request.version())
-                                ? lane.fetching().unsent().room()
-                                : completedFuture(null))
-                        .thenApply(room -> exchange.encode(body)));
     }
 
     private Caller caller(Exchange exchange, Principal principal) {
@@ -430,10 +431,6 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
         return exchange.encode(response);
     }
 
-    private <T> CompletableFuture<T> onLane(CompletableFuture<T> future) {
-        return future.whenCompleteAsync((value, thrown) -> {}, lane.loop()::execute);
-    }
-
     private void finish(Exchange exchange, ByteBuf response) {
         framer.release(exchange.frame);
         lane.parser().release(exchange.parsedBytes);
@@ -457,6 +454,10 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
     }
 
     private void send() {
+        if (!welcomed && !draining && !lane.unreadAtClose().admitsOrElse(user(), send)) {
+            return;
+        }
+        welcomed = login.isDone();
         while (!exchanges.isEmpty() && exchanges.element().response != null) {
             Exchange exchange = exchanges.remove();
             ByteBuf response = Objects.requireNonNull(exchange.response);
@@ -484,7 +485,10 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
     private void closeIfUnused() {
         long unusedNs = lane.loop().nowNs() - usedNs;
         boolean waitsForUs = (!exchanges.isEmpty() || framer.isWaiting()) && channel.isWritable();
-        if (draining && unusedNs > Times.CLIENT_TIMEOUT_NS) {
+        if (draining && (!exchanges.isEmpty() || framer.isWaiting()) && mayLinger()) {
+            // Only by a tick, so that a pause of this process still shows.
+            usedNs += Math.min(unusedNs, CHECK_NS);
+        } else if (draining && unusedNs > Times.CLIENT_TIMEOUT_NS) {
             end();
         } else if (login.isDone() ? unusedNs > IDLE_NS && !waitsForUs : unusedNs > Times.CLIENT_TIMEOUT_NS) {
             channel.close();

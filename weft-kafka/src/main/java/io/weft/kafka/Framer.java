@@ -61,6 +61,10 @@ final class Framer {
     private int headBytes;
     private int size;
     private int toSkip;
+
+    /** What is left of a request that its client has given up. It takes no memory and no quota. */
+    private int toDrop;
+
     private UserGate.@Nullable Pass pass;
     private @Nullable ByteBuf frame;
 
@@ -117,6 +121,10 @@ final class Framer {
         return !unread.isEmpty();
     }
 
+    long unreadBytes() {
+        return unread.stream().mapToLong(ByteBuf::capacity).sum();
+    }
+
     /** Whether it is the lane that keeps the connection from being read. */
     boolean isWaiting() {
         return waiting;
@@ -134,11 +142,7 @@ final class Framer {
     }
 
     void close() {
-        queue.leave(place);
-        if (pass != null) {
-            lane.users().leave(pass);
-            pass = null;
-        }
+        leaveQueues();
         unread.forEach(ByteBuf::release);
         unread.clear();
         if (frame != null) {
@@ -146,6 +150,22 @@ final class Framer {
             giveBack(frame);
             frame = null;
         }
+    }
+
+    private void leaveQueues() {
+        waiting = false;
+        queue.leave(place);
+        if (pass != null) {
+            lane.users().leave(pass);
+            pass = null;
+        }
+    }
+
+    private void drop(ByteBuf in) {
+        int dropped = Math.min(in.readableBytes(), toDrop);
+        in.skipBytes(dropped);
+        toDrop -= dropped;
+        headBytes = toDrop == 0 ? 0 : headBytes;
     }
 
     private void giveBack(ByteBuf request) {
@@ -165,6 +185,14 @@ final class Framer {
             }
         }
         if (headBytes < HEAD_BYTES) {
+            return true;
+        }
+        if (toDrop == 0 && frame == null && client.isSkimming() && (!isProduce() || SendDeadline.isAwaited(in))) {
+            leaveQueues();
+            toDrop = size - Short.BYTES;
+        }
+        if (toDrop > 0) {
+            drop(in);
             return true;
         }
         ByteBuf request = frame != null ? frame : askForRoom();

@@ -17,6 +17,7 @@ import io.weft.protocol.net.netty.NettyLoop;
 import io.weft.protocol.quota.Direction;
 import io.weft.protocol.quota.Throttle;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * One loop that serves connections, with a Weft client on that same loop, so a batch never changes threads.
@@ -29,6 +30,7 @@ record Lane(
         Control control,
         RequestQueue requests,
         UserGate users,
+        UnreadAtClose unreadAtClose,
         FetchQuota reads,
         RequestParser parser,
         Budget lookups,
@@ -46,6 +48,7 @@ record Lane(
                 control,
                 queue,
                 new UserGate(loop, new Throttle(loop, options.accounts(), Direction.PUBLISH), queue::bytesPerS),
+                new UnreadAtClose(loop),
                 new FetchQuota(new Throttle(loop, options.accounts(), Direction.READ)),
                 new RequestParser(new Budget(loop, requests, 2 * options.threads())),
                 new Budget(loop, options.memory().share(MemoryUse.KAFKA_RESPONSES), options.threads()),
@@ -59,7 +62,7 @@ record Lane(
                         cache.produced(),
                         new Budget(loop, requests, 2 * options.threads()),
                         new BusyProducers(weft),
-                        new OpenQueues(producers, producers.limitBytes() / 16 * 11 / options.threads()),
+                        new OpenQueues(loop, producers, producers.limitBytes() / 16 * 11 / options.threads()),
                         options.shared()),
                 new FetchHandler.Context(
                         loop,
@@ -72,5 +75,10 @@ record Lane(
                         new Budget(loop, fetches, 2 * options.threads()),
                         options.shared(),
                         options.epochs()));
+    }
+
+    /** Completes as the future does, on this lane. */
+    <T> CompletableFuture<T> after(CompletableFuture<T> future) {
+        return future.whenCompleteAsync((value, thrown) -> {}, loop::execute);
     }
 }

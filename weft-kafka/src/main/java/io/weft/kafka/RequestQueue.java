@@ -92,6 +92,7 @@ final class RequestQueue {
     void leave(Place place) {
         dequeue(place);
         place.turn.cancel();
+        place.turn = Reservation.NONE;
     }
 
     /** Whether others wait for the memory of requests that are arriving. */

@@ -39,6 +39,11 @@ final class SendDeadline {
         return askedMs > 0 && nowNs - arrivalsNs.element() > WAITING_PART * MILLISECONDS.toNanos(patienceMs);
     }
 
+    /** Whether the same bytes show that its client waits for an answer. */
+    static boolean isAwaited(ByteBuf start) {
+        return timeoutMs(start.slice()) > 0;
+    }
+
     /** It is 0 if the client waits for no answer, or if these bytes do not tell. Kafka's parser needs a whole request. */
     private static int timeoutMs(ByteBuf in) {
         try {

@@ -97,6 +97,7 @@ final class NodeMemory {
                     HTTP_READS,
                     HTTP_LINES,
                     HTTP_REQUESTS,
+                    HTTP_BATCHES,
                     INDEX_CACHE,
                     CONNECTIONS,
                     REQUESTS,

@@ -25,6 +25,11 @@ public final class ArchiveClient {
 
     private boolean closed;
 
+    /** Decides when an attempt begins, if at all, and gives it a task to run at its end. */
+    interface Gate {
+        void pass(Consumer<Runnable> attempt);
+    }
+
     ArchiveClient(Loop loop, Supplier<List<String>> servers) {
         this.loop = loop;
         this.servers = servers;
@@ -33,7 +38,11 @@ public final class ArchiveClient {
 
     /** It tries one server after another for a while, with ever more patience. {@code affinity} is any number that picks the first. */
     public <R> Call<R> call(Request<R> request, int affinity) {
-        return (onReply, onFailure) -> new Question<>(request, affinity, onReply, onFailure).ask();
+        return call(request, affinity, attempt -> attempt.accept(() -> {}));
+    }
+
+    <R> Call<R> call(Request<R> request, int affinity, Gate gate) {
+        return (onReply, onFailure) -> new Question<>(request, affinity, gate, onReply, onFailure).ask();
     }
 
     void close() {
@@ -44,22 +53,35 @@ public final class ArchiveClient {
     private final class Question<R> {
         private final Request<R> request;
         private final int affinity;
+        private final Gate gate;
         private final Consumer<R> onReply;
         private final Consumer<Failure> onFailure;
-        private final long startNs = loop.nowNs();
         private final Backoff pause = new Backoff(ChunkSource.TICK_NS / 4, 10 * ChunkSource.TICK_NS);
 
-        Question(Request<R> request, int affinity, Consumer<R> onReply, Consumer<Failure> onFailure) {
+        /** It moves on by the time spent at the gate. */
+        private long startNs = loop.nowNs();
+
+        Question(Request<R> request, int affinity, Gate gate, Consumer<R> onReply, Consumer<Failure> onFailure) {
             this.request = request;
             this.affinity = affinity;
+            this.gate = gate;
             this.onReply = onReply;
             this.onFailure = onFailure;
         }
 
         void ask() {
+            long arrivedNs = loop.nowNs();
+            gate.pass(atEnd -> {
+                startNs += loop.nowNs() - arrivedNs;
+                attempt(atEnd);
+            });
+        }
+
+        private void attempt(Runnable atEnd) {
             List<String> known = closed ? List.of() : servers.get();
             int asked = turn;
             if (known.isEmpty()) {
+                atEnd.run();
                 loop.execute(() -> retry(
                         asked,
                         closed
@@ -75,8 +97,14 @@ public final class ArchiveClient {
                     .call(
                             request,
                             Times.RELAYED_CALL_NS + loop.nowNs() - startNs,
-                            onReply,
-                            failure -> retry(asked, failure));
+                            reply -> {
+                                atEnd.run();
+                                onReply.accept(reply);
+                            },
+                            failure -> {
+                                atEnd.run();
+                                retry(asked, failure);
+                            });
         }
 
         private void retry(int asked, Failure failure) {

@@ -6,6 +6,7 @@ import io.weft.protocol.archive.ArchiveMessages.ReadArchive;
 import io.weft.protocol.archive.ArchiveMessages.Wanted;
 import io.weft.protocol.feed.Chunks;
 import io.weft.protocol.group.GroupMessages.Offset;
+import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.net.netty.Listener;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * Reads from the archive, as far as that reaches. Its server reads ahead by a multiple of what it has taken so far, so a reader that
  * seeks again has cost little. A reader of everything has a few requests open, for neighbouring ranges. Any other has one, since its marks
  * may change with each answer.
+ *
+ * <p>In a node, answers count in a share of its memory, and requests wait for their {@link ArchiveTurns turns}. There every reader has
+ * one request open, so that no answer holds memory while it waits for an earlier one.
  */
 public final class ArchiveSource implements ChunkSource {
     private static final int FIRST_BYTES = 128 << 10;
@@ -28,6 +32,7 @@ public final class ArchiveSource implements ChunkSource {
     private static final int NEIGHBOUR_BITS = 24;
 
     private final ReadLoop home;
+    private final MemoryShare memory;
     private final long to;
     private final int bufferBytes;
     private final int affinity;
@@ -49,6 +54,8 @@ public final class ArchiveSource implements ChunkSource {
     private long takenBytes;
     private long heldBytes;
     private long askedNs;
+    private long queuedNs;
+    private boolean queued;
     private String trouble = "";
     private boolean closed;
 
@@ -69,6 +76,12 @@ public final class ArchiveSource implements ChunkSource {
             this.stop = stop;
         }
 
+        int bytes() {
+            return answer == null || answer.end() <= from
+                    ? 0
+                    : Chunks.cost(from, answer.end(), answer.bytes().readableBytes());
+        }
+
         boolean hasEnded() {
             return answer != null || failure != null;
         }
@@ -78,6 +91,7 @@ public final class ArchiveSource implements ChunkSource {
     public ArchiveSource(
             ReadLoop home, Wanted wanted, long from, long to, int bufferBytes, Listener listener, Runnable onEnd) {
         this.home = home;
+        this.memory = home.workers().get(0).memory();
         this.wanted = wanted;
         this.position = from;
         this.to = to;
@@ -108,7 +122,14 @@ public final class ArchiveSource implements ChunkSource {
 
     @Override
     public int stalledTicks() {
-        return !parts.isEmpty() && parts.get(0).asked ? (int) ((home.loop().nowNs() - askedNs) / TICK_NS) : 0;
+        return !parts.isEmpty() && parts.get(0).asked
+                ? (int) ((home.loop().nowNs() - askedNs - excusedNs()) / TICK_NS)
+                : 0;
+    }
+
+    /** Waiting in a line that moves is no stall. */
+    private long excusedNs() {
+        return queued ? home.archiveTurns().movingSince(queuedNs) : 0;
     }
 
     @Override
@@ -116,6 +137,7 @@ public final class ArchiveSource implements ChunkSource {
         closed = true;
         for (Part part : parts) {
             if (part.answer != null) {
+                memory.giveBack(part.bytes());
                 part.answer.bytes().release();
             }
         }
@@ -151,9 +173,25 @@ public final class ArchiveSource implements ChunkSource {
             home.archive()
                     .call(
                             new ReadArchive(wanted, part.from, to, bytes, aheadBytes, part.stop, home.loadsKeys()),
-                            affinity)
+                            affinity,
+                            this::inTurn)
                     .start(answer -> take(part, answer), failure -> onFailure(part, failure));
         }
+    }
+
+    private void inTurn(Consumer<Runnable> attempt) {
+        ArchiveTurns turns = home.archiveTurns();
+        queued = true;
+        queuedNs = home.loop().nowNs();
+        turns.take(() -> {
+            askedNs += excusedNs();
+            queued = false;
+            if (closed) {
+                turns.giveBack();
+            } else {
+                attempt.accept(turns::giveBack);
+            }
+        });
     }
 
     private void take(Part part, Archived answer) {
@@ -167,9 +205,11 @@ public final class ArchiveSource implements ChunkSource {
         }
         answer.bytes().retain();
         part.answer = answer;
+        int bytes = part.bytes();
+        memory.take(bytes);
+        home.archiveTurns().onAnswer();
         trouble = parts.indexOf(part) == 0 ? "" : trouble;
         if (answer.end() > part.from) {
-            int bytes = Chunks.cost(part.from, answer.end(), answer.bytes().readableBytes());
             takenBytes += bytes;
             if (home.loadsKeys()) {
                 // No budget paces these. An answer that held a thin link for long would cause the next takeover.
@@ -179,6 +219,7 @@ public final class ArchiveSource implements ChunkSource {
             }
             if (wanted.filter().isAll()
                     && wanted.key() == null
+                    && !home.isInNode()
                     && takenBytes > MOST_OPEN * ArchiveMessages.MAX_READ_BYTES) {
                 span = (long) Math.ceil(
                         0.9 * ArchiveMessages.MAX_READ_BYTES / Math.max(1, bytes) * (answer.end() - part.from));
@@ -209,7 +250,7 @@ public final class ArchiveSource implements ChunkSource {
             Part part = parts.remove(0);
             askedNs = home.loop().nowNs();
             if (part.answer != null) {
-                deliver(part.from, part.answer);
+                deliver(part.from, part.answer, part.bytes());
             } else if (part.failure != null) {
                 fail(part.failure);
             }
@@ -217,22 +258,23 @@ public final class ArchiveSource implements ChunkSource {
         readOn();
     }
 
-    private void deliver(long from, Archived answer) {
+    private void deliver(long from, Archived answer, int bytes) {
         try {
             if (answer.end() <= from) {
                 close();
                 onEnd.run();
                 return;
             }
-            int bytes = Chunks.cost(from, answer.end(), answer.bytes().readableBytes());
             ReadChunk chunk = decode(from, answer);
             heldBytes += bytes;
             chunk.afterRelease(() -> home.loop().execute(() -> {
                 heldBytes -= bytes;
+                memory.giveBack(bytes);
                 readOn();
             }));
             listener.onChunk(chunk);
         } catch (MalformedException e) {
+            memory.giveBack(bytes);
             fail(new Failure(
                     Failure.Code.INVALID,
                     "the archive's messages from position " + from + " arrived damaged (" + e.getMessage()

@@ -2,6 +2,7 @@ package io.weft.client.read;
 
 import io.weft.protocol.group.GroupMessages.Assignment;
 import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,11 @@ import org.jspecify.annotations.Nullable;
 public final class Inbox {
     private final ArrayDeque<ReadChunk> chunks = new ArrayDeque<>();
     private final Runnable onSignal;
+    private @Nullable ExpansionRoom expansionRoom;
+
+    /** The room that the first chunk has asked for. */
+    private @Nullable CompletableFuture<Void> firstsRoom;
+
     private int round;
     private @Nullable ReadFailure failure;
     private @Nullable ReadFailure groupFailure;
@@ -29,6 +35,10 @@ public final class Inbox {
     /** For an application on the reader's own loop, which is called there in place of being woken. */
     public Inbox(Runnable onSignal) {
         this.onSignal = onSignal;
+    }
+
+    synchronized void expandIn(@Nullable ExpansionRoom room) {
+        expansionRoom = room;
     }
 
     /** The application hears of it at the next {@link #signal}, or its next poll. */
@@ -124,7 +134,18 @@ public final class Inbox {
         return latest;
     }
 
+    /** Null also while the next waits for room to be expanded in. A signal follows then. */
     public synchronized @Nullable ReadChunk takeChunk() {
+        if (expansionRoom != null && firstsRoom == null && !chunks.isEmpty()) {
+            firstsRoom = expansionRoom.reserve(chunks.element());
+            if (!firstsRoom.isDone()) {
+                firstsRoom.thenRun(this::signal);
+            }
+        }
+        if (firstsRoom != null && !firstsRoom.isDone()) {
+            return null;
+        }
+        firstsRoom = null;
         return chunks.poll();
     }
 
@@ -164,5 +185,6 @@ public final class Inbox {
     private void dropChunks() {
         chunks.forEach(ReadChunk::release);
         chunks.clear();
+        firstsRoom = null;
     }
 }

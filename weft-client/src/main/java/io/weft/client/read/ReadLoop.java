@@ -57,6 +57,8 @@ public final class ReadLoop {
     private final List<Fanout> fanouts;
     private final TopicIndexClient topicIndex;
     private final ArchiveClient archive;
+    private final ArchiveTurns archiveTurns;
+    private volatile @Nullable ExpansionRoom expansionRoom;
     private volatile boolean sharing = true;
     private volatile String rack = "";
     private volatile String node = "";
@@ -84,6 +86,7 @@ public final class ReadLoop {
             firstLane.compareAndSet(-1, loop().random().nextInt(1 << 20));
             return firstLane.get() + number;
         });
+        this.archiveTurns = new ArchiveTurns(context);
         this.refreshedNs = client.loop().nowNs();
     }
 
@@ -144,6 +147,16 @@ public final class ReadLoop {
         sharing = false;
     }
 
+    /** Has its readers, which must be polled on this loop, take turns at a share for the batches that they expand. */
+    public void expandWithin(MemoryShare share) {
+        expansionRoom = new ExpansionRoom(loop(), share);
+    }
+
+    @Nullable
+    ExpansionRoom expansionRoom() {
+        return expansionRoom;
+    }
+
     /** From now on its reads are for a shard's keys: nobody paces them, and they may lack headers and values. Call it on the loop. */
     public void loadKeysOnly() {
         loadsKeys = true;
@@ -184,6 +197,10 @@ public final class ReadLoop {
 
     public ArchiveClient archive() {
         return archive;
+    }
+
+    ArchiveTurns archiveTurns() {
+        return archiveTurns;
     }
 
     /** Asks the topic index, as {@link TopicIndexClient#ask} does. During an upgrade it fails as {@link AskIndexers#NOT_COUNTED}. */

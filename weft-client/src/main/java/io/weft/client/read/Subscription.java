@@ -76,6 +76,7 @@ public final class Subscription implements ChunkSource.Listener {
         this.to = to;
         this.inbox = inbox;
         this.round = inbox.newRound();
+        inbox.expandIn(home.expansionRoom());
         this.tail = to == Long.MAX_VALUE ? home.sharedTail(options.relays()) : null;
     }
 

@@ -85,7 +85,7 @@ final class CopyJob {
         }
 
         long bytes() {
-            return writer == null ? 0 : writer.bytes();
+            return writer == null ? 0 : Math.max(writer.bytes(), writer.tableBytes());
         }
 
         void add(long position, int message, long orderedMs) {
@@ -112,6 +112,7 @@ final class CopyJob {
             heldBytes -= bytes();
             FileWriter.Written file = requireNonNull(writer).finish(reached);
             writer = null;
+            batch.dropExpanded();
             from = reached;
             open.remove(this);
             file.after()

@@ -77,10 +77,24 @@ public final class Budget {
     public <T> CompletableFuture<T> holding(long bytes, Supplier<CompletableFuture<T>> work) {
         return room().thenCompose(room -> {
             take(bytes);
-            return CompletableFuture.completedFuture(null)
-                    .thenCompose(now -> work.get())
-                    .whenComplete((done, thrown) -> giveBack(bytes));
+            return doThen(work, () -> giveBack(bytes));
         });
+    }
+
+    /** The same at once, for small work that the number of connections bounds. It counts in the share, and takes no room here. */
+    public <T> CompletableFuture<T> holdingApart(long bytes, Supplier<CompletableFuture<T>> work) {
+        share.take(bytes);
+        return doThen(work, () -> share.giveBack(bytes));
+    }
+
+    private static <T> CompletableFuture<T> doThen(Supplier<CompletableFuture<T>> work, Runnable atEnd) {
+        return CompletableFuture.completedFuture(null)
+                .thenCompose(now -> work.get())
+                .whenComplete((done, thrown) -> atEnd.run());
+    }
+
+    public boolean isAwaited() {
+        return !waiters.isEmpty();
     }
 
     public void take(long bytes) {

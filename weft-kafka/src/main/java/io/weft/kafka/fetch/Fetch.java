@@ -74,6 +74,7 @@ final class Fetch implements ArchiveWalk.Owner<PartitionResponse> {
     private Set<PartitionResponse> inFiles = Set.of();
     private boolean hasErrors;
     private boolean isCutShort;
+    private boolean makesWay;
 
     Fetch(
             FetchHandler.Context context,
@@ -136,9 +137,17 @@ final class Fetch implements ArchiveWalk.Owner<PartitionResponse> {
         }
     }
 
+    /** Ends its waiting for new records, since others need its memory. */
+    void makeWay() {
+        makesWay = true;
+        if (walk != null) {
+            walk.step(false);
+        }
+    }
+
     void release() {
         partitions.forEach(PartitionResponse::release);
-        context.unsent().giveBack(room.takenBytes);
+        context.unsent().giveBack(room.heldBytes);
     }
 
     @Override
@@ -277,7 +286,8 @@ final class Fetch implements ArchiveWalk.Owner<PartitionResponse> {
             return completedFuture(null);
         }
         open.forEach(partition -> partition.until = Long.MAX_VALUE);
-        return walk(() -> room.takenBytes >= request.minBytes(), leftMs()).thenCompose(waited -> confirm());
+        return walk(() -> makesWay || room.takenBytes >= request.minBytes(), leftMs())
+                .thenCompose(waited -> confirm());
     }
 
     private CompletableFuture<Void> confirm() {

@@ -12,6 +12,7 @@ import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.memory.Pace;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal.Right;
+import io.weft.protocol.time.Times;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -67,15 +68,10 @@ public final class FetchHandler {
             Budget remembered,
             Supplier<SharedSettings> shared,
             Supplier<LeaderEpochs> epochs) {
-        /** Answers a request about so many partitions once there is memory for them. One about a few does not wait. */
+        /** Answers a request about so many partitions once there is memory for them. One about a few neither waits nor makes others wait. */
         <T> CompletableFuture<T> withMemory(int partitions, Supplier<CompletableFuture<T>> answer) {
             long bytes = (long) partitions * ASKED_BYTES;
-            return (partitions <= FEW_PARTITIONS ? completedFuture(null) : asked.room()).thenCompose(room -> {
-                asked.take(bytes);
-                return completedFuture(null)
-                        .thenCompose(now -> answer.get())
-                        .whenComplete((done, thrown) -> asked.giveBack(bytes));
-            });
+            return partitions <= FEW_PARTITIONS ? asked.holdingApart(bytes, answer) : asked.holding(bytes, answer);
         }
     }
 
@@ -93,7 +89,7 @@ public final class FetchHandler {
         int partitions = request.topics().stream()
                 .mapToInt(topic -> topic.partitions().size())
                 .sum();
-        return context.withMemory(partitions, () -> fetchNow(caller, request, encode));
+        return context.withMemory(partitions, () -> fetchNow(caller, request, partitions > FEW_PARTITIONS, encode));
     }
 
     /**
@@ -114,7 +110,8 @@ public final class FetchHandler {
         }
     }
 
-    private <T> CompletableFuture<T> fetchNow(Caller caller, FetchRequestData request, Function<ApiMessage, T> encode) {
+    private <T> CompletableFuture<T> fetchNow(
+            Caller caller, FetchRequestData request, boolean isWide, Function<ApiMessage, T> encode) {
         LeaderEpochs epochs = context.epochs().get();
         FetchResponseData response = new FetchResponseData();
         Fetch fetch = new Fetch(context, caller, request, epochs.current(), bookmarks, quickBytes);
@@ -132,10 +129,18 @@ public final class FetchHandler {
         if (closed) {
             fetch.cutShort();
         }
+        Loop.Timer looks = isWide ? context.loop().every(Times.FAST_TICK_NS, () -> makeWay(fetch)) : () -> {};
         return fetch.run().thenApply(done -> encode.apply(response)).whenComplete((encoded, thrown) -> {
+            looks.cancel();
             current = null;
             fetch.release();
         });
+    }
+
+    private void makeWay(Fetch fetch) {
+        if (context.asked().isAwaited()) {
+            fetch.makeWay();
+        }
     }
 
     /** Clients never take an epoch below one that they have seen, and would ask again for ever without a word. */

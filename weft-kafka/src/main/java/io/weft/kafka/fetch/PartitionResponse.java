@@ -39,7 +39,7 @@ final class PartitionResponse extends Partition {
 
     private static final int HEADER_BYTES = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
     private static final int OWN_HEADERS_BYTES = 64;
-    private static final int FIRST_BUFFER_BYTES = 16 << 10;
+    private static final int FIRST_BUFFER_BYTES = 256;
     /** A buffer grows no further. Growing copies it, and beyond the pool's sizes each of its pages would be new. */
     private static final int CHUNK_BYTES = 256 << 10;
 
@@ -57,6 +57,7 @@ final class PartitionResponse extends Partition {
     private final Room room;
     private final List<ByteBuf> full = new ArrayList<>(0);
     private int fullBytes;
+    private int countedCapacity;
     private ByteBuf out = Unpooled.EMPTY_BUFFER;
     /** The open batch, if it has been written whole and its rows are being counted. */
     private @Nullable CompressedRecords compressed;
@@ -85,6 +86,9 @@ final class PartitionResponse extends Partition {
         final boolean withPositions;
         final boolean takesZstd;
         int takenBytes;
+
+        /** The size of their buffers, which is what the budget counts. */
+        long heldBytes;
 
         /** Whether it has no record only because the lane had no memory for one. */
         boolean starved;
@@ -172,9 +176,16 @@ final class PartitionResponse extends Partition {
         } else {
             writeRecord(offset, block.timestamp(row), block.bytes, start, length);
         }
-        room.takenBytes += bytes() - before;
-        room.budget.take(bytes() - before);
+        count(before);
         return true;
+    }
+
+    private void count(int bytesBefore) {
+        int grownBytes = out.capacity() - countedCapacity;
+        countedCapacity += grownBytes;
+        room.takenBytes += bytes() - bytesBefore;
+        room.heldBytes += grownBytes;
+        room.budget.take(grownBytes);
     }
 
     /** A compressed batch can go as it is only if all of it will be taken, at consecutive offsets, and nothing is added to its records. */
@@ -201,8 +212,7 @@ final class PartitionResponse extends Partition {
         beginBatch(endOffset - 1, RecordBatch.NO_TIMESTAMP);
         nextOffset = endOffset;
         writeBatchHeader();
-        room.takenBytes += bytes() - before;
-        room.budget.take(bytes() - before);
+        count(before);
     }
 
     /** One past the last record taken, or the offset that was asked for. */
@@ -233,6 +243,7 @@ final class PartitionResponse extends Partition {
         full.add(out);
         fullBytes += out.writerIndex();
         out = next;
+        countedCapacity = 0;
     }
 
     private void writeRecord(long offset, long timestamp, ByteBuf body, int index, int length) {

@@ -48,7 +48,7 @@ abstract class AppendQueue {
     long ownEnd;
 
     int inFlight;
-    /** Whether the queue waits for an open or a search. */
+    /** Whether the queue waits for room, an open or a search. */
     boolean waiting;
 
     private final Runnable pump = this::pump;
@@ -96,6 +96,7 @@ abstract class AppendQueue {
         while (progress && !queue.isEmpty() && !waiting) {
             progress = decide(queue.element());
         }
+        context.open().onProgress();
     }
 
     final PublisherBuilder builder(String name) {
@@ -169,6 +170,7 @@ abstract class AppendQueue {
         List<Append> failed = List.copyOf(queue);
         queue.clear();
         failed.forEach(append -> append.fail(error, message));
+        context.open().onProgress();
     }
 
     final void dropPublisher() {
@@ -224,6 +226,7 @@ abstract class AppendQueue {
 
         private void land() {
             inFlight--;
+            context.open().onProgress();
             context.busy().onOutcome(append.origin);
             context.unanswered().giveBack(bytes);
         }

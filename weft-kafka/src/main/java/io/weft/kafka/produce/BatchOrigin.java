@@ -18,6 +18,9 @@ public final class BatchOrigin {
     /** Whether it has closed, or has had a batch refused as late. No later batch may then overtake that one. */
     volatile boolean closed;
 
+    /** Whether its client has left, and so given up the batches for which it awaited an answer. */
+    volatile boolean abandoned;
+
     /** Whose share of the brokers' credit its batches count for: its user's, or else its own. Set before its first batch. */
     Object sharer = this;
 

@@ -73,7 +73,7 @@ final class PartitionWriter extends AppendQueue {
 
     @Override
     boolean decide(Append append) {
-        if (append.origin.closed) {
+        if (append.origin.closed || (append.origin.abandoned && append.isAwaited)) {
             queue.remove().fail(Errors.REQUEST_TIMED_OUT, "the connection has closed");
             return true;
         } else if (publisher != null && inFlight == 0 && listeners.all() != listenersAtOpen && leads(append)) {

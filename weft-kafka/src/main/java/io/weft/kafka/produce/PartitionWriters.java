@@ -1,12 +1,13 @@
 package io.weft.kafka.produce;
 
+import static java.util.Objects.requireNonNull;
+
 import io.weft.kafka.common.Budget;
 import io.weft.protocol.memory.LruMap;
 import io.weft.protocol.memory.MemoryShare;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.common.protocol.Errors;
 
 /**
  * Hands each batch without a producer id to its partition's one writer, on whichever loop that lives.
@@ -29,18 +30,17 @@ public final class PartitionWriters {
         }
 
         void add(PartitionWriter.Key partition, Append append) {
-            PartitionWriter writer =
-                    writers.computeIfAbsent(partition, key -> new PartitionWriter(context, key, closed, forNewcomers));
-            if (context.open().touch(writer)
-                    || context.open().add(writer, () -> {
-                        writers.remove(partition);
-                        writer.close();
-                    })) {
-                writer.add(append);
-            } else {
-                writers.remove(partition);
-                append.fail(Errors.REQUEST_TIMED_OUT, OpenQueues.NO_ROOM);
+            PartitionWriter writer = writers.get(partition);
+            if (writer == null) {
+                writer = new PartitionWriter(context, partition, closed, forNewcomers);
+                writers.put(partition, writer);
+                context.open()
+                        .add(
+                                writer,
+                                () -> requireNonNull(writers.remove(partition)).close());
             }
+            context.open().touch(writer);
+            writer.add(append);
         }
     }
 

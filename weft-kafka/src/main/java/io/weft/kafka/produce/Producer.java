@@ -177,6 +177,12 @@ public final class Producer {
 
     public void close() {
         origin.closed = true;
+        abandon();
+    }
+
+    /** From now on only batches with acks=0 are published. */
+    public void abandon() {
+        origin.abandoned = true;
         sequences.values().forEach(context.open()::remove);
         List.copyOf(sequences.values()).forEach(Sequence::close);
         sequences.clear();
@@ -212,12 +218,10 @@ public final class Producer {
         String name = name(caller.principal(), key);
         Sequence sequence =
                 renumbered ? new RenumberedSequence(context, name) : new Sequence(context, name, caller.software());
-        if (!context.open().add(sequence, () -> {
+        context.open().add(sequence, () -> {
             sequences.remove(key);
             sequence.close();
-        })) {
-            throw Errors.REQUEST_TIMED_OUT.exception(OpenQueues.NO_ROOM);
-        }
+        });
         sequences.put(key, sequence);
         return sequence;
     }

@@ -185,6 +185,10 @@ final class Exchange {
         ended.thenRun(task);
     }
 
+    boolean isUnanswered() {
+        return state == State.UNANSWERED;
+    }
+
     boolean hasEnded() {
         return ended.isDone();
     }

@@ -90,7 +90,11 @@ public final class MessagesApi {
 
     Weft weft() {
         if (weft == null) {
-            weft = Weft.inGateway(List.of(loop), NodeSettings.address(host.settings()), memory(MemoryUse.HTTP_READS));
+            weft = Weft.inGateway(
+                    List.of(loop),
+                    NodeSettings.address(host.settings()),
+                    memory(MemoryUse.HTTP_READS),
+                    memory(MemoryUse.HTTP_BATCHES));
         }
         return weft;
     }

@@ -10,6 +10,7 @@ import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.quota.Throttle;
+import io.weft.protocol.time.Times;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -38,6 +39,7 @@ final class ReadRequest implements Throttle.Waiter {
     private final Exchange exchange;
     private final Principal caller;
     private final MemoryShare unsent;
+    private final long startNs;
     private @Nullable Reader reader;
     private long wanted;
     private long end = Long.MAX_VALUE;
@@ -52,6 +54,7 @@ final class ReadRequest implements Throttle.Waiter {
         this.api = api;
         this.exchange = exchange;
         this.caller = caller;
+        startNs = api.loop().nowNs();
         unsent = api.memory(MemoryUse.HTTP_LINES);
     }
 
@@ -130,6 +133,7 @@ final class ReadRequest implements Throttle.Waiter {
         exchange.attempt(() -> {
             if (wanted == 0
                     || (end != Long.MAX_VALUE && Objects.requireNonNull(reader).position() >= end)) {
+                Objects.requireNonNull(reader).freeBuffers();
                 exchange.endStream();
             } else {
                 api.readQuota().inTurn(caller.name(), this);
@@ -154,6 +158,14 @@ final class ReadRequest implements Throttle.Waiter {
         };
         if (unsent.takeOrWait(1, api.loop(), onRoom)) {
             api.loop().execute(onRoom);
+        }
+    }
+
+    @Override
+    public void onWaiting() {
+        exchange.attempt(this::freeIfAwaited);
+        if (exchange.isUnanswered() && api.loop().nowNs() - startNs > Times.CLIENT_TIMEOUT_NS) {
+            exchange.fail(Problem.THROTTLED.because("this user's read.rate is spent: read less"));
         }
     }
 
@@ -223,12 +235,17 @@ final class ReadRequest implements Throttle.Waiter {
         });
     }
 
+    private void freeIfAwaited() {
+        if (api.memory(MemoryUse.HTTP_READS).isAwaited()
+                || api.memory(MemoryUse.HTTP_BATCHES).isAwaited()) {
+            Objects.requireNonNull(reader).freeBuffers();
+        }
+    }
+
     /** Until its next poll, it gives what it has read ahead to any who wait for memory. Unread lines can only go with the connection. */
     private void makeWay(ChannelFuture write, long ticks) {
         exchange.deadline().set(TICK, () -> {
-            if (api.memory(MemoryUse.HTTP_READS).isAwaited()) {
-                Objects.requireNonNull(reader).freeBuffers();
-            }
+            freeIfAwaited();
             if (ticks >= STANDSTILL_TICKS && !write.isDone() && unsent.isAwaited()) {
                 // TLS would wait to say goodbye.
                 exchange.channel().pipeline().firstContext().close();

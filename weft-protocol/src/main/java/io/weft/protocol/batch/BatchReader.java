@@ -202,9 +202,14 @@ public final class BatchReader {
                 && (compression() == Compression.NONE || isPinned(message) == hasPaddedKey(message))) {
             message++;
         }
+        dropExpanded();
+        return message == messages;
+    }
+
+    /** Lets go of the expanded bodies, which it otherwise keeps until it parses another batch's. */
+    public void dropExpanded() {
         expanded = null;
         body.parse(Unpooled.EMPTY_BUFFER, 0, 0);
-        return message == messages;
     }
 
     public boolean areIntact() {

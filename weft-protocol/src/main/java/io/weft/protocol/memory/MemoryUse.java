@@ -30,6 +30,7 @@ public enum MemoryUse {
     CONNECTIONS(Pool.HEAP, 9, "connections"),
     REQUESTS(Pool.HEAP, 3, "requests"),
     HTTP_REQUESTS(Pool.HEAP, 4, "requests over HTTP"),
+    HTTP_BATCHES(Pool.HEAP, 1, "batches that are expanded for clients of HTTP"),
     USERS(Pool.HEAP, 3, "users"),
     FILTERS(Pool.HEAP, 2, "readers' filters"),
     PARKED(Pool.HEAP, 2, "parked batches"),

@@ -66,7 +66,7 @@ final class SimListener {
                 new ProducedBatches(share, 8, () -> 0),
                 new Budget(loop, share, 1),
                 new BusyProducers(weft),
-                new OpenQueues(share, 1 << 20),
+                new OpenQueues(loop, share, 1 << 20),
                 () -> settings);
         writers = new PartitionWriters(List.of(context), share);
         cluster.world().run(ofSeconds(1));

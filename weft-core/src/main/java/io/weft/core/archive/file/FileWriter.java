@@ -32,8 +32,13 @@ public final class FileWriter implements AutoCloseable {
     public static final int SECTION_BYTES = 8 << 20;
 
     private static final int BLOCKS_IN_A_SECTION = 32;
+
+    /** About what a block or a run takes on the heap. A slot's last message takes a third. */
+    private static final int ENTRY_BYTES = 96;
+
     private static final long UNCOUNTED = -1;
 
+    private final ByteBufAllocator allocator;
     private final long from;
     private final int sectionBytes;
     private final PartEncoder parts;
@@ -50,7 +55,7 @@ public final class FileWriter implements AutoCloseable {
     // The open section, in the order of positions.
     private final LongArrayList cells = new LongArrayList();
     private final IntArrayList bodyStarts = IntArrayList.of(0);
-    private final ByteBuf bodies;
+    private ByteBuf bodies;
 
     /** The rows of its blocks of conditional topics, by their numbers in the file. */
     private final Map<Integer, ConditionalBlock> conditionalBlocks = new LinkedHashMap<>();
@@ -60,11 +65,12 @@ public final class FileWriter implements AutoCloseable {
     private final IntOpenHashSet keyCrcs = new IntOpenHashSet();
     private int blockBytes;
 
-    private final ByteBuf plain = Unpooled.buffer();
+    private ByteBuf plain = Unpooled.buffer();
     private final Body body = new Body();
     private final Records checksums = new Records();
     private final long[] added = new long[Rows.COLUMNS];
     private long end;
+    private long tableBytes;
 
     /**
      * A finished file, whose bytes are the caller's to release.
@@ -83,6 +89,7 @@ public final class FileWriter implements AutoCloseable {
 
     /** Smaller sections take less memory, and cost their readers more requests. */
     public FileWriter(ByteBufAllocator allocator, long from, int sectionBytes) {
+        this.allocator = allocator;
         this.from = from;
         this.end = from;
         this.sectionBytes = sectionBytes;
@@ -153,6 +160,11 @@ public final class FileWriter implements AutoCloseable {
     /** What it holds, which is about the most that the file would take. */
     public long bytes() {
         return parts.bytes() + openBytes();
+    }
+
+    /** About what it holds for the file's tables. That can be far more than {@link #bytes}, if the messages shrink well. */
+    public long tableBytes() {
+        return tableBytes;
     }
 
     /** Ends the file before a position, and closes the writer. */
@@ -263,14 +275,27 @@ public final class FileWriter implements AutoCloseable {
                     (int) (cells.getLong(row * Rows.COLUMNS + Rows.LAYOUT) >>> 48),
                     slot,
                     cells.getLong(row * Rows.COLUMNS + Rows.POSITION) + 1)));
+            tableBytes += topic.lastRows.size() * (ENTRY_BYTES / 3L);
             topic.lastRows.clear();
         }
         conditionalBlocks.forEach(this::addKeysOnly);
         conditionalBlocks.clear();
         sectionEnds.add(end);
+        freeSection();
+    }
+
+    /** A job has many writers open, and this one may get no further message. */
+    private void freeSection() {
         cells.clear();
+        cells.trim();
         bodyStarts.size(1);
-        bodies.clear();
+        bodyStarts.trim();
+        blockRows.trim();
+        keyCrcs.trim();
+        bodies.release();
+        bodies = allocator.directBuffer();
+        plain = Unpooled.buffer();
+        parts.rest();
     }
 
     /** Returns the message's position. */
@@ -354,6 +379,7 @@ public final class FileWriter implements AutoCloseable {
         if (topic.topic.settings().conditional()) {
             conditionalBlocks.put(blocks.size() - 1, new ConditionalBlock(topic.topic.name(), blockRows.clone()));
         }
+        tableBytes += (1L + topic.runs.size() - firstRun) * ENTRY_BYTES + 2L * Integer.BYTES * keyCrcs.size();
         keyCrcs.clear();
         blockRows.clear();
         blockBytes = 0;

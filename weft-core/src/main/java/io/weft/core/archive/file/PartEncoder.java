@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** Compresses one part after another onto the end of a file in memory. */
 final class PartEncoder implements AutoCloseable {
@@ -21,10 +22,10 @@ final class PartEncoder implements AutoCloseable {
     private static final int MOST_PIECE_BYTES = 1 << 20;
 
     private final ByteBufAllocator allocator;
-    private final ZstdCompressCtx zstd = new ZstdCompressCtx().setLevel(ZSTD_LEVEL);
     private final CRC32C crc = new CRC32C();
     private final List<ByteBuf> pieces = new ArrayList<>();
     private ByteBuf piece = Unpooled.EMPTY_BUFFER;
+    private @Nullable ZstdCompressCtx zstd;
     private byte[] packed = new byte[0];
     private long bytes;
 
@@ -46,11 +47,12 @@ final class PartEncoder implements AutoCloseable {
         if (packed.length < Integer.BYTES + bound) {
             packed = new byte[Integer.BYTES + bound + bound / 8];
         }
-        zstd.setLevel(mayShrink(plain) ? ZSTD_LEVEL : HASTY_LEVEL);
+        int level = mayShrink(plain) ? ZSTD_LEVEL : HASTY_LEVEL;
         ByteBuffer.wrap(packed).putInt(plain.writerIndex());
         int length = Integer.BYTES
-                + zstd.compressByteArray(
-                        packed, Integer.BYTES, bound, plain.array(), plain.arrayOffset(), plain.writerIndex());
+                + zstdAt(level)
+                        .compressByteArray(
+                                packed, Integer.BYTES, bound, plain.array(), plain.arrayOffset(), plain.writerIndex());
         crc.reset();
         crc.update(packed, 0, length);
         Part part = new Part(bytes, length, (int) crc.getValue());
@@ -70,9 +72,22 @@ final class PartEncoder implements AutoCloseable {
     private boolean mayShrink(ByteBuf plain) {
         int sample = plain.arrayOffset() + plain.writerIndex() - SAMPLE_BYTES;
         return plain.writerIndex() < 4 * SAMPLE_BYTES
-                || zstd.setLevel(ZSTD_LEVEL)
-                                .compressByteArray(packed, 0, packed.length, plain.array(), sample, SAMPLE_BYTES)
+                || zstdAt(ZSTD_LEVEL).compressByteArray(packed, 0, packed.length, plain.array(), sample, SAMPLE_BYTES)
                         < SAMPLE_BYTES - SAMPLE_BYTES / 16;
+    }
+
+    private ZstdCompressCtx zstdAt(int level) {
+        zstd = zstd == null ? new ZstdCompressCtx() : zstd;
+        return zstd.setLevel(level);
+    }
+
+    /** Frees all but the file, until the next part. */
+    void rest() {
+        packed = new byte[0];
+        if (zstd != null) {
+            zstd.close();
+            zstd = null;
+        }
     }
 
     /** Hands over the file. */
@@ -84,7 +99,7 @@ final class PartEncoder implements AutoCloseable {
 
     @Override
     public void close() {
-        zstd.close();
+        rest();
         pieces.forEach(ByteBuf::release);
         pieces.clear();
     }

@@ -1,0 +1,74 @@
+package io.weft.testing.kafka;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.cli.local.Layout;
+import io.weft.client.Reader;
+import io.weft.testing.process.Cli;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Kafka's clients under their user's quota. */
+@Timeout(180)
+@Isolated
+class KafkaQuotaTest {
+    @AutoClose
+    private static KafkaCluster cluster;
+
+    private static Cli admin;
+
+    @BeforeAll
+    static void start(@TempDir Path folder) throws IOException {
+        cluster = new KafkaCluster(folder, 1, new Layout().secure(true).jvmOption(1, "-XX:MaxRAM=1g"));
+        admin = Cli.at(cluster.nodes.servers())
+                .with("WEFT_CA_FILE", cluster.nodes.folder().resolve("ca.pem"))
+                .with("WEFT_TOKEN_FILE", cluster.nodes.folder().resolve("admin.token"));
+    }
+
+    /** The last jobs of the second case wait for longer than an unused connection is kept. The third leaves more than is kept for a user. */
+    @ParameterizedTest
+    @CsvSource({"short, 100KB, 10, 20000", "long, 20KB, 12, 40000", "large, 150KB, 40, 20000"})
+    void whatJobsSendWithoutAcknowledgementsIsStoredAfterTheyHaveClosed(String user, String rate, int jobs, int bytes)
+            throws Exception {
+        String token = newUser(user, "publish.rate=" + rate);
+        MemoryRecords records = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[bytes]));
+        for (int job = 0; job < jobs; job++) {
+            try (Line line = SecureLines.sendBareToken(cluster, token)) {
+                line.receiveFrame();
+                line.send(Line.produce(user, records).setAcks((short) 0), 9);
+                line.send(Line.produce(user, records).setAcks((short) 0), 9);
+            }
+        }
+
+        int stored = 0;
+        try (Reader reader = cluster.weft.reader().topics(user).open()) {
+            for (int more = 1; more > 0 && stored < 2 * jobs; stored += more) {
+                more = reader.poll(ofSeconds(30)).size();
+            }
+        }
+        assertThat(stored).isEqualTo(2 * jobs);
+    }
+
+    /** It has a topic of its own name. Returns its token. */
+    private static String newUser(String name, String quota) throws Exception {
+        cluster.weft.admin().topics().create(name, 1, Map.of()).join();
+        String token = admin.run("tokens create", name, "--publish", name, "--read", name)
+                .expect(0)
+                .out()
+                .strip();
+        admin.run("admin quota", name, quota).expect(0);
+        return token;
+    }
+}
