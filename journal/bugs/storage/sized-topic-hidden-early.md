@@ -1,6 +1,6 @@
 # A topic with `retention.bytes` kept less than that
 
-**Open, and not traced.** It has no test of its own yet.
+**Fixed.** An independent test later showed the same with no fault: [its file](../record-sized-topic-hidden-early.md) has the cause, the fix and the test.
 
 `audit/features --seed 70134` at e2931560 failed in its cluster with f = 1, which keeps the archive on the brokers. Three earlier runs and the cluster with f = 2 passed.
 

@@ -241,7 +241,7 @@ public final class ArchiveRegistry implements RootPart {
         }
         KeptTopic next = (old != null ? old : kept.begin(topic, ArchiveBounds.logStart(root.view())))
                 .with(topic.settings())
-                .reaching(topic.lowestFloor());
+                .reaching(topic.commonFloor());
         kept.put(next);
         if (old == null || old.eager() != next.eager()) {
             leases.fence(lease ->

@@ -11,4 +11,11 @@ import java.util.List;
  * @param localStart the first position on the brokers' disks
  * @param kept those of the read's topics that have files of their own
  */
-public record Listing(List<ArchiveFile> files, long end, long logStart, long localStart, List<KeptTopic> kept) {}
+public record Listing(List<ArchiveFile> files, long end, long logStart, long localStart, List<KeptTopic> kept) {
+    /** For one topic: the position from which its files or the log have all that it keeps. Floors do not count. */
+    public long keptFrom() {
+        return kept.stream()
+                .mapToLong(topic -> Math.max(topic.from(), topic.lostTo()))
+                .reduce(logStart, Math::min);
+    }
+}

@@ -77,7 +77,7 @@ record Bookmark(String topic, int partition, Slots slots, long at, Kind kind, lo
                     ? found.reader.messages()
                     : mayHaveLost(found) ? belowCounted(found) : trimmed(found);
         } else if (!mayHaveLost(found)) {
-            return found.reader.messages();
+            return isBound(found.reader) ? -1 : found.reader.messages();
         }
         Numbering numbering = found.answer.numbering();
         long last = found.firstKept.lastEnd() - 1;
@@ -117,7 +117,7 @@ record Bookmark(String topic, int partition, Slots slots, long at, Kind kind, lo
     private Backlog hidden(Found found) {
         long hidden = trimmed(found) - found.reader.messages();
         long notUnread = Math.max(0, Math.min(hidden, found.end.messages() - found.reader.messages()));
-        boolean isExact = !isBound(found.firstKept);
+        boolean isExact = !isBound(found.firstKept) && !isBound(found.reader);
         if (kind == Kind.PASSED) {
             return new Backlog(0, true, isExact ? -hidden : 0, isExact && at >= found.answer.keptFrom());
         }
@@ -135,7 +135,7 @@ record Bookmark(String topic, int partition, Slots slots, long at, Kind kind, lo
     }
 
     private static boolean isBound(Place place) {
-        return place.position() == Place.BOUND;
+        return !place.isExact();
     }
 
     private static long trimmed(Found found) {

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's rounds over the topics that have a {@code retention.bytes}. It asks the topic index where each partition should begin. */
@@ -88,13 +89,22 @@ final class SizeWatch {
         return next;
     }
 
+    /** For each partition, where it could begin and then where it ends. */
     private static Question question(Topic topic) {
         return new Question(
                 topic.name(),
                 IntStream.range(0, topic.partitions())
-                        .mapToObj(partition ->
-                                Lookup.keeping(partition, topic.settings().retentionBytes()))
+                        .boxed()
+                        .flatMap(partition -> Stream.of(
+                                Lookup.keeping(partition, topic.settings().retentionBytes()), Lookup.end(partition)))
                         .toList());
+    }
+
+    /** Or 0, unless the counts prove that the limit's bytes remain above it. */
+    private static long provenFloor(Topic topic, Answer answer, int partition) {
+        Place begin = answer.places().get(2 * partition);
+        Place end = answer.places().get(2 * partition + 1);
+        return end.bytes() - begin.bytes() >= topic.settings().retentionBytes() ? begin.lastEnd() : 0;
     }
 
     private void shrink(List<Topic> asked, List<Answer> answers) {
@@ -102,7 +112,9 @@ final class SizeWatch {
         for (int i = 0; i < asked.size(); i++) {
             Topic topic = asked.get(i);
             Answer answer = answers.get(i);
-            long[] floors = answer.places().stream().mapToLong(Place::lastEnd).toArray();
+            long[] floors = IntStream.range(0, topic.partitions())
+                    .mapToLong(partition -> provenFloor(topic, answer, partition))
+                    .toArray();
             if (IntStream.range(0, floors.length).anyMatch(partition -> floors[partition] > topic.floor(partition))) {
                 shrinks.add(new Shrink(
                         topic.name(), topic.created(), topic.settings().retentionBytes(), floors));

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.weft.core.cluster.Cluster;
 import io.weft.core.host.Steps;
+import io.weft.core.topicindex.ArchivedCounts.Sought;
 import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.ClusterView;
 import io.weft.protocol.feed.Slots;
@@ -23,7 +24,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -115,7 +115,7 @@ final class ArchivedLookups {
         } else if (lookup.kind() == Lookup.Kind.POSITION) {
             return isBetween(lookup) ? lookup.from() : lookup.value();
         }
-        return Math.max(lookup.from(), lookup.partition() < 0 ? topic.floor() : topic.floor(lookup.partition()));
+        return Math.max(lookup.from(), lookup.floorIn(topic));
     }
 
     private static boolean isBetween(Lookup lookup) {
@@ -170,16 +170,15 @@ final class ArchivedLookups {
                 return atPosition(edge)
                         .thenApply(whole -> inSlots(whole, edge.messages() - whole.messages(), other))
                         .thenCompose(place -> withSlotEnds(place, edge, other));
-            } else if (lookup.kind() == Lookup.Kind.POSITION || lookup.kind() == Lookup.Kind.START) {
+            } else if (lookup.isForPosition()) {
                 CompletableFuture<Place> place = atPosition(edge);
                 return place.isDone() || !lookup.equals(Lookup.startIfKnown(lookup.partition()))
                         ? place
                         : completedFuture(Place.ofCount(Place.BOUND, 0));
             }
-            Predicate<Place> isBeyond = count -> count.lastEnd() > from
-                    && lookup.isPassedBy(count.offsetAfterLast(), count.latestMs(), other.bytes() - count.bytes());
-            return isBeyond.test(edge)
-                    ? onLoop(find(edge, false, isBeyond)).thenApply(found -> found.orElse(above))
+            Sought sought = new Sought(topic, lookup, from, edge, other.bytes());
+            return sought.isBeyond(edge)
+                    ? onLoop(archive.find(sought)).thenApply(found -> found.orElse(above))
                     : completedFuture(above);
         }
 
@@ -189,17 +188,8 @@ final class ArchivedLookups {
                     : remembered(
                             places,
                             new Asked(topic.version(), lookup.partition(), null, from),
-                            () -> find(edge, true, count -> count.lastEnd() > from));
+                            () -> archive.find(new Sought(topic, lookup, from, edge, 0)));
             return found.thenApply(place -> place.orElse(edge).at(from, numbering));
-        }
-
-        private CompletableFuture<Optional<Place>> find(Place edge, boolean isForPosition, Predicate<Place> isBeyond) {
-            return archive.find(sought(edge, isForPosition, isBeyond));
-        }
-
-        private ArchivedCounts.Sought sought(Place edge, boolean isForPosition, Predicate<Place> isBeyond) {
-            return new ArchivedCounts.Sought(
-                    topic.name(), lookup.partition(), from, edge.lastEnd(), isForPosition, isBeyond);
         }
 
         /** Where the kept messages begin, the slots' last one decides whether their reader has lost any. So there a bound will not do. */
@@ -213,7 +203,7 @@ final class ArchivedLookups {
                 return completedFuture(bound);
             }
             Supplier<CompletableFuture<List<Long>>> ends =
-                    () -> archive.slotEnds(sought(edge, true, count -> count.lastEnd() > from));
+                    () -> archive.slotEnds(new Sought(topic, lookup, from, edge, 0));
             return isBySlot
                     ? onLoop(ends.get()).thenApply(each -> ending(bound, Collections.max(each), each))
                     : remembered(
@@ -228,7 +218,7 @@ final class ArchivedLookups {
         }
 
         private static Place ending(Place bound, long lastEnd, List<Long> slotEnds) {
-            return new Place(bound.position(), 0, bound.messages(), 0, lastEnd, 0, Long.MIN_VALUE, slotEnds);
+            return new Place(bound.position(), 0, bound.messages(), 0, lastEnd, 0, Long.MIN_VALUE, slotEnds, 0);
         }
 
         /** Files do not count slots. So all {@code archived} messages from the position up to the edge are taken to be in them. */
@@ -240,7 +230,7 @@ final class ArchivedLookups {
                     ? Place.ofCount(
                             Place.BOUND, above.messages() + Math.min(archived, Math.max(0, lookup.value() - from)))
                     : new Place(
-                            whole.messages() == 0 ? from : Place.BOUND,
+                            whole.messages() == 0 && whole.isExact() ? from : Place.BOUND,
                             0,
                             Math.max(0, edge.messages() - archived),
                             0,

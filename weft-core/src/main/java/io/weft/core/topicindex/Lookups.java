@@ -159,8 +159,10 @@ final class Lookups {
             this.lookup = lookup;
             this.through = through;
             this.bucket = state.bucketOf(id);
-            this.isForPosition = lookup.kind() == Lookup.Kind.POSITION || lookup.kind() == Lookup.Kind.START;
-            long least = lookup.kind() == Lookup.Kind.POSITION ? lookup.value() : Math.max(lookup.from(), floor());
+            this.isForPosition = lookup.isForPosition();
+            long least = lookup.kind() == Lookup.Kind.POSITION
+                    ? lookup.value()
+                    : Math.max(lookup.from(), lookup.floorIn(topic));
             this.from = Math.min(through, Math.max(Math.max(start, topic.firstCreated()), least));
             for (Delta delta : deltas) {
                 TopicCounts counts = delta.countsOf(id, topic);
@@ -232,10 +234,6 @@ final class Lookups {
                     : new Counted(counts.of(lookup, topic), counts.changedFrom());
         }
 
-        private long floor() {
-            return lookup.partition() < 0 ? topic.floor() : topic.floor(lookup.partition());
-        }
-
         private Asked asked() {
             return new Asked(id, topic.firstCreated(), lookup.partition(), lookup.slots(), 0, from);
         }
@@ -245,7 +243,7 @@ final class Lookups {
          * assumed, so that no offset falls and no consumer passes a loss untold.
          */
         private long endOfUncounted() {
-            long known = Math.max(Math.min(floor(), plan.countedFrom()), topic.forgottenEnd());
+            long known = Math.max(Math.min(lookup.floorIn(topic), plan.countedFrom()), topic.forgottenEnd());
             return Math.max(known, topic.firstCreated() < plan.skippedTo() ? plan.skippedTo() : 0);
         }
 
@@ -264,7 +262,8 @@ final class Lookups {
                     lastEnd,
                     afterLast,
                     count.latestMs(),
-                    count.slotEnds());
+                    count.slotEnds(),
+                    0);
         }
     }
 }

@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
@@ -218,7 +219,7 @@ final class Fetch implements ArchiveWalk.Owner<PartitionResponse> {
         Bookmark mark = bookmark(wanted);
         setBounds(wanted.response(), extent, extent.latest());
         context.cache().dropBelow(extent.logStart());
-        if (offset < extent.earliest() || offset > extent.highest()) {
+        if (extent.hasLostFrom(offset) || offset > extent.highest()) {
             refuse(wanted.response(), Errors.OFFSET_OUT_OF_RANGE);
         } else if (mark != null && mark.position() >= extent.start().position()) {
             PartitionResponse resumed =
@@ -235,9 +236,12 @@ final class Fetch implements ArchiveWalk.Owner<PartitionResponse> {
     private CompletableFuture<Void> readArchived() {
         List<PartitionResponse> archived =
                 partitions.stream().filter(this::mayBeInFiles).toList();
+        List<PartitionResponse> emptied =
+                partitions.stream().filter(Fetch::hasOnlyDroppedAhead).toList();
         return new ArchiveWalk<>(context, principal, this).start(archived).thenAccept(left -> {
             inFiles = left;
-            for (PartitionResponse partition : archived) {
+            for (PartitionResponse partition :
+                    Stream.concat(archived.stream(), emptied.stream()).toList()) {
                 if (inFiles.contains(partition) && (hasSome() || hasErrors || partition.isBelowLog())) {
                     partition.stop();
                 } else if (isCaughtUp(partition) && partition.nextOffset() < partition.extent.latest()) {
@@ -245,6 +249,14 @@ final class Fetch implements ArchiveWalk.Owner<PartitionResponse> {
                 }
             }
         });
+    }
+
+    /** Whether the index has found that compaction, and no trim, took every record from its offset on. */
+    private static boolean hasOnlyDroppedAhead(PartitionResponse partition) {
+        Place found = partition.extent.found();
+        return partition.isDone()
+                && found.position() >= partition.until
+                && found.offsetAfterLast() <= partition.nextOffset();
     }
 
     /** A consumer that has left a compacted topic's files stays in the log for as long as that has its records. */
@@ -371,11 +383,10 @@ final class Fetch implements ArchiveWalk.Owner<PartitionResponse> {
     /** Whether the index should find its next record. That replays a part of the log, and the next fetch waits for it. */
     private boolean isAdrift(PartitionResponse partition) {
         PartitionExtent extent = partition.extent;
-        if (extent.latest() == PartitionExtent.UNKNOWN
-                || partition.isWholeLog()
-                || partition.isStopped()
-                || isCaughtUp(partition)) {
+        if (extent.latest() == PartitionExtent.UNKNOWN || partition.isWholeLog() || partition.isStopped()) {
             return false;
+        } else if (isCaughtUp(partition)) {
+            return partition.nextOffset() < extent.latest();
         }
         long gap = partition.cursor - partition.gapFrom;
         boolean isBusy = (extent.latest() - partition.nextOffset()) * BUSY_SHARE

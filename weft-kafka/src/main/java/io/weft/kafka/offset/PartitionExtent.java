@@ -42,9 +42,17 @@ public record PartitionExtent(
         return new Place(position, position, 0, 0, afterLast == UNKNOWN ? position : afterLast, afterLast, latestMs);
     }
 
-    /** One past the last record that it has lost, or {@link #UNKNOWN} if the query did not need that. */
+    /**
+     * One past the last record that it has lost, or {@link #UNKNOWN} if the query did not need that. Records that compaction has dropped
+     * count as lost if they may lie below its start, so that it never falls.
+     */
     public long earliest() {
-        return start.position() == Place.BOUND ? UNKNOWN : start.offsetAfterLast();
+        return start.position() == Place.BOUND ? UNKNOWN : start.mostOffset();
+    }
+
+    /** Whether it surely has lost a record at or after an offset. */
+    public boolean hasLostFrom(long offset) {
+        return offset < start.offsetAfterLast();
     }
 
     /** One past its last record, or {@link #UNKNOWN}. */
@@ -72,13 +80,14 @@ public record PartitionExtent(
                 : known;
     }
 
-    /** The offset at which it parts from a history that ended at a position. The query must have looked that position up. */
+    /** The offset at which it parts from a history that ended at a position. The query must have looked that position up.
+     * Among records that compaction has dropped it is the highest that it can be. No consumer misses a record by that. */
     long offsetAtFork(long position) {
         if (position > end.position() || numbering.isByPosition(position - 1)) {
             return Math.min(position, highest());
         }
         // If records beyond the fork have been trimmed, its offset is gone too. Whoever stands there has lost them, and
         // is told so.
-        return Math.min(position, found.offsetAfterLast() - (found.lastEnd() > position ? 1 : 0));
+        return Math.min(position, found.mostOffset() - (found.lastEnd() > position ? 1 : 0));
     }
 }

@@ -144,7 +144,7 @@ public final class RecordDeletion {
     private static void tellEarliest(List<Cut> cuts, List<Place> starts) {
         for (int i = 0; i < cuts.size(); i++) {
             if (!cuts.get(i).hasFailed()) {
-                cuts.get(i).result.setLowWatermark(starts.get(i).offsetAfterLast());
+                cuts.get(i).result.setLowWatermark(starts.get(i).mostOffset());
             }
         }
     }

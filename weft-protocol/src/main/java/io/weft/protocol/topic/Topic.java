@@ -109,8 +109,20 @@ public record Topic(
         return partition < floors.length ? Math.max(floor, floors[partition]) : floor;
     }
 
-    /** Every message below this position is hidden. */
+    /** Every message below this position is hidden. It never falls, since a new partition has no message from before it was added. */
     public long lowestFloor() {
+        long lowest = Long.MAX_VALUE;
+        int partition = 0;
+        for (Span span : spans) {
+            for (; partition < span.partitions; partition++) {
+                lowest = Math.min(lowest, Math.max(span.from, floor(partition)));
+            }
+        }
+        return lowest;
+    }
+
+    /** No partition's floor is below this. It falls when a partition is added. */
+    public long commonFloor() {
         return IntStream.range(0, partitions()).mapToLong(this::floor).min().orElse(floor);
     }
 

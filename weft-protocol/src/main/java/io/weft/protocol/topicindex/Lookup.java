@@ -1,6 +1,7 @@
 package io.weft.protocol.topicindex;
 
 import io.weft.protocol.feed.Slots;
+import io.weft.protocol.topic.Topic;
 import io.weft.protocol.wire.Sized;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,15 @@ public record Lookup(Kind kind, int partition, @Nullable Slots slots, long value
             case TIME -> latestMs >= value;
             case KEPT_BYTES -> bytesLeft < value;
         };
+    }
+
+    public boolean isForPosition() {
+        return kind == Kind.POSITION || kind == Kind.START;
+    }
+
+    /** Its messages below this position are hidden. */
+    public long floorIn(Topic topic) {
+        return partition < 0 ? topic.floor() : topic.floor(partition);
     }
 
     /** As far as the index has counted. */

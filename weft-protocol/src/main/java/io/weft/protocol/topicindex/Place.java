@@ -1,5 +1,6 @@
 package io.weft.protocol.topicindex;
 
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Sized;
 import java.util.List;
 
@@ -7,10 +8,13 @@ import java.util.List;
  * A position, and what lies below it of the messages that a {@link Lookup} is about, trimmed ones included.
  *
  * @param offset that of a record at this position
+ * @param bytes in files that compaction has been through, an upper bound
  * @param lastEnd one past the position of the last message, or 0
  * @param offsetAfterLast one past its offset. It differs from {@code offset} only if the {@link Numbering} jumps between them
  * @param latestMs the highest timestamp, or {@link Long#MIN_VALUE}
  * @param slotEnds for {@link Lookup#bySlot}, each slot's {@code lastEnd}. It may be empty if all are 0
+ * @param offsetBound if it is above {@code offsetAfterLast}, the place lies among messages that compaction has dropped. Its counts and
+ *     ends are then lower bounds, and {@code offsetAfterLast} may really be this high
  */
 @Sized
 public record Place(
@@ -21,13 +25,38 @@ public record Place(
         long lastEnd,
         long offsetAfterLast,
         long latestMs,
-        List<Long> slotEnds) {
+        List<Long> slotEnds,
+        @Added long offsetBound) {
     /** The position of a place whose count is not exact. See {@link Lookup#between}, {@link Lookup#inSlots} and {@link Lookup#startIfKnown}. */
     public static final long BOUND = -1;
 
     public Place(
             long position, long offset, long messages, long bytes, long lastEnd, long offsetAfterLast, long latestMs) {
-        this(position, offset, messages, bytes, lastEnd, offsetAfterLast, latestMs, List.of());
+        this(position, offset, messages, bytes, lastEnd, offsetAfterLast, latestMs, List.of(), 0);
+    }
+
+    /** Whether no further message can lie below it. */
+    public boolean isExact() {
+        return position != BOUND && offsetBound <= offsetAfterLast;
+    }
+
+    /** No message below it has this offset or a higher one. None that is kept has one from {@code offsetAfterLast} up to this. */
+    public long mostOffset() {
+        return Math.max(offsetAfterLast, offsetBound);
+    }
+
+    /** The same, given an exact count that lies at or beyond it. */
+    public Place notBeyond(Place later) {
+        return new Place(
+                position,
+                offset,
+                messages,
+                bytes,
+                lastEnd,
+                offsetAfterLast,
+                latestMs,
+                slotEnds,
+                Math.min(offsetBound, later.offsetAfterLast));
     }
 
     /** The same count at another position. */
@@ -40,7 +69,8 @@ public record Place(
                 lastEnd,
                 offsetAfterLast,
                 latestMs,
-                slotEnds);
+                slotEnds,
+                offsetBound);
     }
 
     public static Place ofOffset(long position, long offset) {

@@ -9,6 +9,7 @@ import io.weft.client.Publisher;
 import io.weft.client.Reader;
 import io.weft.client.ReaderBuilder;
 import io.weft.client.Weft;
+import io.weft.protocol.batch.Routing;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.testing.cluster.SimCluster;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster with little memory for the archive, so that files are many, and a plain list of all that was acknowledged. */
@@ -52,6 +54,15 @@ public final class KeptLog {
 
     public static SimCluster clusterOf(long seed, boolean hasObjectStore) {
         return new SimCluster(seed, 1).set("archive.url", hasObjectStore ? "s3://bucket/log" : "");
+    }
+
+    /** A key that falls into a partition. */
+    public static String keyOf(int partition, int partitions) {
+        return IntStream.iterate(0, number -> number + 1)
+                .mapToObj(number -> "key-" + number)
+                .filter(key -> Routing.ofKey(key.getBytes(StandardCharsets.UTF_8)) % partitions == partition)
+                .findFirst()
+                .orElseThrow();
     }
 
     /** For a new history. */

@@ -23,6 +23,7 @@ import io.weft.kafka.fetch.OffsetFinder;
 import io.weft.kafka.group.KafkaCoordinator;
 import io.weft.kafka.group.Offsets;
 import io.weft.kafka.offset.PartitionExtents;
+import io.weft.kafka.topic.RecordDeletion;
 import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
@@ -42,6 +43,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
@@ -158,6 +160,35 @@ final class SimFetching {
         return Futures.on(loop, () -> offsets.fetch(Caller.SELF, request))
                 .thenApply(
                         response -> response.topics().get(0).partitions().get(0).committedOffset());
+    }
+
+    /** Gives the low watermark. */
+    CompletableFuture<Long> deleteRecords(TopicPartition partition, long below) {
+        DeleteRecordsRequestData request = new DeleteRecordsRequestData()
+                .setTopics(List.of(new DeleteRecordsRequestData.DeleteRecordsTopic()
+                        .setName(partition.topic())
+                        .setPartitions(List.of(new DeleteRecordsRequestData.DeleteRecordsPartition()
+                                .setPartitionIndex(partition.partition())
+                                .setOffset(below)))));
+        return Futures.on(
+                        context.loop(),
+                        () -> new RecordDeletion(context.topics(), context.log()).delete(Caller.SELF, request))
+                .thenApply(response -> response.topics()
+                        .find(partition.topic())
+                        .partitions()
+                        .find(partition.partition())
+                        .lowWatermark());
+    }
+
+    /** The offset up to which this history shares the records of one that it left at a position. */
+    CompletableFuture<Long> offsetAtFork(TopicPartition partition, long position) {
+        List<PartitionExtents.Fork> fork = List.of(new PartitionExtents.Fork(partition, position));
+        return Futures.on(
+                        context.loop(),
+                        () -> context.topics()
+                                .refresh()
+                                .thenCompose(fresh -> context.extents().offsetsAt(Principal.TRUSTED, fork)))
+                .thenApply(offsets -> offsets[0]);
     }
 
     /** A consumer with every right, which asks for positions. */

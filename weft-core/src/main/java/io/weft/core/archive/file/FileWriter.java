@@ -150,11 +150,16 @@ public final class FileWriter implements AutoCloseable {
         topic.hide(new SlotPage.Last(rows.partition(row), Slots.ofRouting(rows.routing(row)), rows.position(row) + 1));
     }
 
-    /** Comes before the topic's messages of another file. */
+    /** Whether another file's counts go on from this one's. */
+    boolean meets(Topic topic, TopicPage page) {
+        return !has(topic.name()) || topic(topic.name()).meets(page);
+    }
+
+    /** Comes before the topic's messages of another file, which it must {@link #meets meet}. */
     void addPage(Topic topic, TopicPage page, SlotPage slots) {
         addTopic(topic, page.numbering(), page.before(), slots.before());
         slots.hidden().forEach(topic(topic.name())::hide);
-        topic(topic.name()).merged = page.after();
+        topic(topic.name()).goOnWith(page);
     }
 
     /** What it holds, which is about the most that the file would take. */

@@ -1,5 +1,6 @@
 package io.weft.core.archive.file;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.buffer.ByteBuf;
@@ -16,7 +17,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +37,7 @@ public final class Merge {
     private final Body body = new Body();
     private final Map<String, Long> tombstoneEnds = new TreeMap<>();
     private @Nullable FileWriter writer;
+    private long writtenTo;
     private long cleanTo;
     private long keptTombstones;
 
@@ -60,6 +61,8 @@ public final class Merge {
      */
     public record Result(long cleanTo, Map<String, Long> tombstoneEnds, long keptTombstones) {}
 
+    private record Pages(Topic topic, TopicPage counts, SlotPage slots) {}
+
     private Merge(Loop loop, Rules rules, Function<FileWriter.Written, CompletableFuture<?>> sink) {
         this.loop = loop;
         this.rules = rules;
@@ -79,10 +82,8 @@ public final class Merge {
     private CompletableFuture<Result> run(List<ArchiveFile> inputs) {
         cleanTo = inputs.get(inputs.size() - 1).info().to();
         return Steps.forEach(loop, inputs, this::findLast)
-                .thenCompose(found -> Steps.forEach(
-                        loop,
-                        IntStream.range(0, inputs.size()).boxed().toList(),
-                        i -> copy(inputs.get(i), i + 1 < inputs.size() ? inputs.get(i + 1) : null)))
+                .thenCompose(found -> Steps.forEach(loop, inputs, this::copy))
+                .thenCompose(copied -> endOutput())
                 .thenApply(copied -> new Result(cleanTo, tombstoneEnds, keptTombstones))
                 .whenComplete((result, thrown) -> {
                     if (writer != null) {
@@ -115,37 +116,51 @@ public final class Merge {
         }
     }
 
-    private CompletableFuture<?> copy(ArchiveFile file, @Nullable ArchiveFile next) {
-        FileWriter out = writer != null
-                ? writer
-                : new FileWriter(loop.allocator(), file.info().from());
-        writer = out;
+    private CompletableFuture<?> copy(ArchiveFile file) {
         return file.footer()
-                .thenCompose(footer -> Steps.forEach(loop, footer.topics(), entry -> copyPage(file, entry, out))
-                        .thenCompose(done -> file.read(footer.times(), OrderTimes.class))
-                        .thenCompose(times -> {
-                            for (int mark = 0; mark < times.positions().length; mark++) {
-                                out.addTime(times.positions()[mark], times.wallMs()[mark]);
-                            }
-                            return scan(file, footer, block -> true, (rows, row) -> copyRow(rows, row, out));
-                        }))
-                .thenCompose(copied -> {
-                    if (next != null && out.bytes() + next.info().bytes() <= rules.fileBytes) {
-                        return completedFuture(true);
-                    }
-                    writer = null;
-                    return sink.apply(out.finish(file.info().to())).thenApply(taken -> true);
-                });
+                .thenCompose(footer -> pages(file, footer)
+                        .thenCompose(pages -> outputFor(file, pages))
+                        .thenCompose(out -> file.read(footer.times(), OrderTimes.class)
+                                .thenCompose(times -> {
+                                    for (int mark = 0; mark < times.positions().length; mark++) {
+                                        out.addTime(times.positions()[mark], times.wallMs()[mark]);
+                                    }
+                                    return scan(file, footer, block -> true, (rows, row) -> copyRow(rows, row, out));
+                                })));
     }
 
-    private CompletableFuture<?> copyPage(ArchiveFile file, Footer.TopicEntry entry, FileWriter out) {
-        Topic topic = rules.topics.get(entry.name());
-        return topic == null
-                ? completedFuture(true)
-                : file.read(entry.page(), TopicPage.class)
-                        .thenAcceptBoth(
+    private CompletableFuture<List<Pages>> pages(ArchiveFile file, Footer footer) {
+        return Steps.all(footer.topics().stream()
+                .filter(entry -> rules.topics.containsKey(entry.name()))
+                .map(entry -> file.read(entry.page(), TopicPage.class)
+                        .thenCombine(
                                 file.read(entry.slots(), SlotPage.class),
-                                (page, slots) -> out.addPage(topic, page, slots));
+                                (counts, slots) ->
+                                        new Pages(requireNonNull(rules.topics.get(entry.name())), counts, slots)))
+                .toList());
+    }
+
+    /** An output ends where messages were lost between two inputs, since only the later one's counts tell of them. */
+    private CompletableFuture<FileWriter> outputFor(ArchiveFile file, List<Pages> pages) {
+        FileWriter open = writer;
+        boolean joins = open != null
+                && open.bytes() + file.info().bytes() <= rules.fileBytes
+                && pages.stream().allMatch(page -> open.meets(page.topic, page.counts));
+        return (joins ? completedFuture(true) : endOutput()).thenApply(ready -> {
+            FileWriter out = writer != null
+                    ? writer
+                    : new FileWriter(loop.allocator(), file.info().from());
+            writer = out;
+            writtenTo = file.info().to();
+            pages.forEach(page -> out.addPage(page.topic, page.counts, page.slots));
+            return out;
+        });
+    }
+
+    private CompletableFuture<?> endOutput() {
+        FileWriter out = writer;
+        writer = null;
+        return out == null ? completedFuture(true) : sink.apply(out.finish(writtenTo));
     }
 
     private void copyRow(Rows rows, int row, FileWriter out) {

@@ -33,7 +33,7 @@ final class TopicWriter {
     Numbering numbering = Numbering.DENSE;
 
     /** The counts at the end of the last file that was merged in. They include what the merge left out. */
-    List<Place> merged = List.of();
+    private List<Place> merged = List.of();
 
     static final class Partition {
         /** Its messages in the open section. */
@@ -47,6 +47,10 @@ final class TopicWriter {
         Partition(Place before) {
             this.before = before;
             this.count = new PartitionCount(before);
+        }
+
+        boolean isEmpty() {
+            return rows.isEmpty() && count.messages() == before.messages();
         }
     }
 
@@ -62,6 +66,27 @@ final class TopicWriter {
             numbering = numbering.plus(more.ranges()[i], more.ranges()[i + 1]);
         }
         before.stream().skip(partitions.size()).forEach(place -> partitions.add(new Partition(place)));
+    }
+
+    /** Whether no message lies between the last file that was merged in and the next, or only hidden ones do. */
+    boolean meets(TopicPage next) {
+        return IntStream.range(0, next.before().size()).allMatch(i -> {
+            Place end = i < merged.size() ? merged.get(i) : Place.ofCount(0, 0);
+            Place begin = next.before().get(i);
+            return isAllHidden(i, begin) || (begin.messages() == end.messages() && begin.lastEnd() == end.lastEnd());
+        });
+    }
+
+    void goOnWith(TopicPage next) {
+        IntStream.range(0, next.before().size())
+                .filter(i -> isAllHidden(i, next.before().get(i)))
+                .forEach(i -> partitions.set(i, new Partition(next.before().get(i))));
+        merged = next.after();
+    }
+
+    private boolean isAllHidden(int partition, Place count) {
+        return count.lastEnd() <= topic.floor(partition)
+                && (partition >= partitions.size() || partitions.get(partition).isEmpty());
     }
 
     void hide(SlotPage.Last message) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.micrometer.core.instrument.Counter;
+import io.weft.core.archive.Listing;
 import io.weft.core.archive.Manifest;
 import io.weft.core.archive.file.OrderTimes;
 import io.weft.core.cluster.Agent;
@@ -101,11 +102,7 @@ public final class ArchiveServer implements ArchivedCounts {
 
     @Override
     public CompletableFuture<Long> keptFrom(String topic) {
-        return onLoop(sources -> sources.manifest()
-                .bounds(List.of(topic))
-                .thenApply(listing -> listing.kept().stream()
-                        .mapToLong(kept -> Math.max(kept.from(), kept.lostTo()))
-                        .reduce(listing.logStart(), Math::min)));
+        return onLoop(sources -> sources.manifest().bounds(List.of(topic)).thenApply(Listing::keptFrom));
     }
 
     @Override

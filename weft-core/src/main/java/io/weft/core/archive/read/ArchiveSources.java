@@ -18,9 +18,13 @@ record ArchiveSources(
     private static final int TRIES = 3;
 
     CompletableFuture<MissingMessages> missing(List<String> names, Listing listing) {
-        CompletableFuture<MissingMessages> missing = new CompletableFuture<>();
-        topics.sync(() -> missing.complete(new MissingMessages(names, listing, topics)), Steps.failing(missing));
-        return missing;
+        return syncTopics().thenApply(synced -> new MissingMessages(names, listing, synced));
+    }
+
+    CompletableFuture<TopicFollower> syncTopics() {
+        CompletableFuture<TopicFollower> synced = new CompletableFuture<>();
+        topics.sync(() -> synced.complete(topics), Steps.failing(synced));
+        return synced;
     }
 
     /** A listed file may be replaced and deleted before it is read. So work that lists files is repeated before its failure counts. */

@@ -7,15 +7,12 @@ import io.weft.core.archive.Listing;
 import io.weft.core.archive.file.ArchiveFile;
 import io.weft.core.archive.file.Footer;
 import io.weft.core.archive.file.MergedRows;
-import io.weft.core.archive.file.PartitionCount;
-import io.weft.core.archive.file.Rows;
 import io.weft.core.archive.file.SlotPage;
 import io.weft.core.archive.file.TopicPage;
 import io.weft.core.host.Steps;
 import io.weft.core.topicindex.ArchivedCounts.Sought;
-import io.weft.protocol.batch.Body;
 import io.weft.protocol.feed.Slots;
-import io.weft.protocol.topicindex.Numbering;
+import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topicindex.Place;
 import io.weft.protocol.wire.Failure;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -23,37 +20,63 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
-/** One lookup of the topic index in files. It narrows down to a file, to a block by the file's {@link TopicPage}, and to a message. */
+/** One lookup of the topic index in files. It bisects them by their {@link TopicPage}s, and leaves the rest to a {@link PartitionSearch}. */
 final class PlaceSearch {
+    private static final Failure OVERTAKEN =
+            new Failure(Failure.Code.UNAVAILABLE, "a trim has overtaken the search: try again");
+
     private final ArchiveSources sources;
     private final Sought sought;
+    private final String topic;
+    private boolean isCompacted;
 
-    private record Opened(ArchiveFile file, Footer footer, TopicPage page) {}
+    record Opened(ArchiveFile file, Footer footer, TopicPage page, boolean isCompacted) {}
 
     PlaceSearch(ArchiveSources sources, Sought sought) {
         this.sources = sources;
         this.sought = sought;
+        this.topic = sought.topic().name();
     }
 
     CompletableFuture<Optional<Place>> run() {
-        return findFile()
+        return bounds().thenCompose(bounds -> search(bounds)
+                .thenCompose(found -> sought.partition() >= 0
+                                && sought.from() < bounds.logStart()
+                                && isInBoth(bounds, bounds.logStart())
+                                && found.filter(place -> place.position() > bounds.logStart())
+                                        .isPresent()
+                        ? searchLogToo(found, bounds)
+                        : completedFuture(found)));
+    }
+
+    private CompletableFuture<Optional<Place>> search(Listing bounds) {
+        return findFile(bounds)
                 .thenCompose(found -> found.isEmpty()
                         ? completedFuture(Optional.empty())
                         : within(found.get()).thenApply(Optional::of));
     }
 
+    /** For a place in compacted files that lies beyond the log's start. */
+    private CompletableFuture<Optional<Place>> searchLogToo(Optional<Place> compacted, Listing bounds) {
+        return new PlaceSearch(sources, sought.countBelow(sought.partition(), bounds.logStart()))
+                .search(bounds)
+                .thenApply(found -> found.orElse(sought.edge()))
+                .thenCompose(atLogStart -> sought.isBeyond(atLogStart)
+                        ? completedFuture(compacted.map(place -> place.notBeyond(atLogStart)))
+                        : new PlaceSearch(sources, sought.from(bounds.logStart())).search(bounds));
+    }
+
     /** If no file tells, any slot may have the last message. */
     CompletableFuture<List<Long>> slotEnds() {
-        return findFile()
+        return bounds().thenCompose(this::findFile)
                 .thenCompose(found -> found.isEmpty()
                         ? completedFuture(Collections.nCopies(Slots.COUNT, sought.from()))
                         : sources.pages()
                                 .slots(
                                         found.get().file,
-                                        requireNonNull(found.get().footer.topic(sought.topic())))
+                                        requireNonNull(found.get().footer.topic(topic)))
                                 .thenCompose(page -> slotEnds(found.get(), page)));
     }
 
@@ -72,7 +95,7 @@ final class PlaceSearch {
                         opened.footer,
                         block -> block.first() < position
                                 && opened.footer.sectionEnds()[block.section()] > position
-                                && opened.footer.topicOf(block).equals(sought.topic()))
+                                && opened.footer.topicOf(block).equals(topic))
                 .toList();
         return sources.rows().with(cut, blocks -> {
             for (MergedRows rows = new MergedRows(blocks, (topic, partition) -> 0);
@@ -83,117 +106,99 @@ final class PlaceSearch {
         });
     }
 
-    private CompletableFuture<Optional<Opened>> findFile() {
-        List<String> topic = List.of(sought.topic());
-        FileSearch.Lister any = (from, most) -> sources.manifest().files(from, topic, most);
-        return sought.isForPosition()
-                ? sources.manifest()
-                        .bounds(topic)
-                        .thenCompose(bounds -> findFile(needsLog(bounds) ? this::listLog : any))
-                : findFile(any);
+    private CompletableFuture<Listing> bounds() {
+        return sources.manifest().bounds(List.of(topic));
     }
 
-    /** Whoever reads the log counts on from the place, and compacted files know the count only at the messages that they still have. */
-    private boolean needsLog(Listing bounds) {
-        return sought.from() >= bounds.logStart()
-                && bounds.kept().stream()
-                        .anyMatch(kept -> kept.tidied().cleaned().cleanTo() > sought.from());
+    /** Whether a position is in compacted files, and in the whole log's. Only those have exact counts. */
+    private boolean isInBoth(Listing bounds, long position) {
+        return position >= bounds.logStart() && position < sought.edge().position() && position < compactedTo(bounds);
+    }
+
+    private static long compactedTo(Listing listing) {
+        return listing.kept().stream()
+                .mapToLong(kept -> kept.tidied().cleaned().cleanTo())
+                .max()
+                .orElse(0);
+    }
+
+    private CompletableFuture<Optional<Opened>> findFile(Listing bounds) {
+        if (!sought.isBeyond(sought.edge())) {
+            return completedFuture(Optional.empty());
+        }
+        return new FileSearch<Opened>(
+                        sources.loop(),
+                        isInBoth(bounds, sought.from()) ? this::listLog : this::listAny,
+                        this::open,
+                        opened -> sought.isBeyond(ofSought(opened.page.after())))
+                .between(sought.from(), sought.edge().lastEnd())
+                .thenCompose(found -> found.isEmpty()
+                                || sought.isBeyond(ofSought(found.get().page.before()))
+                        ? checkNotOvertaken().thenApply(checked -> found)
+                        : completedFuture(found));
+    }
+
+    private CompletableFuture<Listing> listAny(long from, int most) {
+        return sources.manifest().files(from, List.of(topic), most).thenApply(listing -> {
+            isCompacted |= compactedTo(listing) > 0;
+            return listing;
+        });
     }
 
     private CompletableFuture<Listing> listLog(long from, int most) {
-        return sources.manifest().logFiles(from, List.of(sought.topic()), most).thenApply(listing -> {
+        return sources.manifest().logFiles(from, List.of(topic), most).thenApply(listing -> {
             if (listing.logStart() > sought.from()) {
-                throw new Steps.Stopped(
-                        new Failure(Failure.Code.UNAVAILABLE, "a trim has overtaken the search: try again"));
+                throw new Steps.Stopped(OVERTAKEN);
             }
             return listing;
         });
     }
 
-    private CompletableFuture<Optional<Opened>> findFile(FileSearch.Lister lister) {
-        return new FileSearch<Opened>(
-                        sources.loop(),
-                        lister,
-                        this::open,
-                        opened -> sought.isBeyond().test(after(opened.page)))
-                .between(sought.from(), sought.to());
+    /** No file has the message. If it has gone since the question came, a later one must not pass for it. */
+    private CompletableFuture<Void> checkNotOvertaken() {
+        return bounds().thenCompose(bounds -> sources.syncTopics().thenAccept(topics -> {
+            Topic now = topics.topic(topic);
+            if (now == null
+                    || bounds.keptFrom() > sought.from()
+                    || sought.lookup().floorIn(now) > Math.max(sought.from(), sought.floor())) {
+                throw new Steps.Stopped(OVERTAKEN);
+            }
+        }));
     }
 
     private CompletableFuture<Optional<Opened>> open(ArchiveFile file) {
         return sources.pages().footer(file).thenCompose(footer -> {
-            Footer.TopicEntry entry = footer.topic(sought.topic());
+            Footer.TopicEntry entry = footer.topic(topic);
             return entry == null
                     ? completedFuture(Optional.empty())
-                    : sources.pages().page(file, entry).thenApply(page -> Optional.of(new Opened(file, footer, page)));
+                    : sources.pages()
+                            .page(file, entry)
+                            .thenApply(page -> Optional.of(new Opened(file, footer, page, isCompacted)));
         });
     }
 
-    private Place after(TopicPage page) {
+    private Place ofSought(List<Place> partitions) {
         return sought.partition() < 0
-                ? sum(page.after())
-                : sought.partition() < page.after().size() ? page.after().get(sought.partition()) : Place.ofCount(0, 0);
+                ? sum(partitions)
+                : sought.partition() < partitions.size() ? partitions.get(sought.partition()) : Place.ofCount(0, 0);
     }
 
     /** In a whole topic, only a position is found exactly. For a time, the file's beginning is a place from which to read on. */
     private CompletableFuture<Place> within(Opened opened) {
         if (sought.partition() >= 0) {
-            return within(opened, sought.partition(), sought.isBeyond());
+            return new PartitionSearch(opened, sought)
+                    .run(sources.rows())
+                    .thenApply(place -> place.notBeyond(sought.edge()));
         }
         long position = Math.max(sought.from(), opened.file.info().from());
         return Steps.all(IntStream.range(0, opened.page.after().size())
-                        .mapToObj(each -> within(opened, each, place -> place.lastEnd() > position))
+                        .mapToObj(each ->
+                                new PartitionSearch(opened, sought.countBelow(each, position)).run(sources.rows()))
                         .toList())
                 .thenApply(places -> sum(places).at(position, opened.page.numbering()));
     }
 
-    private CompletableFuture<Place> within(Opened opened, int partition, Predicate<Place> isBeyond) {
-        Numbering numbering = opened.page.numbering();
-        Place before = opened.page.before().get(partition);
-        for (TopicPage.Run run : opened.page.runs()) {
-            if (run.partition() == partition && isBeyond.test(run.after())) {
-                Footer.Block block = opened.footer.blocks().get(run.block());
-                if (sought.isForPosition() && block.first() >= sought.from()) {
-                    return completedFuture(before);
-                }
-                PartitionCount count = new PartitionCount(before);
-                return sources.rows()
-                        .with(
-                                List.of(Section.of(opened.file, opened.footer, List.of(block))),
-                                rows -> find(rows.get(0), partition, count, numbering, isBeyond));
-            }
-            before = run.partition() == partition ? run.after() : before;
-        }
-        // Compaction has dropped the message that passed the test.
-        return completedFuture(
-                sought.isForPosition()
-                        ? before
-                        : opened.page
-                                .after()
-                                .get(partition)
-                                .at(opened.file.info().to(), numbering));
-    }
-
-    private static Place find(
-            Rows rows, int partition, PartitionCount count, Numbering numbering, Predicate<Place> isBeyond) {
-        Body body = new Body();
-        int last = rows.find(partition, Long.MAX_VALUE) - 1;
-        for (int row = rows.find(partition, 0); ; row++) {
-            Place below = count.at(rows.position(row), numbering);
-            count.add(rows, row, body);
-            if (row == last || isBeyond.test(count.at(rows.position(row) + 1, numbering))) {
-                // Compaction may have dropped messages just before it.
-                return new Place(
-                        below.position(),
-                        rows.offset(row),
-                        below.messages(),
-                        below.bytes(),
-                        below.lastEnd(),
-                        below.offsetAfterLast(),
-                        below.latestMs());
-            }
-        }
-    }
-
+    /** Offsets mean nothing in it, but it is exact only if all are. */
     private static Place sum(List<Place> partitions) {
         return partitions.stream()
                 .reduce(
@@ -205,6 +210,8 @@ final class PlaceSearch {
                                 sum.bytes() + place.bytes(),
                                 Math.max(sum.lastEnd(), place.lastEnd()),
                                 0,
-                                Math.max(sum.latestMs(), place.latestMs())));
+                                Math.max(sum.latestMs(), place.latestMs()),
+                                List.of(),
+                                place.isExact() ? sum.offsetBound() : Long.MAX_VALUE));
     }
 }
