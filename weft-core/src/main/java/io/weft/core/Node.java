@@ -56,7 +56,6 @@ import io.weft.core.topicindex.IndexerDirectory;
 import io.weft.core.topicindex.Indexers;
 import io.weft.core.topicindex.TopicIndex;
 import io.weft.core.topicindex.TrimNotes;
-import io.weft.core.view.Upgrade;
 import io.weft.protocol.admin.AccessMessages.KeyId;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Loop;
@@ -64,7 +63,9 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -167,14 +168,14 @@ public final class Node {
         agent.onJoined(() -> loop.execute(task));
     }
 
-    /** Runs a task once on a loop, when the node has joined and the cluster may use the newest format. */
-    public void onNewestFormat(Loop loop, Runnable task) {
-        CompletableFuture<Void> reached = new CompletableFuture<>();
-        reached.thenRun(task);
+    /** Tells a task on a loop the cluster's format, when the node has joined and whenever it rises. */
+    public void onFormat(Loop loop, IntConsumer task) {
+        AtomicInteger told = new AtomicInteger();
         agent.onJoined(loop, cluster -> {
             Runnable check = () -> {
-                if (!reached.isDone() && cluster.view().hasFormat(Upgrade.NEWEST_FORMAT)) {
-                    reached.complete(null);
+                int format = cluster.view().format();
+                if (format > told.getAndSet(format)) {
+                    task.accept(format);
                 }
             };
             cluster.onChange(check);

@@ -1,6 +1,7 @@
 package io.weft.node;
 
 import io.weft.core.host.Disk;
+import io.weft.core.view.Upgrade;
 import io.weft.protocol.time.Times;
 import java.io.File;
 import java.io.IOException;
@@ -26,8 +27,7 @@ final class DataFolder implements AutoCloseable {
     private static final int FIRST_VERSION = 1;
 
     private static final String LOCK = "lock";
-    private static final int NEWEST_VERSION = 4;
-    private static final List<Integer> VERSIONS = List.of(FIRST_VERSION, 3, NEWEST_VERSION);
+    private static final List<Integer> VERSIONS = List.of(FIRST_VERSION, 3, 4, Upgrade.NEWEST_FORMAT);
     private static final Pattern MARK = Pattern.compile("weft\\.v(\\d{1,9})\\.(.+)\\.node(\\d{1,9})");
     /** A killed process can hold its lock for a moment longer. */
     private static final int LOCK_TRIES = 40;
@@ -59,11 +59,11 @@ final class DataFolder implements AutoCloseable {
         }
     }
 
-    /** Has earlier releases refuse the folder, since it may now hold what they would misread. */
-    void shutOutEarlierReleases() throws IOException {
+    /** Has the releases before a format refuse the folder, since it may now hold what they would misread. */
+    void shutOutEarlierReleases(int format) throws IOException {
         for (int version : VERSIONS) {
-            if (version < NEWEST_VERSION && disk.list().contains(markOf(version))) {
-                disk.rename(markOf(version), markOf(NEWEST_VERSION));
+            if (version < format && VERSIONS.contains(format) && disk.list().contains(markOf(version))) {
+                disk.rename(markOf(version), markOf(format));
                 disk.syncFolder();
             }
         }
@@ -110,7 +110,7 @@ final class DataFolder implements AutoCloseable {
             if (!VERSIONS.contains(version)) {
                 throw new RefusedException(
                         path + " holds data of format " + version + ", and this Weft reads up to format "
-                                + NEWEST_VERSION + ". Run the version that wrote it, or a later one");
+                                + Upgrade.NEWEST_FORMAT + ". Run the version that wrote it, or a later one");
             }
             if (!mark.group(2).equals(clusterId) || Integer.parseInt(mark.group(3)) != node) {
                 throw new RefusedException(path + " belongs to node " + mark.group(3) + " of cluster " + mark.group(2)

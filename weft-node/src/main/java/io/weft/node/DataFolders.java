@@ -74,9 +74,9 @@ final class DataFolders implements AutoCloseable {
     }
 
     /** See {@link DataFolder#shutOutEarlierReleases}. */
-    void shutOutEarlierReleases() throws IOException {
+    void shutOutEarlierReleases(int format) throws IOException {
         for (DataFolder folder : taken) {
-            folder.shutOutEarlierReleases();
+            folder.shutOutEarlierReleases(format);
         }
     }
 

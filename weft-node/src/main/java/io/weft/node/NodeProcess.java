@@ -6,6 +6,7 @@ import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Settings;
 import io.weft.core.recovery.BackupFolder;
 import io.weft.core.recovery.Restore;
+import io.weft.core.view.Upgrade;
 import io.weft.node.http.HttpHandler;
 import io.weft.node.http.MessagesApi;
 import io.weft.node.watch.Site;
@@ -44,7 +45,7 @@ public final class NodeProcess {
         Restore.manifestWith(configuration.settings().get(NodeSettings.NODE_ID), folder);
         try (ProcessHost host = new ProcessHost(configuration)) {
             Restore.Restored restored = Restore.node(host, folder);
-            host.folders().shutOutEarlierReleases();
+            host.folders().shutOutEarlierReleases(Upgrade.NEWEST_FORMAT);
             return restored;
         }
     }
@@ -77,7 +78,7 @@ public final class NodeProcess {
         host.serveHttp(
                 new HttpHandler(site, new MessagesApi(host, node), gate, host::admitHttp, exposure(configuration)));
         Loop chores = host.newLoop("chores");
-        node.onNewestFormat(chores, () -> shutOutEarlierReleases(host));
+        node.onFormat(chores, format -> shutOutEarlierReleases(host, format));
         SeedCheck.start(host, chores, node);
         node.start();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, site), "stop"));
@@ -98,9 +99,9 @@ public final class NodeProcess {
     }
 
     /** The next start tries again. Until then the root refuses an earlier release, only later than the folder would. */
-    private static void shutOutEarlierReleases(ProcessHost host) {
+    private static void shutOutEarlierReleases(ProcessHost host, int format) {
         try {
-            host.folders().shutOutEarlierReleases();
+            host.folders().shutOutEarlierReleases(format);
         } catch (IOException e) {
             LOG.warn("Cannot mark this node's folders with their format: {}", e.getMessage());
         }

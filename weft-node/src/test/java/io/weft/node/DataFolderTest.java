@@ -60,15 +60,18 @@ class DataFolderTest {
         return new DataFolders(new Configuration(settings, path), new SimpleMeterRegistry());
     }
 
-    /** They take no mark but that of version 1. */
+    /** They take no mark of a later format. */
     @Test
     void earlierReleasesAreShutOutForGood() throws IOException {
-        try (DataFolder folder = new DataFolder(path, "ours", 1)) {
-            folder.shutOutEarlierReleases();
-        }
-        new DataFolder(path, "ours", 1).close();
+        for (int format : new int[] {4, 5}) {
+            try (DataFolder folder = new DataFolder(path, "ours", 1)) {
+                folder.shutOutEarlierReleases(format);
+                folder.shutOutEarlierReleases(format - 1);
+            }
+            new DataFolder(path, "ours", 1).close();
 
-        assertThat(new FileDisk(path).list()).containsExactly("lock", "weft.v4.ours.node1");
+            assertThat(new FileDisk(path).list()).containsExactly("lock", "weft.v" + format + ".ours.node1");
+        }
         assertThatThrownBy(() -> new DataFolder(path, "ours", 2)).hasMessageContaining("belongs to node 1");
     }
 

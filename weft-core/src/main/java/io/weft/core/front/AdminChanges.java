@@ -1,6 +1,7 @@
 package io.weft.core.front;
 
 import io.weft.core.cluster.Cluster;
+import io.weft.core.view.Upgrade;
 import io.weft.protocol.admin.AdminChange;
 import io.weft.protocol.admin.ChangeMessages.ChangeCluster;
 import io.weft.protocol.admin.ChangeMessages.Fate;
@@ -114,7 +115,12 @@ public final class AdminChanges {
         }
 
         private <T> void decide(Request<T> command, Consumer<Verdict> onDecided) {
-            cluster.askRoot(ChangeCluster.of(ticket, command), onDecided, onFailure);
+            // A leader of an older release would close the connection at a command that it does not know.
+            if (cluster.view().hasFormat(Upgrade.formatOf(command))) {
+                cluster.askRoot(ChangeCluster.of(ticket, command), onDecided, onFailure);
+            } else {
+                fail(Upgrade.UNFINISHED);
+            }
         }
 
         private static <T> Verdict made(Class<T> type, T reply) {

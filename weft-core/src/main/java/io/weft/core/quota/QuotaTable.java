@@ -116,11 +116,7 @@ public final class QuotaTable implements RootPart {
             change.fail(new Failure(Failure.Code.INVALID, String.valueOf(e.getMessage())));
             return;
         }
-        if (cluster.view().hasFormat(4)) {
-            change.submit(new SetQuota(request.user(), List.copyOf(changes.values())));
-        } else {
-            change.fail(Upgrade.UNFINISHED);
-        }
+        change.submit(new SetQuota(request.user(), List.copyOf(changes.values())));
     }
 
     private void share(AskShares ask, Reply<Shares> reply) {

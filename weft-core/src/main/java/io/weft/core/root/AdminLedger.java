@@ -66,7 +66,11 @@ final class AdminLedger implements RootPart {
         MalformedException.require(toCommand != null, "a change that is no command of the root");
         try {
             Request<?> command = Objects.requireNonNull(toCommand).apply(change.body());
-            Failure refusal = machine.refusal(part -> part.admit(command));
+            Failure refusal = machine.refusalOf(command);
+            if (Upgrade.UNFINISHED.equals(refusal)) {
+                // A passing refusal would have its sender use up one revision after another.
+                throw new Refusal(Failure.Code.INVALID, Upgrade.UNFINISHED.message());
+            }
             return new Decide(change.ticket(), refusal == null ? Entry.Command.of(command) : null, refusal);
         } catch (Refusal refusal) {
             return new Decide(change.ticket(), null, refusal.failure());

@@ -6,7 +6,6 @@ import io.netty.buffer.Unpooled;
 import io.weft.core.consensus.Consensus;
 import io.weft.core.epoch.Proposal;
 import io.weft.core.epoch.Propose;
-import io.weft.core.view.Upgrade;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
 import io.weft.protocol.net.Pacer;
@@ -108,9 +107,7 @@ final class LeaderTerm implements Leadership {
 
     @Override
     public <R> void submit(Request<R> command, Consumer<R> onApplied, Consumer<Failure> onFailure) {
-        Failure refusal = !state.view().hasFormat(Upgrade.formatOf(command))
-                ? Upgrade.UNFINISHED
-                : state.refusal(part -> part.admit(command));
+        Failure refusal = state.refusalOf(command);
         if (refusal != null) {
             loop.execute(() -> onFailure.accept(refusal));
             return;

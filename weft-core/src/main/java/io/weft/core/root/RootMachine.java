@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,12 +35,15 @@ import org.jspecify.annotations.Nullable;
  * earlier owners of its buckets.
  */
 public final class RootMachine implements Consensus.StateMachine, RootState {
-    /** A snapshot holds only the parts of the cluster's format, since a voter that knows no later one may have to load it. */
-    private static final Set<String> FORMAT_1_PARTS =
-            Set.of("catalog", "checkpoints", "epochs", "members", "shards", "topics", "users");
-
-    private static final Set<String> FORMAT_2_PARTS = Set.of("histories", "keys", "recovery", "settings", "summaries");
-    private static final Set<String> FORMAT_3_PARTS = Set.of("changes", "rollbacks");
+    /**
+     * The parts that each released format brought. Any other belongs to the newest. A snapshot holds only the parts of the cluster's
+     * format, since a voter that knows no later one may have to load it.
+     */
+    private static final List<Set<String>> PARTS_BY_FORMAT = List.of(
+            Set.of("catalog", "checkpoints", "epochs", "members", "shards", "topics", "users"),
+            Set.of("histories", "keys", "recovery", "settings", "summaries"),
+            Set.of("changes", "rollbacks"),
+            Set.of("archive", "inherited-totals", "quotas", "topic-index", "topic-retention", "trim-notes", "trims"));
 
     private final List<RootPart> parts = new ArrayList<>();
     private final Map<Integer, Function<byte[], Object>> commands = new HashMap<>();
@@ -92,6 +96,12 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
             failure = check.apply(parts.get(i));
         }
         return failure;
+    }
+
+    /** Why the leader must not put a command into the log, or null. Every command passes here, also one that another wraps. */
+    @Nullable
+    Failure refusalOf(Request<?> command) {
+        return view.hasFormat(Upgrade.formatOf(command)) ? refusal(part -> part.admit(command)) : Upgrade.UNFINISHED;
     }
 
     List<RootPart> parts() {
@@ -272,9 +282,10 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
     }
 
     private static int firstFormatOf(String part) {
-        return FORMAT_1_PARTS.contains(part)
-                ? 1
-                : FORMAT_2_PARTS.contains(part) ? 2 : FORMAT_3_PARTS.contains(part) ? 3 : 4;
+        return IntStream.rangeClosed(1, PARTS_BY_FORMAT.size())
+                .filter(format -> PARTS_BY_FORMAT.get(format - 1).contains(part))
+                .findAny()
+                .orElse(PARTS_BY_FORMAT.size() + 1);
     }
 
     /** The ids of the members in a saved state. */

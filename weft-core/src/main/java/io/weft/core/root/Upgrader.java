@@ -16,7 +16,7 @@ import java.util.TreeMap;
 
 /**
  * The leader's part in an {@link Upgrade}. It pings each member, since only
- * the process with that incarnation answers, and its connection tells its release.
+ * the process with that incarnation answers, and its connection tells its release. The format rises one step at a time.
  */
 final class Upgrader {
     /** The others wait for their turn. */
@@ -51,16 +51,16 @@ final class Upgrader {
         if (state.view().hasFormat(Upgrade.NEWEST_FORMAT)) {
             return;
         }
-        if (state.view().members().values().stream().allMatch(this::knowsNewestFormat)) {
-            leadership.submit(new Members.RaiseFormat(Upgrade.NEWEST_FORMAT, members.incarnations()));
+        int next = state.view().format() + 1;
+        if (state.view().members().values().stream().allMatch(member -> knows(member, next))) {
+            leadership.submit(new Members.RaiseFormat(next, members.incarnations()));
         } else {
             state.view().members().values().forEach(this::ask);
         }
     }
 
-    private boolean knowsNewestFormat(Member member) {
-        return releaseByIncarnation.getOrDefault(member.incarnation(), 0) >= Upgrade.NEWEST_FORMAT
-                || isAbsentSinceRestore(member);
+    private boolean knows(Member member, int format) {
+        return releaseByIncarnation.getOrDefault(member.incarnation(), 0) >= format || isAbsentSinceRestore(member);
     }
 
     /** One release restores all nodes. The history begins first. */

@@ -1,8 +1,11 @@
 package io.weft.core.view;
 
 import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Releases;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Since;
 import io.weft.protocol.wire.Tag;
+import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**
@@ -13,7 +16,7 @@ import java.util.random.RandomGenerator;
  * that of its own format. The number was all random in format 1, so the roots of every release keep it, and agree on it.
  */
 public final class Upgrade {
-    public static final int NEWEST_FORMAT = 4;
+    public static final int NEWEST_FORMAT = 5;
 
     /** A leader raises an older format before it answers anyone. So only the root's commands, which are replayed, meet one. */
     public static final int OLDEST_SERVED_FORMAT = 3;
@@ -31,6 +34,9 @@ public final class Upgrade {
 
     /** A mark is this plus its format. */
     private static final long MARK_BASE = 0x5745_4600L;
+
+    /** From format 2 on. */
+    private static final List<Class<?>> MARKERS = List.of(Required.class, Format3.class, Format4.class, Format5.class);
 
     private Upgrade() {}
 
@@ -51,9 +57,16 @@ public final class Upgrade {
     /** Marks a command of the root that format 3 does not have. It fails as {@link #UNFINISHED} until the cluster has format 4. */
     public interface Format4 {}
 
-    /** The first format that has a command. */
+    /** Marks a command of the root that format 4 does not have. It fails as {@link #UNFINISHED} until the cluster has format 5. */
+    public interface Format5 {}
+
+    /** The first format whose voters know a command, and all that is {@link Since in it}. */
     public static int formatOf(Request<?> command) {
-        return command instanceof Format4 ? 4 : command instanceof Format3 ? 3 : command instanceof Required ? 2 : 1;
+        int own = 1;
+        for (int i = 0; i < MARKERS.size(); i++) {
+            own = MARKERS.get(i).isInstance(command) ? i + 2 : own;
+        }
+        return Math.max(own, Releases.neededFor(command));
     }
 
     /** A process begins with the mark of format 2, and takes the next whenever its join is refused for that. */

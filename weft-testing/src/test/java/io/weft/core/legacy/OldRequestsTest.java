@@ -72,7 +72,7 @@ class OldRequestsTest {
 
     @Test
     void itsClientsCanTellWhichTopicsAreEmptyAfterTheUpgrade() {
-        start(4);
+        start(5);
         cluster.await(cluster.client("app").log().topicCountsAsync());
 
         Summaries summaries = (Summaries)

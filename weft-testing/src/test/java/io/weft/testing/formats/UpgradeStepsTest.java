@@ -37,7 +37,7 @@ class UpgradeStepsTest {
 
     @Test
     void aNewClusterHasItAtOnce() {
-        assertThat(formats(new SimCluster(1, 1).start())).containsOnly(4);
+        assertThat(formats(new SimCluster(1, 1).start())).containsOnly(5);
     }
 
     @Test
@@ -53,15 +53,53 @@ class UpgradeStepsTest {
         cluster.world().run(ofSeconds(5));
         assertThat(cluster.node(1).format()).isEqualTo(3);
 
-        cluster.machine(3).speakRelease(4);
+        cluster.machine(3).speakRelease(5);
         cluster.start(3);
         cluster.world().run(ofSeconds(5));
-        assertThat(formats(cluster)).containsOnly(4);
+        assertThat(formats(cluster)).containsOnly(5);
 
         cluster.stop(2);
         cluster.start(2);
         cluster.awaitHealthy();
         StoredCluster.check(cluster);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0.3.0", "e084fb6b"})
+    void itGoesAsFarAsItsOldestMemberKnows(String release) throws IOException {
+        SimCluster cluster = StoredCluster.load(disks(release));
+        cluster.machine(3).speakRelease(4);
+        cluster.ids().forEach(cluster::start);
+        cluster.awaitHealthy();
+        cluster.world().run(ofSeconds(5));
+        assertThat(formats(cluster)).containsOnly(4);
+
+        cluster.stop(3);
+        cluster.machine(3).speakRelease(5);
+        cluster.start(3);
+        cluster.world().run(ofSeconds(5));
+        assertThat(formats(cluster)).containsOnly(5);
+        StoredCluster.check(cluster);
+    }
+
+    /** Node 3 still runs release 0.3, and would stop at the command. */
+    @Test
+    void aLaterFormatsCommandIsRefusedUnderAnAdminsTicketToo() throws IOException {
+        StoredKafkaCluster stored = new StoredKafkaCluster();
+        SimCluster cluster = stored.load();
+        cluster.machine(3).speakRelease(3);
+        cluster.ids().forEach(cluster::start);
+        long end = cluster.awaitHealthy().end();
+
+        assertThatThrownBy(
+                        () -> cluster.await(cluster.client("operator").admin().forceTrim(end)))
+                .hasMessageContaining("older release");
+
+        cluster.stop(3);
+        cluster.machine(3).speakRelease(5);
+        cluster.start(3);
+        cluster.world().run(ofSeconds(15));
+        stored.check(cluster);
     }
 
     /** Node 3 votes, but never joins. */
@@ -80,7 +118,7 @@ class UpgradeStepsTest {
         cluster.world().network().intercept(frame -> Verdict.DELIVER);
 
         cluster.awaitStatus("the other two go on", report -> report.ready());
-        assertThat(List.of(cluster.node(1).format(), cluster.node(2).format())).containsOnly(4);
+        assertThat(List.of(cluster.node(1).format(), cluster.node(2).format())).containsOnly(5);
         cluster.start(3);
         StoredCluster.check(cluster);
     }
@@ -98,12 +136,12 @@ class UpgradeStepsTest {
         for (int ms = 0; !raised; ms++) {
             SimCluster cluster = StoredCluster.restore(disks);
             cluster.world().run(ofMillis(ms).plusNanos(electedNs));
-            raised = formats(cluster).stream().allMatch(format -> format == 4);
+            raised = formats(cluster).stream().allMatch(format -> format == 5);
             cluster.machines().forEach(SimMachine::cutPower);
             cluster.ids().forEach(cluster::start);
 
             StoredCluster.check(cluster);
-            assertThat(formats(cluster)).containsOnly(4);
+            assertThat(formats(cluster)).containsOnly(5);
         }
     }
 
@@ -148,10 +186,10 @@ class UpgradeStepsTest {
         assertThat(reader.poll(Duration.ZERO, 1)).hasSize(1);
 
         cluster.stop(3);
-        cluster.machine(3).speakRelease(4);
+        cluster.machine(3).speakRelease(5);
         cluster.start(3);
         cluster.world().run(Duration.ofSeconds(15));
-        assertThat(cluster.node(1).format()).isEqualTo(4);
+        assertThat(cluster.node(1).format()).isEqualTo(5);
         assertThat(cluster.await(groups.describeAsync("moving")).members()).isEqualTo(first);
         assertThat(reader.poll(Duration.ZERO, 1)).hasSize(1);
     }

@@ -65,7 +65,7 @@ class OwnOffsetsTest {
         assertThat(mixed.await(old.fenceAsync(neighbour))).isZero();
 
         mixed.machine(3).kill();
-        mixed.machine(3).speakRelease(4);
+        mixed.machine(3).speakRelease(5);
         mixed.start(3);
         mixed.world().run(Duration.ofSeconds(10));
 

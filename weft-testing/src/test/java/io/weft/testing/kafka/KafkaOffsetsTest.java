@@ -150,7 +150,7 @@ class KafkaOffsetsTest {
                 .isGreaterThan(stored.messages().size());
 
         cluster.stop(last);
-        cluster.machine(last).speakRelease(4);
+        cluster.machine(last).speakRelease(5);
         cluster.start(last);
         load.reviveListeners();
         cluster.world().run(ofSeconds(5));

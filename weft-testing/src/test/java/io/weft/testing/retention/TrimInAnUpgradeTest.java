@@ -172,7 +172,7 @@ class TrimInAnUpgradeTest {
 
     private void endUpgrade() {
         cluster.stop(3);
-        cluster.machine(3).speakRelease(4);
+        cluster.machine(3).speakRelease(5);
         cluster.start(3);
     }
 

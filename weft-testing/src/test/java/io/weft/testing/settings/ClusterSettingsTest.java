@@ -106,7 +106,7 @@ class ClusterSettingsTest {
         cluster.world().run(ofSeconds(1));
         assertThat(value(cluster, "retention.time")).isEqualTo("20d");
 
-        cluster.machine(3).speakRelease(4);
+        cluster.machine(3).speakRelease(5);
         restart(cluster, 3);
         cluster.world().run(ofSeconds(2));
         cluster.ids().forEach(node -> restart(cluster.set(node, "retention.time", "10d"), node));

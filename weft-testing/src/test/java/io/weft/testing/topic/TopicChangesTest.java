@@ -183,7 +183,7 @@ class TopicChangesTest {
                 .hasMessageContaining("upgrade");
 
         cluster.machine(3).kill();
-        cluster.machine(3).speakRelease(4);
+        cluster.machine(3).speakRelease(5);
         cluster.start(3);
         cluster.awaitHealthy();
         cluster.world().run(ofSeconds(3));

@@ -239,7 +239,7 @@ class TopicIndexTest {
         cluster.awaitHealthy();
         assertThatThrownBy(() -> cluster.ask(1, new AskIndexers())).hasMessageContaining("not counted yet");
         cluster.machine(3).kill();
-        cluster.machine(3).speakRelease(4);
+        cluster.machine(3).speakRelease(5);
         cluster.start(3);
         IndexCheck check = new IndexCheck(cluster).stop();
         Answer before = check.ask("orders", Lookup.end(WHOLE_TOPIC), Lookup.atOffset(1, 0));
