@@ -1,0 +1,9 @@
+# Setting `retention.ms` through Kafka wipes a topic whose `cleanup.policy` is `compact` alone
+
+**Open.** An independent test of the archive found it.
+
+Weft's admin created a topic with `compact=true`, and Kafka's was shown `compact`. It set only `retention.ms=3000`. The policy became `compact,delete`, and none of 100 keys remained.
+
+**Cause.** The policy that was shown was worked out from the other settings, and only a stored one suspended the retention.
+
+**Test.** `CleanupPolicyTest.aRetentionThatKafkaSetsLeavesThePolicyAsItWasShown`.

@@ -1,0 +1,9 @@
+# Raising a topic's `retention.bytes` to unlimited deletes its archived messages
+
+**Open.** An independent test of topics found it.
+
+A topic with `retention.bytes=1GiB` had 100 messages in the archive, and none after the limit was set to -1. A topic that was created with -1 was trimmed with the log.
+
+**Cause.** `retention.bytes` made a topic kept only if it was finite. The root drops the files of a topic that is no longer kept.
+
+**Test.** `CleanupPolicyTest.anUnlimitedSizeKeepsAsMuchAsAnyLimit`.

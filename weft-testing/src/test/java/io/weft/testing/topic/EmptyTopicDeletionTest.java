@@ -1,0 +1,126 @@
+package io.weft.testing.topic;
+
+import static io.weft.testing.archive.KeptLog.FOR_EVER;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.client.Decision;
+import io.weft.client.Publisher;
+import io.weft.client.TopicAdmin;
+import io.weft.client.TopicInfo;
+import io.weft.protocol.net.FrameType;
+import io.weft.protocol.topic.TopicChange;
+import io.weft.testing.archive.KeptLog;
+import io.weft.testing.sim.SimNetwork.Verdict;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A topic is deleted as empty only if it is, whatever its deleter has seen. */
+class EmptyTopicDeletionTest {
+    private final KeptLog log = new KeptLog(KeptLog.clusterOf(1, false));
+    private final TopicAdmin topics = log.weft.admin().topics();
+
+    @Test
+    @ExpectedToFail("journal/bugs/topics-delete-empty-erases-archived-messages.md")
+    void aForcedTrimDoesNotMakeAnArchivedTopicEmpty() {
+        log.create("t", FOR_EVER);
+        log.publish("t", 20);
+        log.trimAll();
+        log.publish("other", 20);
+        log.cluster.await(log.weft.admin().forceTrim(40));
+        log.world.run(ofSeconds(2));
+
+        assertThat(deleteEmpty("t", "other")).containsExactly("other");
+
+        assertIsAsItWas();
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/topics-paused-delete-erases-new-messages.md")
+    void aMessageThatIsArchivedAfterTheCheckKeepsItsTopic() {
+        log.create("t", FOR_EVER);
+        log.publish("t", 1);
+        log.trimAll();
+
+        change(new TopicChange.DeleteEmpty("t", 0));
+
+        assertIsAsItWas();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @ExpectedToFail("journal/bugs/topics-delete-races-with-publish.md")
+    void soDoesOneOnItsWayThatAnotherOvertakes(boolean withMessages) {
+        log.create("t", FOR_EVER);
+        Publisher other =
+                log.cluster.await(log.cluster.client("other").publisher().openAsync());
+        AtomicBoolean isFirst = new AtomicBoolean(true);
+        log.world
+                .network()
+                .intercept(frame -> frame.type() == FrameType.DESCRIPTORS && isFirst.getAndSet(false)
+                        ? Verdict.delay(ofMillis(200))
+                        : Verdict.DELIVER);
+        log.send("t", "key", 100);
+        log.world.run(ofMillis(20));
+
+        change(withMessages ? new TopicChange.Delete("t") : new TopicChange.DeleteEmpty("t", 0));
+        assertThat(log.sent("t")).isEmpty();
+        log.cluster.await(other.publish("t", new byte[1]));
+
+        assertIsAsItWas();
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/topics-delete-refuses-emptied-topic.md")
+    void aTopicWhosePartitionsHideAllTheirMessagesIsEmpty() {
+        log.cluster.await(topics.create("t", 1, Map.of()));
+        log.publish("t", 20);
+        change(new TopicChange.RaiseFloors("t", 0, 0, new long[] {19}));
+        assertThat(deleteEmpty("t")).isEmpty();
+        log.cluster.await(topics.setPartitions("t", 2));
+
+        change(new TopicChange.RaiseFloors("t", 0, 0, new long[] {20}));
+
+        assertThat(deleteEmpty("t")).containsExactly("t");
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/http-recreated-topic-keeps-old-keys.md")
+    void theKeysOfAConditionalTopicAreFreeAfterwards() {
+        Map<String, String> settings = Map.of("conditional", "true", "retention.time", "unlimited");
+        log.create("t", settings);
+        publishFirstOfKey();
+        log.cluster.await(log.weft.admin().forceTrim(1));
+        assertThat(deleteEmpty("t")).containsExactly("t");
+
+        log.create("t", settings);
+
+        assertThat(publishFirstOfKey()).isEqualTo(new Decision(false, 1));
+    }
+
+    private Decision publishFirstOfKey() {
+        return log.cluster.await(log.weft.publishIf("t", new byte[1], 0, new byte[1]));
+    }
+
+    private void assertIsAsItWas() {
+        log.world.run(ofSeconds(2));
+        log.trimAll();
+        assertThat(log.read("t")).isNotEmpty().containsAll(log.sent("t"));
+        assertThat(log.cluster.await(topics.describe("t")))
+                .isEqualTo(new TopicInfo("t", 3, FOR_EVER, List.of(0L, 0L, 0L)));
+    }
+
+    private void change(TopicChange change) {
+        log.cluster.await(topics.change(List.of(change), false));
+    }
+
+    private List<String> deleteEmpty(String... names) {
+        return log.cluster.await(log.weft.admin().deleteEmptyTopics(List.of(names)));
+    }
+}
