@@ -90,7 +90,9 @@ final class KafkaRole {
                 settings.get(KafkaSettings.GROUP_EXPIRY),
                 settings.get(KafkaSettings.TIMESTAMP_LEAD),
                 settings.get(StoreSettings.RETENTION_TIME),
-                settings.get(StoreSettings.RETENTION_BYTES),
+                settings.get(StoreSettings.ARCHIVE_URL).isEmpty()
+                        ? settings.get(StoreSettings.RETENTION_BYTES)
+                        : Setting.UNLIMITED,
                 settings.get(BrokerSettings.BATCH_MAX_BYTES));
     }
 

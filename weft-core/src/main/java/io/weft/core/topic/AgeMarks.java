@@ -1,5 +1,6 @@
 package io.weft.core.topic;
 
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Sized;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,13 +18,21 @@ final class AgeMarks {
     private final NavigableMap<Long, Long> endByTime = new TreeMap<>();
     private long clockMs;
 
+    /** Since when the log has had a {@code retention.time}, or 0 if it has none. */
+    private long logLimitedSinceMs;
+
     @Sized
-    record SavedMarks(long clockMs, long[] timesMs, long[] ends) {}
+    record SavedMarks(
+            long clockMs,
+            long[] timesMs,
+            long[] ends,
+            @Added long logLimitedSinceMs) {}
 
     AgeMarks() {}
 
     AgeMarks(SavedMarks saved) {
         clockMs = saved.clockMs;
+        logLimitedSinceMs = saved.logLimitedSinceMs;
         for (int i = 0; i < saved.ends.length; i++) {
             endByTime.put(saved.timesMs[i], saved.ends[i]);
         }
@@ -33,7 +42,8 @@ final class AgeMarks {
         return new SavedMarks(
                 clockMs,
                 endByTime.keySet().stream().mapToLong(Long::longValue).toArray(),
-                endByTime.values().stream().mapToLong(Long::longValue).toArray());
+                endByTime.values().stream().mapToLong(Long::longValue).toArray(),
+                logLimitedSinceMs);
     }
 
     long clockMs() {
@@ -58,6 +68,22 @@ final class AgeMarks {
                 kept = i;
             }
         }
+    }
+
+    /** Says whether the log has a {@code retention.time} at the clock's present time. */
+    void setLogLimited(boolean isLimited) {
+        if (isLimited != isLogLimited()) {
+            logLimitedSinceMs = isLimited ? clockMs : 0;
+        }
+    }
+
+    boolean isLogLimited() {
+        return logLimitedSinceMs > 0;
+    }
+
+    /** For how long it has had one without a break. */
+    long logLimitedMs() {
+        return isLogLimited() ? clockMs - logLimitedSinceMs : 0;
     }
 
     /** Every message below the result is at least this old. */

@@ -16,8 +16,8 @@ final class ConditionalNames {
     private ConditionalNames() {}
 
     /** What is left of a topic's settings when all are replaced. */
-    static TopicSettings lastingSettings(@Nullable Topic topic) {
-        return isConditional(topic) ? CONDITIONAL : TopicSettings.NONE;
+    static TopicSettings lastingSettings(TopicSettings settings) {
+        return settings.conditional() ? CONDITIONAL : TopicSettings.NONE;
     }
 
     static boolean isConditional(@Nullable Topic topic) {

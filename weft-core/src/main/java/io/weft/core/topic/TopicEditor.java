@@ -129,8 +129,7 @@ final class TopicEditor {
         } else if (change instanceof TopicChange.AddPartitions add) {
             return fitted(addPartitions(topic, add.partitions()));
         } else if (change instanceof TopicChange.Configure configure) {
-            TopicSettings kept = configure.replace() ? ConditionalNames.lastingSettings(topic) : topic.settings();
-            TopicSettings changed = SettingRules.apply(kept, configure.settings());
+            TopicSettings changed = configured(topic.settings(), configure);
             ConditionalNames.checkChange(topic, changed);
             return fitted(topic.withSettings(changed));
         } else if (change instanceof TopicChange.RaiseFloors raise) {
@@ -140,6 +139,27 @@ final class TopicEditor {
         return change instanceof TopicChange.DeleteEmpty empty
                 ? topic.withDeleted(Math.max(root.view().start(), Math.min(root.end(), empty.emptyBelow())))
                 : topic.withFloors(root.end(), new long[0]).withDeleted(root.end());
+    }
+
+    /** Whether a cluster of format 4 would get a change wrong. */
+    boolean needsFormat5(TopicChange change) {
+        Topic topic = store.find(change.topic());
+        if (topic == null || topic.isDeleted()) {
+            return change instanceof TopicChange.Create create
+                    && SettingRules.needsFormat5(TopicSettings.NONE, settingsOf(create));
+        }
+        return change instanceof TopicChange.Configure configure
+                && SettingRules.needsFormat5(topic.settings(), configure);
+    }
+
+    private TopicSettings configured(TopicSettings before, TopicChange.Configure change) {
+        return root.view().hasFormat(5)
+                ? SettingRules.apply(before, change)
+                : SettingRules.applyInFormat4(before, change);
+    }
+
+    private static TopicChange.Configure settingsOf(TopicChange.Create create) {
+        return new TopicChange.Configure(create.topic(), create.settings(), false);
     }
 
     private Topic create(TopicChange.Create create) {
@@ -153,7 +173,7 @@ final class TopicEditor {
                 ? settings.get(KafkaSettings.PARTITIONS)
                 : create.partitions();
         checkPartitions(partitions, partitions);
-        TopicSettings own = SettingRules.apply(TopicSettings.NONE, create.settings());
+        TopicSettings own = configured(TopicSettings.NONE, settingsOf(create));
         ConditionalNames.checkCreation(store, name, own);
         unless(
                 store.liveTopics() < settings.get(BrokerSettings.TOPICS_MAX),

@@ -20,6 +20,7 @@ import io.weft.protocol.topic.TopicChange;
 import io.weft.protocol.topic.TopicMessages.AskTopics;
 import io.weft.protocol.topic.TopicMessages.ChangeTopics;
 import io.weft.protocol.topic.TopicMessages.Refusals;
+import io.weft.protocol.topic.TopicSettings;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
@@ -148,11 +149,27 @@ public final class TopicRegistry implements RootPart {
     /** A new cluster's first topics wait for the adoption, so that their offsets begin at 0, and for its settings. */
     @Override
     public @Nullable Failure admit(Request<?> command) {
+        if (command instanceof EditTopics edit
+                && isAdopted()
+                && !root.view().hasFormat(5)
+                && edit.changes.stream().anyMatch(editor()::needsFormat5)) {
+            return Upgrade.UNFINISHED;
+        }
         boolean creates = command instanceof RegisterTopics || command instanceof EditTopics;
         if (!creates || root.end() > 0 || !root.view().hasFormat(4)) {
             return null;
         }
         return store == null ? NOT_ADOPTED : unsettled.get();
+    }
+
+    @Override
+    public void onFormatRaised(int format) {
+        for (Topic topic : format == 5 ? List.copyOf(all()) : List.<Topic>of()) {
+            TopicSettings settings = SettingRules.fromFormat4(topic.settings());
+            if (!settings.equals(topic.settings())) {
+                store().put(topic.withSettings(settings));
+            }
+        }
     }
 
     @Override

@@ -84,7 +84,8 @@ public final class TopicRetention implements RootPart {
     /** A command changes only so many topics, so that epochs are not held up. Those that are furthest behind go first. */
     private Done age(AgeTopics command) {
         marks.add(command.clockMs, command.end);
-        long logMs = logRetentionMs();
+        marks.setLogLimited(root.view().hasFormat(5) && logRetentionMs() != UNLIMITED);
+        long logMs = inheritedMs();
         TopicEditor editor = topics.editor();
         topics.withRetention().stream()
                 .filter(topic -> due(topic, logMs) > topic.floor())
@@ -93,6 +94,12 @@ public final class TopicRetention implements RootPart {
                 .toList()
                 .forEach(topic -> editor.put(editor.raised(topic, due(topic, logMs), new long[0])));
         return new Done();
+    }
+
+    /** The clock also runs for other topics, so the log's time hides nothing until it has been set for that long. */
+    private long inheritedMs() {
+        long logMs = logRetentionMs();
+        return root.view().hasFormat(5) && marks.logLimitedMs() < logMs ? UNLIMITED : logMs;
     }
 
     private long logRetentionMs() {
@@ -135,10 +142,11 @@ public final class TopicRetention implements RootPart {
         /** A long gap between ticks is a pause, in which nobody could read. */
         void tick() {
             long nowNs = leadership.loop().nowNs();
-            long logMs = topics.withRetention().isEmpty() ? UNLIMITED : logRetentionMs();
-            if (topics.withRetention().stream()
-                    .anyMatch(topic ->
-                            topic.settings().retentionMs(logMs) != UNLIMITED || due(topic, logMs) > topic.floor())) {
+            long logMs = logRetentionMs();
+            if ((marks.isLogLimited() && logMs == UNLIMITED)
+                    || topics.withRetention().stream()
+                            .anyMatch(topic -> topic.settings().retentionMs(logMs) != UNLIMITED
+                                    || due(topic, logMs) > topic.floor())) {
                 clockNs += Math.min(nowNs - tickedNs, 2 * Times.SLOW_TICK_NS);
                 leadership.submit(new AgeTopics(TimeUnit.NANOSECONDS.toMillis(clockNs), root.end()));
             }

@@ -208,7 +208,9 @@ final class TopicStore {
         ids.add(topic.id());
         if (topic.isDeleted()) {
             deletedByVersion.put(topic.version(), topic);
-        } else if (topic.settings().limitsRetention() || topic.settings().followsLog()) {
+        } else if (topic.settings().limitsRetention()
+                || topic.settings().keptAtAnySize()
+                || topic.settings().followsLog()) {
             withRetention.put(topic.name(), topic);
         }
         count(topic, 1);

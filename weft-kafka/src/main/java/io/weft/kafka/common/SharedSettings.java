@@ -5,7 +5,7 @@ package io.weft.kafka.common;
  *
  * @param defaultPartitions for a topic that was not created with a number
  * @param timestampLeadNs the most by which any record's timestamp is ahead of the cluster's clock
- * @param retentionBytes for each broker
+ * @param retentionBytes for each broker, if that bounds the log. With an object store it does not
  */
 public record SharedSettings(
         int faults,

@@ -156,7 +156,8 @@ public final class ConfigRequests {
         if (topic == null) {
             throw Errors.UNKNOWN_TOPIC_OR_PARTITION.exception("there is no topic " + name);
         }
-        return entries(TopicConfigs.defaults(cluster), TopicConfigs.own(topic.settings()));
+        Map<String, String> own = TopicConfigs.own(topic.settings());
+        return entries(TopicConfigs.defaults(cluster, own), own);
     }
 
     private static OpType operation(byte id) {
@@ -172,12 +173,12 @@ public final class ConfigRequests {
                 "only a topic's settings can be changed here: see `weft admin settings`");
         Changes.checkAdmin(caller.principal(), resource.name);
         List<SettingText> settings = new ArrayList<>();
-        byName(edits, Edit::key).values().forEach(same -> settings.addAll(toWeft(resource.name, only(same))));
-        return new TopicChange.Configure(resource.name, settings, replace);
+        byName(edits, Edit::key).values().forEach(same -> settings.addAll(toWeft(only(same))));
+        return new TopicChange.Configure(resource.name, settings, replace, true);
     }
 
-    /** The only list is the policy. */
-    private List<SettingText> toWeft(String name, Edit edit) {
+    /** The only list is the policy. The root edits that, since this listener's table may be behind. */
+    private List<SettingText> toWeft(Edit edit) {
         if (edit.operation == OpType.DELETE) {
             return TopicConfigs.toWeft(shared.get(), edit.key, null);
         }
@@ -188,15 +189,10 @@ public final class ConfigRequests {
                 edit.key + " is not a list");
         String given = String.valueOf(edit.value);
         List<SettingText> set = TopicConfigs.toWeft(shared.get(), edit.key, given);
-        Topic topic = table.topic(name);
-        if (edit.operation == OpType.SET || topic == null) {
-            return set;
-        }
-        String now = TopicConfigs.policyOf(topic.settings());
-        return TopicConfigs.toWeft(
-                shared.get(),
-                edit.key,
-                TopicConfigs.policy(
-                        part -> given.contains(part) ? edit.operation == OpType.APPEND : now.contains(part)));
+        return switch (edit.operation) {
+            case APPEND -> List.of(new SettingText(TopicChange.APPEND_TO_POLICY, given));
+            case SUBTRACT -> List.of(new SettingText(TopicChange.SUBTRACT_FROM_POLICY, given));
+            default -> set;
+        };
     }
 }

@@ -17,8 +17,6 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -97,7 +95,7 @@ final class TopicConfigs {
                     new SettingText(TopicSettings.COMPACT, "" + value.contains("compact")),
                     new SettingText(
                             TopicSettings.KAFKA_POLICY,
-                            given == null ? TopicChange.DEFAULT_VALUE : policy(value::contains)));
+                            given == null ? TopicChange.DEFAULT_VALUE : TopicSettings.policyOf(value::contains)));
         }
         String text = given == null ? TopicChange.DEFAULT_VALUE : value;
         return List.of(
@@ -107,16 +105,6 @@ final class TopicConfigs {
                     case MAX_BATCH_BYTES, TopicSettings.DELETE_RETENTION -> new SettingText(key, text);
                     default -> new SettingText(KAFKA_PREFIX + key, text.replace("+", ""));
                 });
-    }
-
-    static String policyOf(TopicSettings settings) {
-        String implied = !settings.compact() ? "delete" : settings.limitsRetention() ? "compact,delete" : "compact";
-        return settings.toMap().getOrDefault(TopicSettings.KAFKA_POLICY, implied);
-    }
-
-    /** The policy that has the wanted parts. */
-    static String policy(Predicate<String> wanted) {
-        return Stream.of("compact", "delete").filter(wanted).collect(Collectors.joining(","));
     }
 
     private static boolean isKnown(String key) {
@@ -154,8 +142,21 @@ final class TopicConfigs {
         };
     }
 
+    /** What holds beside a topic's own settings. The log's time bounds no compacted topic, and its size no topic that is kept. */
+    static SortedMap<String, String> defaults(SharedSettings cluster, Map<String, String> own) {
+        SortedMap<String, String> configs = defaults(cluster);
+        boolean isCompacted = own.getOrDefault(CLEANUP_POLICY, "").contains(TopicSettings.COMPACT);
+        if (isCompacted) {
+            configs.put(RETENTION_MS, limit(UNLIMITED));
+        }
+        if (isCompacted || own.containsKey(RETENTION_MS) || own.containsKey(RETENTION_BYTES)) {
+            configs.put(RETENTION_BYTES, limit(UNLIMITED));
+        }
+        return configs;
+    }
+
     /** What holds for a topic that has no settings. Metadata shows one replica, so no more must be in sync. */
-    static SortedMap<String, String> defaults(SharedSettings cluster) {
+    private static SortedMap<String, String> defaults(SharedSettings cluster) {
         SortedMap<String, String> configs = new TreeMap<>(FIXED);
         configs.put("compression.type", "producer");
         configs.put("unclean.leader.election.enable", "false");
@@ -168,12 +169,13 @@ final class TopicConfigs {
         return configs;
     }
 
-    /** A topic's own settings. */
+    /** A topic's own settings, without those that Kafka's clients could not set. */
     static SortedMap<String, String> own(TopicSettings settings) {
         SortedMap<String, String> configs = new TreeMap<>();
         settings.toMap().forEach((key, value) -> {
             switch (key) {
-                case TopicSettings.COMPACT -> configs.put(CLEANUP_POLICY, policyOf(settings));
+                case TopicSettings.COMPACT -> configs.put(CLEANUP_POLICY, settings.policy());
+                case TopicSettings.INDEX_KEYS, TopicSettings.CONDITIONAL -> {}
                 case RETENTION_TIME -> configs.put(RETENTION_MS, limit(Long.parseLong(value)));
                 case RETENTION_BYTES -> configs.put(key, limit(Long.parseLong(value)));
                 default ->

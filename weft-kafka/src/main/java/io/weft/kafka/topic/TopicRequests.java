@@ -150,7 +150,7 @@ public final class TopicRequests {
         topic.configs().forEach(config -> own.put(config.name(), config.value()));
         result.setNumPartitions(topic.numPartitions() == -1 ? cluster.defaultPartitions() : topic.numPartitions())
                 .setReplicationFactor((short) 1)
-                .setConfigs(ConfigRequests.entries(TopicConfigs.defaults(cluster), own)
+                .setConfigs(ConfigRequests.entries(TopicConfigs.defaults(cluster, own), own)
                         .map(entry -> new CreatableTopicConfigs()
                                 .setName(entry.name())
                                 .setValue(entry.value())

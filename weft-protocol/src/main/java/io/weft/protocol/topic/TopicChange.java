@@ -14,6 +14,12 @@ public sealed interface TopicChange {
     /** For a setting's value: takes the setting off the topic. */
     String DEFAULT_VALUE = "default";
 
+    /** For a setting's key: adds the value's parts to the policy that the topic has then. */
+    String APPEND_TO_POLICY = "cleanup.policy+";
+
+    /** The same, to take parts off. */
+    String SUBTRACT_FROM_POLICY = "cleanup.policy-";
+
     String topic();
 
     /** {@code owner} is the user against whose quota it counts, or empty. */
@@ -34,10 +40,23 @@ public sealed interface TopicChange {
     @Tag(0x70C1A002)
     record AddPartitions(String topic, int partitions) implements TopicChange {}
 
-    /** With {@code replace}, the topic loses the settings that are not given. */
+    /**
+     * With {@code replace}, the topic loses the settings that are not given, except those that Kafka has no name for.
+     *
+     * @param keepsPolicy whether, as in Kafka, a change of its retention leaves {@link TopicSettings#policy} as it is. Every voter
+     *     ignores it before format 5
+     */
     @Sized
     @Tag(0x70C1A003)
-    record Configure(String topic, List<SettingText> settings, boolean replace) implements TopicChange {}
+    record Configure(
+            String topic,
+            List<SettingText> settings,
+            boolean replace,
+            @Added boolean keepsPolicy) implements TopicChange {
+        public Configure(String topic, List<SettingText> settings, boolean replace) {
+            this(topic, settings, replace, false);
+        }
+    }
 
     /** Deletes a topic and hides all its messages. */
     @Sized

@@ -1,17 +1,25 @@
 package io.weft.protocol.topic;
 
 import io.weft.protocol.admin.SettingsMessages.SettingText;
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Sized;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The settings that a topic has been given, by key. The root has checked them, and stores times as milliseconds and sizes as bytes. */
+/**
+ * The settings that a topic has been given, by key. The root has checked them, and stores times as milliseconds and sizes as bytes.
+ *
+ * @param keptAtAnySize whether only an unlimited {@link #RETENTION_BYTES} makes it outlive the log. Before format 5 that did not
+ */
 @Sized
-public record TopicSettings(List<SettingText> values) {
-    public static final TopicSettings NONE = new TopicSettings(List.of());
+public record TopicSettings(List<SettingText> values, @Added boolean keptAtAnySize) {
+    public static final TopicSettings NONE = of(Map.of());
 
     public static final String RETENTION_TIME = "retention.time";
 
@@ -45,10 +53,19 @@ public record TopicSettings(List<SettingText> values) {
     public static final long UNLIMITED = Long.MAX_VALUE;
 
     public static TopicSettings of(Map<String, String> values) {
-        return new TopicSettings(new TreeMap<>(values)
-                .entrySet().stream()
-                        .map(entry -> new SettingText(entry.getKey(), entry.getValue()))
-                        .toList());
+        return new TopicSettings(
+                new TreeMap<>(values)
+                        .entrySet().stream()
+                                .map(entry -> new SettingText(entry.getKey(), entry.getValue()))
+                                .toList(),
+                false);
+    }
+
+    /** Null takes the setting off. */
+    public TopicSettings with(String key, @Nullable String value) {
+        Map<String, String> map = toMap();
+        map.compute(key, (same, old) -> value);
+        return of(map);
     }
 
     public SortedMap<String, String> toMap() {
@@ -84,8 +101,9 @@ public record TopicSettings(List<SettingText> values) {
         return indexKeys() && !saysWhatIsKept();
     }
 
-    private boolean saysWhatIsKept() {
-        return compact() || find(RETENTION_TIME) != null || retentionBytes() != UNLIMITED;
+    /** Whether it has a retention of its own, or is compacted. */
+    public boolean saysWhatIsKept() {
+        return keptAtAnySize || compact() || find(RETENTION_TIME) != null || retentionBytes() != UNLIMITED;
     }
 
     /** For so long a message is not compacted away. Only Kafka's clients set that. */
@@ -110,6 +128,19 @@ public record TopicSettings(List<SettingText> values) {
         return values.contains(new SettingText(COMPACT, "true"));
     }
 
+    /** Kafka's {@code cleanup.policy}. Unless one is stored, it has {@code delete} if the topic is not compacted or has a limit. */
+    public String policy() {
+        String stored = find(KAFKA_POLICY);
+        return stored != null
+                ? stored
+                : policyOf(part -> part.equals(COMPACT) ? compact() : !compact() || limitsRetention());
+    }
+
+    /** The policy that has the wanted parts. */
+    public static String policyOf(Predicate<String> wanted) {
+        return Stream.of(COMPACT, "delete").filter(wanted).collect(Collectors.joining(","));
+    }
+
     public long maxBatchBytes() {
         return limit(MAX_BATCH_BYTES);
     }
@@ -123,7 +154,7 @@ public record TopicSettings(List<SettingText> values) {
         return value == null ? UNLIMITED : Long.parseLong(value);
     }
 
-    private @Nullable String find(String key) {
+    public @Nullable String find(String key) {
         for (SettingText value : values) {
             if (value.key().equals(key)) {
                 return value.value();

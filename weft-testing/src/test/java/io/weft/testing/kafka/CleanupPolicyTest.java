@@ -5,15 +5,19 @@ import static org.apache.kafka.clients.admin.AlterConfigOp.OpType.APPEND;
 import static org.apache.kafka.clients.admin.AlterConfigOp.OpType.SET;
 import static org.apache.kafka.clients.admin.AlterConfigOp.OpType.SUBTRACT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.kafka.common.SharedSettings;
+import io.weft.protocol.topic.TopicSettings;
 import io.weft.testing.archive.KeptLog;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a topic keeps when Kafka's and Weft's admins both change its settings. */
 class CleanupPolicyTest {
@@ -26,7 +30,6 @@ class CleanupPolicyTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"retention.ms", "retention.bytes"})
-    @ExpectedToFail("journal/bugs/archive-kafka-retention-ms-wipes-compact-topic.md")
     void aRetentionThatKafkaSetsLeavesThePolicyAsItWasShown(String retention) {
         log.create("t", Map.of("compact", "true"));
         log.publish("t", 100);
@@ -39,7 +42,6 @@ class CleanupPolicyTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"retention.ms", "retention.bytes"})
-    @ExpectedToFail("journal/bugs/archive-setting-compact-again-erases-topic.md")
     void compactingACompactedTopicChangesNothing(String retention) {
         kafka.create("t", Map.of(POLICY, "compact", retention, "1000"));
         log.publish("t", 100);
@@ -51,7 +53,6 @@ class CleanupPolicyTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/topics-policy-append-uses-stale-table.md")
     void aPolicyIsEditedAsItIsNow() {
         log.create("t", Map.of("compact", "true"));
         assertThat(kafka.alter("t", APPEND, POLICY, "delete")).isEqualTo(Errors.NONE);
@@ -66,7 +67,6 @@ class CleanupPolicyTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/topics-unlimited-bytes-deletes-messages.md")
     void anUnlimitedSizeKeepsAsMuchAsAnyLimit() {
         log.create("raised", Map.of("retention.bytes", "1GiB"));
         log.create("indexed", Map.of("retention.bytes", "1GiB", "index.keys", "true"));
@@ -83,7 +83,6 @@ class CleanupPolicyTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/topics-compact-delete-ignores-shown-retention.md")
     void theLogsLimitsAreShownOnlyForTopicsThatTheyBound() {
         kafka.create("plain", Map.of());
         kafka.create("compacted", Map.of(POLICY, "compact,delete"));
@@ -106,6 +105,70 @@ class CleanupPolicyTest {
         assertThat(kafka.describe("t")).isEqualTo(shown);
         assertThat(log.cluster.await(log.weft.admin().topics().describe("t")).settings())
                 .containsKeys("compact", "index.keys");
+    }
+
+    @Test
+    void weftsAdminIsRefusedARetentionThatWouldNotApply() {
+        kafka.create("t", Map.of(POLICY, "compact"));
+
+        assertThatThrownBy(() -> log.set("t", Map.of("retention.time", "1h"))).hasMessageContaining("compact alone");
+        assertThatThrownBy(() -> log.set("t", Map.of("kafka." + POLICY, "delete")))
+                .hasMessageContaining("compact=true");
+        log.set("t", Map.of("retention.time", "1h", "kafka." + POLICY, "compact,delete"));
+
+        assertThat(stored("t").retentionMs()).isEqualTo(3_600_000);
+    }
+
+    /** Every pair of changes that only repeat or raise something, on topics of every kind from both admins. */
+    @Test
+    void repeatingOrRaisingASettingNeverKeepsLess() {
+        List<Consumer<String>> creations = new ArrayList<>();
+        for (String policy : List.of("compact", "delete", "compact,delete")) {
+            creations.add(t -> kafka.create(t, Map.of(POLICY, policy, "retention.ms", "9000")));
+            creations.add(t -> kafka.create(t, Map.of(POLICY, policy, "retention.bytes", "9000")));
+        }
+        creations.add(t -> log.create(t, Map.of("compact", "true")));
+        creations.add(t -> log.create(t, Map.of("compact", "true", "retention.time", "9s")));
+        creations.add(t -> log.create(t, Map.of("retention.bytes", "9000", "index.keys", "true")));
+        List<Consumer<String>> changes = List.of(
+                t -> log.set(t, Map.of("compact", "" + stored(t).compact())),
+                t -> log.set(t, Map.of("retention.bytes", "unlimited")),
+                t -> log.set(
+                        t,
+                        log.cluster.await(log.weft.admin().topics().describe(t)).settings()),
+                t -> kafka.alter(t, SET, "retention.ms", "-1"),
+                t -> kafka.alter(t, SET, "segment.ms", "1"),
+                t -> kafka.alter(t, SET, POLICY, stored(t).policy()),
+                t -> kafka.alter(t, APPEND, POLICY, stored(t).policy()),
+                t -> kafka.alter(t, SUBTRACT, POLICY, "delete"),
+                t -> kafka.replace(t, kafka.describe(t)));
+        int topics = 0;
+        for (Consumer<String> creation : creations) {
+            for (int pair = 0; pair < changes.size() * changes.size(); pair++) {
+                String topic = "t" + topics++;
+                creation.accept(topic);
+                assertKeepsNoLess(topic, changes.get(pair / changes.size()));
+                assertKeepsNoLess(topic, changes.get(pair % changes.size()));
+            }
+        }
+    }
+
+    private void assertKeepsNoLess(String topic, Consumer<String> change) {
+        TopicSettings before = stored(topic);
+        change.accept(topic);
+        assertThat(stored(topic))
+                .as(topic + " had " + before)
+                .matches(TopicSettings::saysWhatIsKept)
+                .matches(after -> after.compact() == before.compact())
+                .matches(after -> after.retentionMs(5000) >= before.retentionMs(5000))
+                .matches(after -> after.retentionBytes() >= before.retentionBytes());
+    }
+
+    private TopicSettings stored(String topic) {
+        return log.cluster
+                .await(log.weft.admin().topics().records(List.of(topic)))
+                .get(0)
+                .settings();
     }
 
     private String shownLimits(String topic) {

@@ -7,7 +7,6 @@ import io.weft.testing.archive.KeptLog;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The log's {@code retention.time} also bounds the topics that have only a {@code retention.bytes}. */
 class InheritedRetentionTest {
@@ -15,7 +14,6 @@ class InheritedRetentionTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"1GB", "unlimited"})
-    @ExpectedToFail("journal/bugs/use-first-retention-empties-sized-topic.md")
     void theirMessagesAgeOnlyWhileItIsSet(String size) {
         log.create("audit", Map.of("retention.time", "365d"));
         log.create("sized", Map.of("retention.bytes", size));
