@@ -33,25 +33,15 @@ import io.weft.protocol.front.Status;
 import io.weft.protocol.lag.LagMessages.AskGivenUp;
 import io.weft.protocol.lag.LagMessages.GivenUpTopics;
 import io.weft.protocol.time.Times;
-import io.weft.protocol.topic.TopicChange;
-import io.weft.protocol.topic.TopicMessages.Reason;
-import io.weft.protocol.topicindex.AskIndexers;
-import io.weft.protocol.topicindex.AskPlaces;
-import io.weft.protocol.topicindex.AskPlaces.Answer;
-import io.weft.protocol.topicindex.AskPlaces.Question;
-import io.weft.protocol.topicindex.Lookup;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Wire;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * Watches and changes a cluster. Get it from {@link Weft#admin()}. No call blocks, each may be repeated safely, and a
@@ -135,36 +125,12 @@ public final class Admin {
     }
 
     /**
-     * Deletes those of the topics of which the log keeps no message, which makes room under {@code topics.max}, and returns them.
+     * Deletes those of the topics that keep no message, which makes room under {@code topics.max}, and returns them.
      * A topic's next message creates it again, and one that was on its way brings it back.
      */
     public CompletableFuture<List<String>> deleteEmptyTopics(List<String> topics) {
-        List<String> distinct = topics.stream().distinct().map(Topics::check).toList();
-        return emptyAmong(distinct)
-                .thenCompose(empty -> topics().change(empty, false).thenApply(refused -> {
-                    Set<String> deleted = empty.stream().map(TopicChange::topic).collect(Collectors.toSet());
-                    refused.stream()
-                            .filter(one -> one.reason() != Reason.NOT_FOUND)
-                            .forEach(one ->
-                                    deleted.remove(empty.get(one.change()).topic()));
-                    return distinct.stream().filter(deleted::contains).toList();
-                }));
-    }
-
-    private CompletableFuture<List<TopicChange>> emptyAmong(List<String> topics) {
-        List<Lookup> bounds = List.of(Lookup.start(Lookup.WHOLE_TOPIC), Lookup.end(Lookup.WHOLE_TOPIC));
-        List<Question> questions =
-                topics.stream().map(topic -> new Question(topic, bounds)).toList();
-        return weft.log().placesAsync(AskPlaces.FRESH, questions).thenApply(counted -> {
-            List<Answer> answers = counted.orElseThrow(
-                    () -> new WeftException(Failure.Code.UNAVAILABLE, AskIndexers.NOT_COUNTED.message()));
-            return IntStream.range(0, topics.size())
-                    .filter(i -> answers.get(i).places().get(0).messages()
-                            == answers.get(i).places().get(1).messages())
-                    .<TopicChange>mapToObj(i -> new TopicChange.DeleteEmpty(
-                            topics.get(i), answers.get(i).through()))
-                    .toList();
-        });
+        return topics().deleteEmpty(
+                        topics.stream().distinct().map(Topics::check).toList());
     }
 
     /** No message at or after this position has been given up by a recovery. */

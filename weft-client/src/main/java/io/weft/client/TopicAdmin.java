@@ -11,15 +11,26 @@ import io.weft.protocol.topic.TopicFollower;
 import io.weft.protocol.topic.TopicMessages.ChangeTopics;
 import io.weft.protocol.topic.TopicMessages.DescribeTopics;
 import io.weft.protocol.topic.TopicMessages.Described;
+import io.weft.protocol.topic.TopicMessages.Reason;
 import io.weft.protocol.topic.TopicMessages.Refused;
 import io.weft.protocol.topic.TopicMessages.UseTopics;
 import io.weft.protocol.topic.TopicSettings;
+import io.weft.protocol.topicindex.AskIndexers;
+import io.weft.protocol.topicindex.AskPlaces;
+import io.weft.protocol.topicindex.AskPlaces.Answer;
+import io.weft.protocol.topicindex.AskPlaces.Question;
+import io.weft.protocol.topicindex.Lookup;
+import io.weft.protocol.topicindex.Place;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Shows and changes topics. Get it from {@link Admin#topics()}, whose rules for changes hold here too. Describing a topic takes the
@@ -106,16 +117,74 @@ public final class TopicAdmin {
 
     private CompletableFuture<Void> change(TopicChange change) {
         Topics.check(change.topic());
-        return change(List.of(change), false)
-                .thenAccept(refused -> refused.forEach(one -> {
-                    throw new WeftException(
-                            switch (one.reason()) {
-                                case NOT_FOUND -> Failure.Code.NOT_FOUND;
-                                case FULL -> Failure.Code.FULL;
-                                default -> Failure.Code.INVALID;
-                            },
-                            one.message());
-                }));
+        return change(List.of(change), false).thenAccept(refused -> refused.forEach(TopicAdmin::fail));
+    }
+
+    private static void fail(Refused refused) {
+        throw new WeftException(
+                switch (refused.reason()) {
+                    case NOT_FOUND -> Failure.Code.NOT_FOUND;
+                    case FULL -> Failure.Code.FULL;
+                    default -> Failure.Code.INVALID;
+                },
+                refused.message());
+    }
+
+    /** See {@link Admin#deleteEmptyTopics}. The first look only spares topics in use from being deleted and brought back. */
+    CompletableFuture<List<String>> deleteEmpty(List<String> names) {
+        return records(names).thenCompose(records -> {
+            List<Topic> live =
+                    records.stream().filter(topic -> !topic.isDeleted()).toList();
+            Set<String> left = live.stream().map(Topic::name).collect(Collectors.toSet());
+            return weft.log()
+                    .placesAsync(
+                            AskPlaces.FRESH,
+                            live.stream().map(TopicAdmin::bounds).toList())
+                    .thenCompose(counted -> deleteIfEmpty(
+                            live,
+                            counted.orElseThrow(() ->
+                                    new WeftException(Failure.Code.UNAVAILABLE, AskIndexers.NOT_COUNTED.message()))))
+                    .thenApply(deleted -> {
+                        deleted.forEach(left::remove);
+                        return names.stream()
+                                .filter(name -> !left.contains(name))
+                                .toList();
+                    });
+        });
+    }
+
+    /** The second request changes nothing. It is answered once the deletions are settled, and finds the topics that came back. */
+    private CompletableFuture<List<String>> deleteIfEmpty(List<Topic> topics, List<Answer> bounds) {
+        List<TopicChange> deletions = new ArrayList<>();
+        List<TopicChange> probes = new ArrayList<>();
+        for (int i = 0; i < topics.size(); i++) {
+            Topic topic = topics.get(i);
+            List<Place> places = bounds.get(i).places();
+            if (IntStream.range(0, places.size() / 2)
+                    .allMatch(part -> places.get(2 * part).messages()
+                            == places.get(2 * part + 1).messages())) {
+                deletions.add(
+                        new TopicChange.DeleteEmpty(topic.name(), bounds.get(i).through()));
+                probes.add(new TopicChange.RaiseFloors(topic.name(), topic.created(), 0, new long[0]));
+            }
+        }
+        return change(deletions, false)
+                .thenAccept(refused -> refused.stream()
+                        .filter(one -> one.reason() != Reason.NOT_FOUND)
+                        .forEach(TopicAdmin::fail))
+                .thenCompose(marked -> change(probes, true))
+                .thenApply(gone -> gone.stream()
+                        .map(one -> probes.get(one.change()).topic())
+                        .toList());
+    }
+
+    private static Question bounds(Topic topic) {
+        return new Question(
+                topic.name(),
+                IntStream.of(Lookup.partsByFloor(topic))
+                        .boxed()
+                        .flatMap(part -> Stream.of(Lookup.start(part), Lookup.end(part)))
+                        .toList());
     }
 
     static List<SettingText> texts(Map<String, String> settings) {

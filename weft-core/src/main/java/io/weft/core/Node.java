@@ -116,7 +116,7 @@ public final class Node {
         if (roles.contains(Role.BROKER)) {
             Pusher pusher = new Pusher(host);
             Store.start(host, agent, pusher);
-            Broker.start(host, agent, pusher);
+            Broker.start(host, agent, pusher, front);
         }
         if (roles.contains(Role.SEQUENCER)) {
             Sequencer.start(host, agent, epochs, groups(), root);

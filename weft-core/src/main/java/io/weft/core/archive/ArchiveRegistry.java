@@ -91,6 +91,7 @@ public final class ArchiveRegistry implements RootPart {
         this.manifest = new ManifestHead(root, catalog);
         this.leases = new Leases(root, catalog, manifest);
         topics.observe(this::onTopic);
+        topics.locateKept(this::keptFrom);
     }
 
     /** The brokers' disks hold nothing below this position that the archive still needs. */
@@ -229,9 +230,17 @@ public final class ArchiveRegistry implements RootPart {
         return logBytes > 0 && logFirstEnd <= ArchiveBounds.logStart(root.view());
     }
 
+    /** A loss does not count, since files from before it may be whole. */
+    private long keptFrom(String name) {
+        KeptTopic topic = kept.find(name);
+        long logStart = ArchiveBounds.logStart(root.view());
+        return topic == null || topic.bytes() == 0 ? logStart : Math.min(topic.from(), logStart);
+    }
+
     private void onTopic(@Nullable Topic before, Topic topic) {
         KeptTopic old = kept.find(topic.name());
-        boolean isKept = !topic.isDeleted() && topic.settings().outlivesLog();
+        boolean isKept = (!topic.isDeleted() || topics.unsettled().contains(topic.name()))
+                && topic.settings().outlivesLog();
         if (old != null && (!isKept || before == null || !before.settings().equals(topic.settings()))) {
             leases.fence(lease -> lease.task().track().equals(new Task.Track(Task.Kind.TIDY, old.series())));
         }

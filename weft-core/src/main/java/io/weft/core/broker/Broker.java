@@ -1,5 +1,6 @@
 package io.weft.core.broker;
 
+import io.weft.core.broker.TopicRegistration.AskDrained;
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.ShardRequests;
@@ -7,6 +8,7 @@ import io.weft.core.cluster.ShardRouter;
 import io.weft.core.front.FrontRoutes;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
+import io.weft.core.host.Steps;
 import io.weft.core.replica.Pusher;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.net.FrameType;
@@ -25,6 +27,7 @@ import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Wires the serving side of publishing into a node: lanes for batches, and publishers' requests at the front. */
@@ -37,9 +40,10 @@ public final class Broker {
     private Broker() {}
 
     /** Starts the lanes, each an independent broker on a loop of its own, once the node has joined. */
-    public static void start(Host host, Agent agent, Pusher pusher) {
+    public static void start(Host host, Agent agent, Pusher pusher, FrontRoutes front) {
         int count = host.settings().get(NodeSettings.LANES);
         List<Host.Lane> lanes = new ArrayList<>();
+        List<BrokerLane> started = new CopyOnWriteArrayList<>();
         BodyCheck bodies = new BodyCheck();
         for (int i = 0; i < count; i++) {
             int number = i;
@@ -48,6 +52,7 @@ public final class Broker {
             lanes.add(new Host.Lane(loop, routes));
             agent.onJoined(loop, cluster -> {
                 BrokerLane lane = new BrokerLane(host, cluster, number, pusher, bodies);
+                started.add(lane);
                 routes.onFrame(FrameType.BATCHES, lane::onBatches)
                         .onBegin(FrameType.BATCHES, lane::mayBegin)
                         .onArriving(lane::onArriving)
@@ -57,6 +62,27 @@ public final class Broker {
         }
         // Each loop gets its task above before any connection, since one thread gives it both.
         agent.onJoined(() -> host.serve(Service.BROKER, lanes));
+        front.onRequest(AskDrained.class, (Cluster cluster, AskDrained ask, Reply<Done> reply) -> {
+            if (FrontRoutes.isAdmin(reply)) {
+                checkDrained(cluster.loop(), started, ask.viewVersion(), reply);
+            }
+        });
+    }
+
+    private static void checkDrained(Loop loop, List<BrokerLane> lanes, long deletion, Reply<Done> reply) {
+        Steps.await(
+                loop,
+                Steps.all(lanes.stream()
+                        .map(lane -> lane.isDrained(deletion).thenApplyAsync(same -> same, loop))
+                        .toList()),
+                drained -> {
+                    if (drained.contains(false)) {
+                        reply.fail(Failure.Code.UNAVAILABLE, "batches from before the deletion are on their way");
+                    } else {
+                        reply.send(new Done());
+                    }
+                },
+                reply::fail);
     }
 
     /** Has any node, broker or not, open and close publishers. */

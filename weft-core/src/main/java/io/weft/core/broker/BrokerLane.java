@@ -27,6 +27,7 @@ import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.MalformedException;
 import java.nio.ByteBuffer;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
@@ -112,6 +113,12 @@ final class BrokerLane {
     boolean mayBegin(Session session, int frameBytes) {
         keepTicking();
         return admission.mayBegin(session.attachment(newClient), frameBytes, loop.nowNs());
+    }
+
+    /** From any thread: see {@link TopicRegistration.AskDrained}. */
+    CompletableFuture<Boolean> isDrained(long deletion) {
+        return CompletableFuture.supplyAsync(
+                () -> admission.topics.knownDeletion() >= deletion && !ring.hasBatchFromBefore(deletion), loop);
     }
 
     void onArriving(Session session) {

@@ -7,6 +7,7 @@ import io.weft.protocol.publish.BrokerOutcomes;
 import io.weft.protocol.publish.KeyedBatches;
 import io.weft.protocol.time.Times;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -47,11 +48,13 @@ final class KnownTopics {
     private final Map<String, Long> fullAtNs = new HashMap<>();
 
     private final Deque<Waiting> waiting = new ArrayDeque<>();
+    private final List<Waiting> postponed = new ArrayList<>();
     private final Backoff backoff = new Backoff(Times.CACHED_NS / 128, Times.CACHED_NS / 2);
 
     /** Counts deletions and changes of the quota. An answer that was on its way during one is not remembered. */
     private long changes;
 
+    private long knownDeletion;
     private int quota;
     private boolean registering;
 
@@ -71,7 +74,14 @@ final class KnownTopics {
         }
     }
 
+    /** The view's version at the last deletion of topics that this has heard of. */
+    long knownDeletion() {
+        return knownDeletion;
+    }
+
     private void forget() {
+        TopicRegistration.TopicsDeleted deletion = cluster.view().fact(TopicRegistration.TopicsDeleted.class);
+        knownDeletion = deletion == null ? 0 : deletion.viewVersion();
         registered.clear();
         fullAtNs.clear();
         changes++;
@@ -84,6 +94,7 @@ final class KnownTopics {
 
     /** Returns whether a batch's descriptor must wait. If so, the listener hears of its slot once, later. */
     boolean holds(BatchReader batch, Slot slot) {
+        slot.knownDeletion = knownDeletion;
         for (int topic = 0; topic < batch.topicCount(); topic++) {
             if (!takes(registered, batch.topicName(topic), slot)) {
                 waiting.add(new Waiting(
@@ -92,14 +103,30 @@ final class KnownTopics {
                         IntStream.range(0, batch.topicCount())
                                 .mapToObj(batch::topicName)
                                 .toList()));
-                if (!registering) {
-                    registering = true;
-                    cluster.loop().afterTurn(this::register);
-                }
+                registerSoon();
                 return true;
             }
         }
         return false;
+    }
+
+    private void registerSoon() {
+        if (!registering) {
+            registering = true;
+            cluster.loop().afterTurn(this::register);
+        }
+    }
+
+    /** Sets a batch aside for a moment, so that those of other topics do not wait for it. */
+    private void postpone(Waiting batch) {
+        postponed.add(batch);
+        if (postponed.size() == 1) {
+            cluster.loop().schedule(Times.SHORT_RETRY_NS, () -> {
+                waiting.addAll(postponed);
+                postponed.clear();
+                registerSoon();
+            });
+        }
     }
 
     private static boolean takes(Map<String, Boolean> known, String topic, Slot slot) {
@@ -118,6 +145,7 @@ final class KnownTopics {
             }
             if (batch.user.equals(user)) {
                 asked.addAll(batch.topics);
+                batch.slot.knownDeletion = knownDeletion;
             }
             batches++;
         }
@@ -134,19 +162,26 @@ final class KnownTopics {
                     (all.hasRoom() ? asked : all.topics()).forEach(topic -> listed.put(topic, false));
                     all.conditional().forEach(topic -> listed.put(topic, true));
                     all.deleted().forEach(listed::remove);
+                    all.unsettled().forEach(listed::remove);
                     if (isCurrent) {
                         fullAtNs.values().removeIf(askedNs -> nowNs - askedNs >= Times.CACHED_NS);
                         fullAtNs.compute(user, (same, before) -> all.hasRoom() ? null : nowNs);
                         registered.putAll(listed);
                     }
-                    release(user, covered, listed, Set.copyOf(all.deleted()), isCurrent);
+                    release(user, covered, listed, all, isCurrent);
                 },
                 failure -> cluster.loop().schedule(backoff.nextNs(), this::register));
     }
 
     /** A user's batches among the first {@code covered} were asked about. Others go too, if their topics are known by now. */
     private void release(
-            String user, int covered, Map<String, Boolean> listed, Set<String> deletedConditional, boolean mayRefuse) {
+            String user,
+            int covered,
+            Map<String, Boolean> listed,
+            TopicRegistration.Registered answer,
+            boolean mayRefuse) {
+        Set<String> deletedConditional = Set.copyOf(answer.deleted());
+        Set<String> unsettled = Set.copyOf(answer.unsettled());
         for (int i = 0, count = waiting.size(); i < count; i++) {
             Waiting batch = waiting.remove();
             boolean wasAsked = i < covered && batch.user.equals(user);
@@ -155,8 +190,10 @@ final class KnownTopics {
                     .filter(topic -> !takes(known, batch.topics.get(topic), batch.slot))
                     .findFirst()
                     .orElse(ALL_KNOWN);
-            if (missing == ALL_KNOWN || (wasAsked && mayRefuse)) {
-                String name = missing == ALL_KNOWN ? "" : batch.topics.get(missing);
+            String name = missing == ALL_KNOWN ? "" : batch.topics.get(missing);
+            if (wasAsked && unsettled.contains(name)) {
+                postpone(batch);
+            } else if (missing == ALL_KNOWN || (wasAsked && mayRefuse)) {
                 boolean hasKind = known.containsKey(name) || deletedConditional.contains(name);
                 listener.onRegistered(
                         batch.slot,

@@ -1,6 +1,7 @@
 package io.weft.core.broker;
 
 import io.weft.core.broker.Slot.State;
+import io.weft.core.shard.Descriptors;
 import io.weft.protocol.publish.BrokerOutcomes;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
@@ -175,6 +176,15 @@ final class Ring {
                 .filter(slot -> slot.state != State.FREE)
                 .sorted(Comparator.comparingLong(slot -> slot.token))
                 .toList();
+    }
+
+    /** A batch that its shard holds does not count, since the one before it may be waiting for that deletion to be settled. */
+    boolean hasBatchFromBefore(long deletion) {
+        return slots.stream()
+                .anyMatch(slot -> slot.state != State.FREE
+                        && slot.kind == Descriptors.ORDER
+                        && !slot.held
+                        && slot.knownDeletion < deletion);
     }
 
     boolean refersTo(long segment) {

@@ -44,6 +44,9 @@ final class Slot {
     /** Whether the root has yet to answer for its topics. */
     boolean awaitsRoot;
 
+    /** The last deletion of topics that the lane had heard of when it looked them up. */
+    long knownDeletion;
+
     byte refusal;
     int refusedTopic;
 

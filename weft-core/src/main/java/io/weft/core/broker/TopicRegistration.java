@@ -2,6 +2,7 @@ package io.weft.core.broker;
 
 import io.weft.core.cluster.Cluster;
 import io.weft.protocol.wire.Added;
+import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
 import java.util.List;
@@ -22,14 +23,25 @@ public final class TopicRegistration {
      * @param conditional the conditional ones among those, or else among those of the request
      * @param full whether they did not all fit or no room is left, which the list cannot say in a cluster without topics
      * @param deleted the request's deleted conditional topics, which only an admin creates again
+     * @param unsettled the request's topics that must be asked about again, since their deletion is not settled
      */
     public record Registered(
             List<String> topics,
             @Added List<String> conditional,
             @Added boolean full,
-            @Added List<String> deleted) {
+            @Added List<String> deleted,
+            @Added List<String> unsettled) {
         boolean hasRoom() {
             return !full && topics.isEmpty();
+        }
+    }
+
+    /** Fails unless a broker has heard of a {@link TopicsDeleted}, and its shards have answered for the batches that it accepted before. */
+    @Tag(0x70C1A026)
+    public record AskDrained(long viewVersion) implements Request<Done> {
+        @Override
+        public int release() {
+            return 5;
         }
     }
 

@@ -1,10 +1,8 @@
 package io.weft.core.topic;
 
-import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topic.TopicMessages.Reason;
 import io.weft.protocol.topic.TopicSettings;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a name conditional, or plain, from its first topic on. A lane or a shard may have a batch of it for any length of time,
@@ -20,22 +18,15 @@ final class ConditionalNames {
         return settings.conditional() ? CONDITIONAL : TopicSettings.NONE;
     }
 
-    static boolean isConditional(@Nullable Topic topic) {
-        return topic != null && topic.settings().conditional();
-    }
-
-    static void checkChange(Topic topic, TopicSettings changed) {
-        TopicChangeRefused.unless(
-                changed.conditional() == isConditional(topic),
-                Reason.SETTING,
-                "the name " + topic.name() + " was first used with conditional=" + isConditional(topic)
-                        + ", and that cannot change: keep it, or use a new name");
-    }
-
-    static void checkCreation(TopicStore store, String name, TopicSettings settings) {
-        Topic deleted = store.find(name);
-        if (deleted != null) {
-            checkChange(deleted, settings);
+    /** For the settings that a name is to have. */
+    static void check(TopicStore store, String name, TopicSettings settings) {
+        boolean isConditional = store.isConditional(name);
+        if (isConditional || store.find(name) != null) {
+            TopicChangeRefused.unless(
+                    settings.conditional() == isConditional,
+                    Reason.SETTING,
+                    "the name " + name + " was first used with conditional=" + isConditional
+                            + ", and that cannot change: keep it, or use a new name");
         } else {
             TopicChangeRefused.unless(
                     !settings.conditional() || !store.mayHaveBeenUsed(name),

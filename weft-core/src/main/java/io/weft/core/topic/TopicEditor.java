@@ -1,12 +1,14 @@
 package io.weft.core.topic;
 
 import static io.weft.core.topic.TopicChangeRefused.unless;
+import static java.util.Objects.requireNonNull;
 
 import io.weft.client.KafkaGroups;
 import io.weft.core.broker.BrokerSettings;
 import io.weft.core.broker.TopicRegistration.TopicsDeleted;
 import io.weft.core.cluster.SettingsInForce;
 import io.weft.core.host.Settings;
+import io.weft.core.root.Refusal;
 import io.weft.core.root.RootState;
 import io.weft.core.settings.KafkaSettings;
 import io.weft.core.view.ArchiveBounds;
@@ -40,6 +42,7 @@ final class TopicEditor {
     private final TopicStore store;
     private final OwnerLimit owners;
     private final Settings settings;
+    private boolean mayDrop = true;
 
     TopicEditor(RootState root, TopicStore store, OwnerLimit owners) {
         this.owners = owners;
@@ -49,6 +52,9 @@ final class TopicEditor {
     }
 
     Refusals change(List<TopicChange> changes, boolean checkOnly) {
+        if (changes.stream().map(TopicChange::topic).anyMatch(store.unsettled()::contains)) {
+            throw new Refusal(TopicRegistry.UNSETTLED.code(), TopicRegistry.UNSETTLED.message());
+        }
         List<Refused> refused = new ArrayList<>();
         boolean deletes = false;
         for (int i = 0; i < changes.size(); i++) {
@@ -57,6 +63,8 @@ final class TopicEditor {
                 if (!checkOnly) {
                     if (changes.get(i) instanceof TopicChange.Create create) {
                         store.setOwner(create.topic(), create.owner());
+                    } else if (changed.isDeleted() && root.view().hasFormat(5)) {
+                        store.beginDeletion(changed.name(), changes.get(i) instanceof TopicChange.DeleteEmpty);
                     }
                     put(changed);
                     deletes |= changed.isDeleted();
@@ -71,10 +79,12 @@ final class TopicEditor {
         return new Refusals(refused);
     }
 
-    /** Creates topics for their first messages. Returns whether all exist then, and room is left. */
+    /** Creates topics for their first messages. Returns whether all exist then or wait for a deletion to be settled, and room is left. */
     boolean use(List<String> names, int quota, String owner) {
         for (String name : names) {
-            if (isCreatedByUse(name)
+            if (awaitsSettling(name) && requireNonNull(store.deletion(name)).asEmpty()) {
+                put(requireNonNull(store.find(name)).withDeleted(Topic.NOT_DELETED));
+            } else if (isCreatedByUse(name)
                     && store.liveTopics() < quota
                     && !store.hasIdOfAnother(name)
                     && hasRoom(owner, quota)) {
@@ -94,7 +104,12 @@ final class TopicEditor {
 
     /** A conditional topic needs settings that a message cannot give. */
     private boolean isCreatedByUse(String name) {
-        return !store.isLive(name) && !ConditionalNames.isConditional(store.find(name));
+        return !store.isLive(name) && !store.isConditional(name) && !awaitsSettling(name);
+    }
+
+    /** Whether a message cannot create the topic yet, since an earlier one may bring it back as it was. */
+    boolean awaitsSettling(String name) {
+        return store.unsettled().contains(name) && !store.isConditional(name);
     }
 
     private boolean hasRoom(String owner, int topicsMax) {
@@ -130,15 +145,17 @@ final class TopicEditor {
             return fitted(addPartitions(topic, add.partitions()));
         } else if (change instanceof TopicChange.Configure configure) {
             TopicSettings changed = configured(topic.settings(), configure);
-            ConditionalNames.checkChange(topic, changed);
+            ConditionalNames.check(store, topic.name(), changed);
             return fitted(topic.withSettings(changed));
         } else if (change instanceof TopicChange.RaiseFloors raise) {
             return raiseFloors(topic, raise);
         }
         makeRoomForDeleted(topic);
-        return change instanceof TopicChange.DeleteEmpty empty
-                ? topic.withDeleted(Math.max(root.view().start(), Math.min(root.end(), empty.emptyBelow())))
-                : topic.withFloors(root.end(), new long[0]).withDeleted(root.end());
+        if (change instanceof TopicChange.DeleteEmpty empty) {
+            long claimed = Math.max(root.view().start(), Math.min(root.end(), empty.emptyBelow()));
+            return topic.withDeleted(root.view().hasFormat(5) ? root.end() : claimed);
+        }
+        return topic.withFloors(root.end(), new long[0]).withDeleted(root.end());
     }
 
     /** Whether a cluster of format 4 would get a change wrong. */
@@ -147,6 +164,8 @@ final class TopicEditor {
         if (topic == null || topic.isDeleted()) {
             return change instanceof TopicChange.Create create
                     && SettingRules.needsFormat5(TopicSettings.NONE, settingsOf(create));
+        } else if (change instanceof TopicChange.DeleteEmpty) {
+            return topic.settings().saysWhatIsKept();
         }
         return change instanceof TopicChange.Configure configure
                 && SettingRules.needsFormat5(topic.settings(), configure);
@@ -164,7 +183,10 @@ final class TopicEditor {
 
     private Topic create(TopicChange.Create create) {
         String name = create.topic();
-        unless(!store.isLive(name), Reason.EXISTS, "the topic " + name + " already exists");
+        unless(
+                !store.isLive(name) && !store.unsettled().contains(name),
+                Reason.EXISTS,
+                "the topic " + name + " already exists");
         unless(
                 !name.equals(KafkaGroups.WHOLE_LOG) && !store.hasIdOfAnother(name),
                 Reason.NAME,
@@ -174,7 +196,7 @@ final class TopicEditor {
                 : create.partitions();
         checkPartitions(partitions, partitions);
         TopicSettings own = configured(TopicSettings.NONE, settingsOf(create));
-        ConditionalNames.checkCreation(store, name, own);
+        ConditionalNames.check(store, name, own);
         unless(
                 store.liveTopics() < settings.get(BrokerSettings.TOPICS_MAX),
                 Reason.FULL,
@@ -241,18 +263,28 @@ final class TopicEditor {
         long added = TopicStore.bytes(topic) - (before == null ? 0 : TopicStore.bytes(before));
         while (added > 0 && store.bytes() + added > MOST_BYTES) {
             unless(
-                    store.dropOldest(ArchiveBounds.logStart(root.view())),
+                    dropDeleted(),
                     Reason.FULL,
                     "the table of topics is full: delete topics or their settings, and trim the log");
         }
         return topic;
     }
 
+    /** A search in vain reads every deleted record, so a command makes only one. */
+    private boolean dropDeleted() {
+        long start = ArchiveBounds.logStart(root.view());
+        if (!root.view().hasFormat(5)) {
+            return store.dropOldest(start);
+        }
+        mayDrop = mayDrop && store.dropAny(start);
+        return mayDrop;
+    }
+
     private void makeRoomForDeleted(Topic topic) {
         while (store.deletedTopics() >= MOST_DELETED_TOPICS
                 || store.deletedPartitions() + topic.partitions() > MOST_PARTITIONS_IN_ALL) {
             unless(
-                    store.dropOldest(ArchiveBounds.logStart(root.view())),
+                    dropDeleted(),
                     Reason.FULL,
                     "too many deleted topics still have messages in the log: wait for retention, or run `weft admin trim`");
         }

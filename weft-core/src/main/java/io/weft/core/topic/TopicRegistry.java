@@ -1,5 +1,7 @@
 package io.weft.core.topic;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.weft.core.broker.TopicRegistration;
 import io.weft.core.broker.TopicRegistration.RegisterTopics;
@@ -25,13 +27,16 @@ import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Sized;
 import io.weft.protocol.wire.Tag;
 import io.weft.protocol.wire.Wire;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,9 +45,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Earlier releases kept only names here, and partitions in a group. Once the cluster has format 4, one command <i>adopts</i> both,
  * and gives every topic the log's end as its base. Until then topics are listed as before, and cannot be changed.
+ *
+ * <p>A deletion is <i>settled</i> once {@link DeletionCheck} has found where the topic's messages end. Until then the topic's settings
+ * and files stay, and its name is not used again.
  */
 public final class TopicRegistry implements RootPart {
     static final Failure ADOPTED = new Failure(Failure.Code.FENCED, "the root has adopted the topics");
+    static final Failure UNSETTLED = new Failure(
+            Failure.Code.UNAVAILABLE,
+            "the cluster has yet to see whether a deleted topic has more messages: try again");
 
     private static final Failure NOT_ADOPTED =
             new Failure(Failure.Code.UNAVAILABLE, "the root has yet to read its table of topics: try again");
@@ -51,9 +62,10 @@ public final class TopicRegistry implements RootPart {
 
     private final RootState root;
     private final OldTopicList old;
-    private Supplier<@Nullable Failure> unsettled = () -> null;
+    private Supplier<@Nullable Failure> awaitedSettings = () -> null;
     private BiFunction<String, Integer, long[]> earlierLosses = (topic, partitions) -> new long[0];
     private BiConsumer<@Nullable Topic, Topic> observer = (before, after) -> {};
+    private ToLongFunction<String> keptFrom = topic -> 0;
     private OwnerLimit owners = (user, owned, free, topicsMax) -> true;
     private @Nullable TopicStore store;
 
@@ -74,9 +86,16 @@ public final class TopicRegistry implements RootPart {
     @Tag(0x70C1A023)
     record DeleteEmptyTopics(List<String> topics) implements Request<DeleteTopics.Outcome>, Upgrade.Format4 {}
 
-    /** A deleted topic has a message that its deletion did not know. It comes back as it was, unless its record has changed. */
+    /** A deleted topic has a message that its deletion did not know. It comes back as it was, unless its name has been used since. */
     @Tag(0x70C1A024)
     public record ReviveTopic(String name, long version) implements Request<Done>, Upgrade.Format4 {}
+
+    @Tag(0x70C1A025)
+    record SettleDeletions(List<Settlement> topics) implements Request<Done>, Upgrade.Format5 {}
+
+    /** One past the last message of a deleted topic's record, and one past the last that no floor hides, or 0. */
+    @Sized
+    record Settlement(String topic, long version, long end, long shownEnd) {}
 
     public TopicRegistry(RootState root) {
         this.root = root;
@@ -97,7 +116,7 @@ public final class TopicRegistry implements RootPart {
 
     /** {@code cause} says why a new cluster's settings, which give a topic its partitions, may still change. */
     public void awaitSettings(Supplier<@Nullable Failure> cause) {
-        unsettled = cause;
+        awaitedSettings = cause;
     }
 
     public void limitOwners(OwnerLimit limit) {
@@ -107,6 +126,16 @@ public final class TopicRegistry implements RootPart {
     /** {@code ends} gives, for a topic and its number of partitions, one past the last message that each has lost before the adoption. */
     public void inheritLosses(BiFunction<String, Integer, long[]> ends) {
         earlierLosses = ends;
+    }
+
+    /** {@code position} gives the one below which neither the log nor the archive holds a message of a topic. */
+    public void locateKept(ToLongFunction<String> position) {
+        keptFrom = position;
+    }
+
+    /** The names of the topics whose deletion is not settled. */
+    public Set<String> unsettled() {
+        return store == null ? Set.of() : store.unsettled();
     }
 
     /** The listener gets a topic's record before and after each change, within the command that makes it. */
@@ -142,6 +171,7 @@ public final class TopicRegistry implements RootPart {
         requests.command(EditTopics.class, edit -> editor().change(edit.changes, edit.checkOnly));
         requests.command(DeleteEmptyTopics.class, this::deleteEmpty);
         requests.command(ReviveTopic.class, this::revive);
+        requests.command(SettleDeletions.class, this::settle);
         requests.query(ListTopics.class, this::list);
         requests.query(AskTopics.class, ask -> store().page(ask, root.end(), root.nextEpoch()));
     }
@@ -159,7 +189,7 @@ public final class TopicRegistry implements RootPart {
         if (!creates || root.end() > 0 || !root.view().hasFormat(4)) {
             return null;
         }
-        return store == null ? NOT_ADOPTED : unsettled.get();
+        return store == null ? NOT_ADOPTED : awaitedSettings.get();
     }
 
     @Override
@@ -206,11 +236,16 @@ public final class TopicRegistry implements RootPart {
                 !hasRoom,
                 request.topics().stream()
                         .filter(name -> isConditional(name) && !store().isLive(name))
-                        .toList());
+                        .toList(),
+                store == null
+                        ? List.of()
+                        : request.topics().stream()
+                                .filter(editor()::awaitsSettling)
+                                .toList());
     }
 
     private boolean isConditional(String name) {
-        return isAdopted() && ConditionalNames.isConditional(find(name));
+        return isAdopted() && store().isConditional(name);
     }
 
     private Done adopt(AdoptTopics command) {
@@ -242,11 +277,39 @@ public final class TopicRegistry implements RootPart {
     }
 
     private Done revive(ReviveTopic command) {
-        Topic topic = store().find(command.name);
-        if (topic != null && topic.isDeleted() && topic.version() == command.version) {
+        Topic topic = stillDeleted(command.name, command.version);
+        if (topic != null) {
             editor().put(topic.withDeleted(Topic.NOT_DELETED));
         }
         return new Done();
+    }
+
+    /** The floor hides nothing more, but lets a later topic of the name begin afresh. */
+    private Done settle(SettleDeletions command) {
+        TopicEditor editor = editor();
+        for (Settlement found : command.topics) {
+            Topic topic = stillDeleted(found.topic, found.version);
+            if (topic == null || !unsettled().contains(found.topic)) {
+                continue;
+            }
+            if (found.shownEnd > keptFrom.applyAsLong(found.topic)) {
+                editor.put(topic.withDeleted(Topic.NOT_DELETED));
+            } else {
+                store().settle(requireNonNull(store().deletion(found.topic)), found.end);
+                editor.put(editor.raised(topic, topic.deleted(), new long[0]));
+            }
+        }
+        return new Done();
+    }
+
+    /** The record, if the deletion that this version of it showed still stands. */
+    private @Nullable Topic stillDeleted(String name, long version) {
+        Topic topic = find(name);
+        if (topic == null || !topic.isDeleted()) {
+            return null;
+        }
+        TopicStore.Deletion deletion = store().deletion(name);
+        return (deletion == null ? version == topic.version() : version >= deletion.version()) ? topic : null;
     }
 
     Collection<Topic> withRetention() {

@@ -78,6 +78,7 @@ public final class TopicRetention implements RootPart {
     @Override
     public void lead(Leadership leadership) {
         leadership.every(Times.SLOW_TICK_NS, new Clock(leadership)::tick);
+        new DeletionCheck(leadership, root, topics, address).start();
         new SizeWatch(leadership, topics, address).start();
     }
 

@@ -153,7 +153,13 @@ public final class TopicRoutes {
                     : sender(reply).name();
             cluster.askRoot(
                     new RegisterTopics(topics, quota, cluster.view().hasFormat(4) ? owner : ""),
-                    listed -> reply.send(new Done()),
+                    listed -> {
+                        if (listed.unsettled().isEmpty()) {
+                            reply.send(new Done());
+                        } else {
+                            reply.fail(TopicRegistry.UNSETTLED);
+                        }
+                    },
                     reply::fail);
         } else {
             reply.fail(Failure.Code.DENIED, "creating a topic takes the right to publish to it");

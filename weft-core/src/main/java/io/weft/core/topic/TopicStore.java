@@ -17,8 +17,11 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A deleted topic's record stays, since its floor hides its messages, its counts may go on, and a late message may bring it back. Such records are dropped
  * oldest first, and only for room. All that is left of one then is a bit under a hash of its name, so a name may be taken for
- * one that has been used, but never the reverse.
+ * one that has been used, but never the reverse. A conditional name is kept in full.
  */
 final class TopicStore {
     /** Release 0.3 remembered deletions under this many hashes of names. */
@@ -38,6 +41,7 @@ final class TopicStore {
 
     private static final int PAGE_BYTES = 1 << 20;
     private static final int RECORD_BYTES = 256;
+    private static final int NAME_BYTES = 96;
     private static final int SETTING_BYTES = 128;
     private static final int SPAN_BYTES = 32;
 
@@ -48,6 +52,11 @@ final class TopicStore {
     /** Who created each topic, if a user did. */
     private final SortedMap<String, String> owners = new TreeMap<>();
 
+    /** Of the topics that were deleted in format 5 or later. */
+    private final SortedMap<String, Deletion> deletions = new TreeMap<>();
+
+    private final SortedSet<String> unsettled = new TreeSet<>();
+    private final SortedSet<String> droppedConditional = new TreeSet<>();
     private final Map<String, Integer> liveByOwner = new HashMap<>();
     private final LongSet ids = new LongOpenHashSet();
     private final BitSet usedNames = new BitSet();
@@ -64,7 +73,16 @@ final class TopicStore {
             long dropped,
             long[] usedNames,
             List<Topic> topics,
-            @Added List<Owned> owners) {}
+            @Added List<Owned> owners,
+            @Added List<Deletion> deletions,
+            @Added List<String> droppedConditional) {}
+
+    /**
+     * @param version the one that the deletion gave the record
+     * @param end one past the topic's last message, or the largest long until the deletion is settled
+     */
+    @Sized
+    record Deletion(String topic, long version, boolean asEmpty, long end) {}
 
     @Sized
     record Owned(String topic, String user) {}
@@ -77,6 +95,8 @@ final class TopicStore {
         usedNames.or(BitSet.valueOf(saved.usedNames));
         saved.owners.forEach(owned -> owners.put(owned.topic, owned.user));
         saved.topics.forEach(this::add);
+        saved.deletions.forEach(this::note);
+        saved.droppedConditional.forEach(this::keepName);
     }
 
     SavedTopics save() {
@@ -87,7 +107,9 @@ final class TopicStore {
                 List.copyOf(byName.values()),
                 owners.entrySet().stream()
                         .map(entry -> new Owned(entry.getKey(), entry.getValue()))
-                        .toList());
+                        .toList(),
+                List.copyOf(deletions.values()),
+                List.copyOf(droppedConditional));
     }
 
     /** It may be deleted. */
@@ -163,9 +185,54 @@ final class TopicStore {
         Topic before = find(topic.name());
         if (before != null) {
             remove(before);
+        } else if (droppedConditional.remove(topic.name())) {
+            bytes -= NAME_BYTES + topic.name().length();
+        }
+        if (!topic.isDeleted()) {
+            deletions.remove(topic.name());
+            unsettled.remove(topic.name());
         }
         add(topic.withVersion(++version));
         observer.accept(before, topic);
+    }
+
+    /** Just before the deleted record is stored. */
+    void beginDeletion(String name, boolean asEmpty) {
+        note(new Deletion(name, version + 1, asEmpty, Long.MAX_VALUE));
+    }
+
+    void settle(Deletion deletion, long end) {
+        unsettled.remove(deletion.topic);
+        note(new Deletion(deletion.topic, deletion.version, deletion.asEmpty, end));
+    }
+
+    private void note(Deletion deletion) {
+        deletions.put(deletion.topic, deletion);
+        if (deletion.end == Long.MAX_VALUE) {
+            unsettled.add(deletion.topic);
+        }
+    }
+
+    @Nullable
+    Deletion deletion(String name) {
+        return deletions.get(name);
+    }
+
+    /** The deleted topics of which it is not yet known whether they have another message. */
+    Set<String> unsettled() {
+        return Collections.unmodifiableSet(unsettled);
+    }
+
+    boolean isConditional(String name) {
+        Topic topic = find(name);
+        return topic == null
+                ? droppedConditional.contains(name)
+                : topic.settings().conditional();
+    }
+
+    private void keepName(String name) {
+        droppedConditional.add(name);
+        bytes += NAME_BYTES + name.length();
     }
 
     TopicStore observedBy(BiConsumer<@Nullable Topic, Topic> listener) {
@@ -175,16 +242,37 @@ final class TopicStore {
 
     /** Drops the oldest deleted topic, unless it hides messages at or above {@code start}. Returns whether it did. */
     boolean dropOldest(long start) {
-        if (deletedByVersion.isEmpty()
-                || deletedByVersion.firstEntry().getValue().highestFloor() > start) {
+        if (deletedByVersion.isEmpty() || isNeeded(deletedByVersion.firstEntry().getValue(), start)) {
             return false;
         }
         Topic oldest = deletedByVersion.firstEntry().getValue();
         remove(oldest);
         owners.remove(oldest.name());
         markUsed(oldest.name());
+        deletions.remove(oldest.name());
         dropped = oldest.version();
         return true;
+    }
+
+    /** Drops the oldest that hides none. Followers drop records by their versions, so those that it passes get new ones. */
+    boolean dropAny(long start) {
+        List<Topic> needed = deletedByVersion.values().stream()
+                .takeWhile(topic -> isNeeded(topic, start))
+                .toList();
+        if (needed.size() == deletedTopics()) {
+            return false;
+        }
+        needed.forEach(this::put);
+        Topic oldest = deletedByVersion.firstEntry().getValue();
+        if (oldest.settings().conditional()) {
+            keepName(oldest.name());
+        }
+        return dropOldest(start);
+    }
+
+    private boolean isNeeded(Topic deleted, long start) {
+        Deletion deletion = deletion(deleted.name());
+        return (deletion == null ? deleted.highestFloor() : deletion.end) > start;
     }
 
     /** A follower starts again if a record has been dropped before it saw that topic's deletion. */

@@ -63,7 +63,7 @@ public sealed interface TopicChange {
     @Tag(0x70C1A004)
     record Delete(String topic) implements TopicChange {}
 
-    /** Deletes a topic that the sender has found to keep no message below a position. It hides none: a later one brings the topic back. */
+    /** Deletes a topic that the sender takes to keep no message. It hides none: any that the root then finds brings the topic back. Only format 4 heeds {@code emptyBelow}. */
     @Sized
     @Tag(0x70C1A005)
     record DeleteEmpty(String topic, long emptyBelow) implements TopicChange {}

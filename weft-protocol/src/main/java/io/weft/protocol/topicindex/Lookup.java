@@ -3,6 +3,7 @@ package io.weft.protocol.topicindex;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.wire.Sized;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,13 @@ public record Lookup(Kind kind, int partition, @Nullable Slots slots, long value
         TIME,
         KEPT_BYTES,
         BATCH
+    }
+
+    /** The partitions, if they have floors of their own, and otherwise the whole topic as one. */
+    public static int[] partsByFloor(Topic topic) {
+        return topic.floors().length == 0
+                ? new int[] {WHOLE_TOPIC}
+                : IntStream.range(0, topic.partitions()).toArray();
     }
 
     /** Where the kept messages begin: at the log's start, or at the partition's floor. */

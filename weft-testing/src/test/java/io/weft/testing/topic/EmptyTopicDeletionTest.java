@@ -12,6 +12,7 @@ import io.weft.client.TopicInfo;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.topic.TopicChange;
 import io.weft.testing.archive.KeptLog;
+import io.weft.testing.sim.SimMachine;
 import io.weft.testing.sim.SimNetwork.Verdict;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +20,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A topic is deleted as empty only if it is, whatever its deleter has seen. */
 class EmptyTopicDeletionTest {
@@ -27,7 +27,6 @@ class EmptyTopicDeletionTest {
     private final TopicAdmin topics = log.weft.admin().topics();
 
     @Test
-    @ExpectedToFail("journal/bugs/topics-delete-empty-erases-archived-messages.md")
     void aForcedTrimDoesNotMakeAnArchivedTopicEmpty() {
         log.create("t", FOR_EVER);
         log.publish("t", 20);
@@ -42,7 +41,6 @@ class EmptyTopicDeletionTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/topics-paused-delete-erases-new-messages.md")
     void aMessageThatIsArchivedAfterTheCheckKeepsItsTopic() {
         log.create("t", FOR_EVER);
         log.publish("t", 1);
@@ -55,7 +53,6 @@ class EmptyTopicDeletionTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    @ExpectedToFail("journal/bugs/topics-delete-races-with-publish.md")
     void soDoesOneOnItsWayThatAnotherOvertakes(boolean withMessages) {
         log.create("t", FOR_EVER);
         Publisher other =
@@ -76,8 +73,31 @@ class EmptyTopicDeletionTest {
         assertIsAsItWas();
     }
 
+    /** A paused node keeps the deletions from being settled at once. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deletionsAreSettledAfterAFailure(boolean cutsPower) {
+        log.create("t", FOR_EVER);
+        log.create("empty", FOR_EVER);
+        log.publish("t", 1);
+        log.trimAll();
+        int paused = log.cluster.status().rootLeader() == 3 ? 2 : 3;
+        log.cluster.machine(paused).pause();
+        log.cluster.await(topics.change(
+                List.of(new TopicChange.DeleteEmpty("t", 1), new TopicChange.DeleteEmpty("empty", 1)), false));
+        assertThat(log.cluster.await(log.weft.topicsAsync())).isEmpty();
+
+        if (cutsPower) {
+            log.cluster.machines().forEach(SimMachine::cutPower);
+            log.cluster.ids().forEach(log.cluster::start);
+        }
+        log.world.run(ofSeconds(15));
+
+        assertThat(log.cluster.await(log.weft.topicsAsync())).containsExactly("t");
+        assertIsAsItWas();
+    }
+
     @Test
-    @ExpectedToFail("journal/bugs/topics-delete-refuses-emptied-topic.md")
     void aTopicWhosePartitionsHideAllTheirMessagesIsEmpty() {
         log.cluster.await(topics.create("t", 1, Map.of()));
         log.publish("t", 20);
@@ -91,7 +111,6 @@ class EmptyTopicDeletionTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/http-recreated-topic-keeps-old-keys.md")
     void theKeysOfAConditionalTopicAreFreeAfterwards() {
         Map<String, String> settings = Map.of("conditional", "true", "retention.time", "unlimited");
         log.create("t", settings);

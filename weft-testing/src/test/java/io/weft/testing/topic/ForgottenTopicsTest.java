@@ -10,7 +10,6 @@ import io.weft.testing.archive.KeptLog;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The root drops the records of deleted topics when it needs their room. */
 class ForgottenTopicsTest {
@@ -18,7 +17,6 @@ class ForgottenTopicsTest {
     private final TopicAdmin topics = log.weft.admin().topics();
 
     @Test
-    @ExpectedToFail("journal/bugs/topics-one-deleted-topic-blocks-deleting.md")
     void onlyThoseWithMessagesInTheLogCountAgainstTheLimit() {
         log.publish("first", 1);
         log.cluster.await(topics.delete("first"));
@@ -30,7 +28,6 @@ class ForgottenTopicsTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/topics-forgotten-conditional-name-turns-plain.md")
     void aConditionalNameStaysConditional() {
         log.create("ledger", Map.of("conditional", "true"));
         log.cluster.await(topics.delete("ledger"));

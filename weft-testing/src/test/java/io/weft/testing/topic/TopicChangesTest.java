@@ -133,11 +133,12 @@ class TopicChangesTest {
     @Test
     void deletedTopicsMakeRoomOnceTheLogHasLostTheirMessages() {
         connect(cluster.start());
-        long end = publish("other") + 1;
         for (int i = 0; i < 48; i++) {
             cluster.await(topics.create("wide-" + i, 4096, Map.of()));
+            publish("wide-" + i);
             cluster.await(topics.delete("wide-" + i));
         }
+        long end = publish("other") + 1;
         cluster.await(topics.create("last", 4096, Map.of()));
         assertThatThrownBy(() -> cluster.await(topics.delete("last"))).hasMessageContaining("weft admin trim");
 
