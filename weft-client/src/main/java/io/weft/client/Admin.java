@@ -55,6 +55,8 @@ public final class Admin {
     /** A node asks the voters several times over, and waits for those that are silent. */
     private static final long RECOVER_ATTEMPT_NS = Times.CALL_NS + Times.LONG_CALL_NS;
 
+    private static final String TRIM_LEFT_OPEN = "the trim may still follow. Repeat it, to have it done or withdrawn: ";
+
     private final ClientContext context;
     private final Weft weft;
     private final ChangeTurns turns;
@@ -96,8 +98,8 @@ public final class Admin {
     }
 
     /**
-     * Deletes every message below a position, for good. The result is the first position that is kept. If it fails as {@code
-     * UNAVAILABLE}, the trim may still follow.
+     * Deletes every message below a position, for good. The result is the first position that is kept. A trim that is held up
+     * is withdrawn, and fails as {@code INVALID} with how far it got. If it fails as {@code UNREACHABLE}, it may still follow.
      */
     public CompletableFuture<Long> trim(long position) {
         return trim(new Trim(position, false));
@@ -116,8 +118,19 @@ public final class Admin {
         return change(trim)
                 .thenApply(Trimmed::start)
                 .thenCompose(start -> start < trim.position()
-                        ? trim(new Trim(trim.position()))
+                        ? trim(new Trim(trim.position())).exceptionallyCompose(Admin::failNoted)
                         : CompletableFuture.completedFuture(start));
+    }
+
+    /** Once the root has noted a trim, only its withdrawal is a refusal. */
+    private static CompletableFuture<Long> failNoted(Throwable thrown) {
+        return CompletableFuture.failedFuture(
+                thrown.getCause() instanceof WeftException failure
+                                && failure.code() != Failure.Code.INVALID
+                                && failure.code() != Failure.Code.OTHER_HISTORY
+                                && !String.valueOf(failure.getMessage()).startsWith(TRIM_LEFT_OPEN)
+                        ? new WeftException(Failure.Code.UNREACHABLE, TRIM_LEFT_OPEN + failure.getMessage())
+                        : thrown);
     }
 
     public TopicAdmin topics() {

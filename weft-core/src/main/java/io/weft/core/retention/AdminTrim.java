@@ -3,6 +3,8 @@ package io.weft.core.retention;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.front.PendingChange;
 import io.weft.core.retention.Trims.RequestForcedTrim;
+import io.weft.core.retention.Trims.WithdrawTrim;
+import io.weft.core.retention.Trims.Withdrawn;
 import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.RequestedTrim;
 import io.weft.protocol.admin.AdminMessages.Trim;
@@ -13,50 +15,66 @@ import io.weft.protocol.wire.Failure;
 
 /**
  * Takes an admin's trim on a node's front. The root only notes the request, and the client asks again until the log begins where it
- * should. So a request that is noted already waits here for the start to move, and fails only if the trim needs more than time.
+ * should. So a request that is noted already waits here for the start to move. If the trim needs more than time, the request is
+ * withdrawn under the client's ticket before it is refused. Other admins who are waiting then have theirs noted again.
  */
-record AdminTrim(Cluster cluster, Trim request, PendingChange<Trimmed> change, long startBefore) {
+record AdminTrim(Cluster cluster, long position, PendingChange<Trimmed> change, long startBefore) {
     /** Less than a client waits for one node. */
     private static final int TICKS = 100;
 
-    private static final Failure WAITING = new Failure(
-            Failure.Code.UNAVAILABLE,
-            "the trim is accepted, and happens once the topic index and the archive have got that far and any upgrade has ended:"
-                    + " check `weft status`, or trim with --force");
+    private static final Failure CANNOT_WITHDRAW = new Failure(
+            Failure.Code.UNAVAILABLE, "the trim is held up, and cannot be withdrawn until the upgrade has ended");
 
     static void take(Cluster cluster, Trim request, PendingChange<Trimmed> change) {
-        long position = request.position();
         if (request.force()) {
-            change.submit(new RequestForcedTrim(position));
-        } else if (position > RequestedTrim.positionIn(cluster.view())) {
-            change.submit(new RequestedTrim.Declare(position));
+            change.submit(new RequestForcedTrim(request.position()));
         } else {
-            new AdminTrim(cluster, request, change, ArchiveBounds.logStart(cluster.view())).await(TICKS);
+            new AdminTrim(cluster, request.position(), change, ArchiveBounds.logStart(cluster.view())).await(TICKS);
         }
     }
 
     private void await(int ticksLeft) {
-        long start = ArchiveBounds.logStart(cluster.view());
-        if (start >= request.position() || start > startBefore) {
-            tellStart();
+        if (start() >= position || start() > startBefore || position > RequestedTrim.positionIn(cluster.view())) {
+            declare();
         } else if (ticksLeft > 0) {
             cluster.loop().schedule(Times.FAST_POLL_NS, () -> await(ticksLeft - 1));
         } else if (cluster.view().hasFormat(4)) {
             cluster.askRoot(new AskRetention(), this::onState, change::fail);
         } else {
-            change.fail(WAITING);
+            change.fail(CANNOT_WITHDRAW);
         }
     }
 
     private void onState(AskRetention.RetentionState state) {
         if (state.worthWaitingFor()) {
-            tellStart();
+            declare();
+        } else if (cluster.view().hasFormat(5)) {
+            change.begin(new WithdrawTrim(), this::onWithdrawn);
         } else {
-            change.fail(WAITING);
+            change.fail(CANNOT_WITHDRAW);
         }
     }
 
-    private void tellStart() {
-        change.submit(new RequestedTrim.Declare(request.position()));
+    private void declare() {
+        if (cluster.view().hasFormat(4)) {
+            change.submit(new RequestedTrim.Declare(position));
+        } else {
+            // There the command can answer with the position that it has only noted.
+            change.begin(new RequestedTrim.Declare(position), noted -> change.finish(new Trimmed(start())));
+        }
+    }
+
+    private void onWithdrawn(Withdrawn withdrawn) {
+        if (position <= withdrawn.settledEnd()) {
+            change.finish(new Trimmed(withdrawn.start()));
+        } else {
+            change.fail(new Failure(
+                    Failure.Code.INVALID,
+                    "the trim is withdrawn, and the log begins at " + withdrawn.start() + ". " + Trims.HELD_UP));
+        }
+    }
+
+    private long start() {
+        return ArchiveBounds.logStart(cluster.view());
     }
 }

@@ -7,6 +7,7 @@ import io.weft.core.retention.Trims.PrepareTrim;
 import io.weft.core.retention.Trims.TrimLog;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.RootState;
+import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.RequestedTrim;
 import io.weft.core.view.Shortage;
 import io.weft.protocol.admin.AdminMessages.Trimmed;
@@ -52,6 +53,9 @@ final class Trimmer {
     /** A busy log is trimmed many times a second, so one line tells of all that retention took in this long. */
     private static final long LOG_PERIOD_NS = 500 * TICK_NS;
 
+    private static final String UNTOLD =
+            "Kafka's consumers would not be told of the loss until the upgrade has ended: upgrade or remove the older nodes first";
+
     private final Leadership leadership;
     private final Trims trims;
     private final RootState root;
@@ -79,6 +83,10 @@ final class Trimmer {
     /** When the start last moved, or no admin waited for that. */
     private long requestMovedNs;
 
+    /** Whether the log was stopped for lack of space when that was last checked. */
+    private boolean full;
+
+    private long roomCheckedNs;
     private boolean waiting;
 
     Trimmer(Leadership leadership, Trims trims) {
@@ -90,6 +98,7 @@ final class Trimmer {
         this.caughtUpNs = begunNs;
         this.requestMovedNs = begunNs;
         this.notedNs = begunNs - DEFERRAL_NS;
+        this.roomCheckedNs = notedNs;
         this.loggedNs = leadership.loop().nowNs() - LOG_PERIOD_NS;
     }
 
@@ -106,16 +115,37 @@ final class Trimmer {
         return target > 0 && waitedNs() > LATE_NS;
     }
 
-    /** Whether an admin's trim is only slow, and needs nobody's help. */
+    /** Whether an admin's trim is only slow, and needs nobody's help. One that can be withdrawn also waits out a short fault. */
     boolean isWorthWaitingFor() {
+        long stillNs = leadership.loop().nowNs() - requestMovedNs;
+        return needsHelp()
+                ? root.view().hasFormat(5) && stillNs < Times.REQUEST_NS
+                : stillNs < FULL_PATIENCE_NS + PATIENCE_NS;
+    }
+
+    /** Why an admin's trim would be held up until someone acts, or null. A stopped log's would force itself. */
+    @Nullable
+    Failure obstacleInUpgrade() {
+        boolean hasIndex = root.view().hasFormat(4);
+        if (trims.catalog.lostSegments() > 0
+                || (hasIndex ? !needsHelp() : trims.inUpgrade.commandFor(root.end(), false) != null)) {
+            return null;
+        } else if (leadership.loop().nowNs() - roomCheckedNs > Times.CACHED_NS) {
+            checkRoom(() -> {});
+            return new Failure(Failure.Code.UNAVAILABLE, "the brokers are being asked for their room: try again");
+        }
+        return full
+                ? null
+                : new Failure(Failure.Code.INVALID, "nothing is trimmed. " + (hasIndex ? Trims.HELD_UP : UNTOLD));
+    }
+
+    private boolean needsHelp() {
         Status.Archive archive = trims.archive.archiveStatus();
         long brokersDown = root.view().members().values().stream()
                 .filter(member -> member.has(Role.BROKER) && !member.up())
                 .count();
-        return root.view().hasFormat(4)
-                && brokersDown <= root.faults()
-                && (archive == null || archive.problem().isEmpty())
-                && leadership.loop().nowNs() - requestMovedNs < FULL_PATIENCE_NS + PATIENCE_NS;
+        return brokersDown > root.faults()
+                || (archive != null && !archive.problem().isEmpty());
     }
 
     private void tick() {
@@ -124,7 +154,9 @@ final class Trimmer {
         }
         long start = root.view().start();
         boolean isRequested = RequestedTrim.positionIn(root.view()) > start;
-        requestMovedNs = isRequested ? requestMovedNs : leadership.loop().nowNs();
+        if (RequestedTrim.positionIn(root.view()) <= ArchiveBounds.logStart(root.view())) {
+            requestMovedNs = leadership.loop().nowNs();
+        }
         if (waiting || (target == 0 && !isRequested && waitedNs() < PERIOD_NS)) {
             return;
         }
@@ -202,18 +234,31 @@ final class Trimmer {
     /** Runs a task if the log is stopped for lack of space. Ticks wait until it has submitted a command, or paused. */
     private void ifFull(Runnable task) {
         waiting = true;
-        if (Shortage.isIn(root.view())) {
-            task.run();
-            return;
-        }
-        BrokerRoom.findShortage(leadership.loop(), root.view().members().values(), root.faults() + 1, barred -> {
-            if (leadership.isActive()
-                    && barred.values().stream().anyMatch(cause -> cause.code() == Failure.Code.FULL)) {
+        checkRoom(() -> {
+            if (leadership.isActive() && full) {
                 task.run();
             } else {
                 pause();
             }
         });
+    }
+
+    private void checkRoom(Runnable then) {
+        Consumer<Boolean> note = isFull -> {
+            full = isFull;
+            roomCheckedNs = leadership.loop().nowNs();
+            then.run();
+        };
+        if (Shortage.isIn(root.view())) {
+            note.accept(true);
+        } else {
+            BrokerRoom.findShortage(
+                    leadership.loop(),
+                    root.view().members().values(),
+                    root.faults() + 1,
+                    barred ->
+                            note.accept(barred.values().stream().anyMatch(cause -> cause.code() == Failure.Code.FULL)));
+        }
     }
 
     /** Indexers have reserved space, so those that are only slow are worth waiting for. */

@@ -22,6 +22,7 @@ import io.weft.protocol.front.AskRetention;
 import io.weft.protocol.front.AskRetention.RetentionState;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Sized;
 import io.weft.protocol.wire.Tag;
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  * Only an admin's forced trim passes what the archive has yet to copy.
  */
 public final class Trims implements RootPart {
+    static final String HELD_UP =
+            "The topic index or the archive cannot get that far now: check `weft status`, or trim with --force";
+
     final RootState root;
     final Catalog catalog;
     final TopicIndex index;
@@ -64,6 +68,13 @@ public final class Trims implements RootPart {
     /** Like {@link RequestedTrim.Declare}, for a trim that waits for no indexer. */
     @Tag(0x0C91F5A3)
     record RequestForcedTrim(long position) implements Request<Trimmed>, Upgrade.Format4 {}
+
+    /** Calls off all that admins have asked for and that is neither done nor forced. */
+    @Tag(0x71B4E2D9)
+    record WithdrawTrim() implements Request<Withdrawn>, Upgrade.Format5 {}
+
+    /** @param settledEnd all below this is trimmed, or is being trimmed by force */
+    record Withdrawn(long start, long settledEnd) {}
 
     @Sized
     record Saved(long forcedEnd) {}
@@ -104,12 +115,24 @@ public final class Trims implements RootPart {
     public void register(Requests requests) {
         requests.command(RequestedTrim.Declare.class, command -> request(command.position()));
         requests.command(RequestForcedTrim.class, this::force);
+        requests.command(WithdrawTrim.class, command -> withdraw());
         requests.command(PrepareTrim.class, this::prepare);
         requests.command(TrimLog.class, this::trim);
         requests.query(
                 AskRetention.class,
                 query -> new RetentionState(
                         trimmer != null && trimmer.isStuck(), trimmer == null || trimmer.isWorthWaitingFor()));
+    }
+
+    /** Before format 5 a request cannot be withdrawn, so one that would be held up is not noted. */
+    @Override
+    public @Nullable Failure admit(Request<?> command) {
+        return trimmer != null
+                        && !root.view().hasFormat(5)
+                        && command instanceof RequestedTrim.Declare request
+                        && asksForMore(request.position())
+                ? trimmer.obstacleInUpgrade()
+                : null;
     }
 
     @Override
@@ -139,12 +162,25 @@ public final class Trims implements RootPart {
 
     private Trimmed request(long position) {
         catalog.retention().requireInLog(position);
-        if (position > Math.max(ArchiveBounds.logStart(root.view()), RequestedTrim.positionIn(root.view()))) {
+        if (asksForMore(position)) {
             root.change(ViewChange.FactSet.of(new RequestedTrim(position)));
         }
         return root.view().hasFormat(4)
                 ? new Trimmed(ArchiveBounds.logStart(root.view()))
                 : catalog.retention().legacy().onRequested(position);
+    }
+
+    private boolean asksForMore(long position) {
+        return position > Math.max(ArchiveBounds.logStart(root.view()), RequestedTrim.positionIn(root.view()));
+    }
+
+    private Withdrawn withdraw() {
+        long start = ArchiveBounds.logStart(root.view());
+        long settledEnd = Math.max(start, forcedEnd);
+        if (RequestedTrim.positionIn(root.view()) > settledEnd) {
+            root.change(ViewChange.FactSet.of(new RequestedTrim(settledEnd)));
+        }
+        return new Withdrawn(start, settledEnd);
     }
 
     private Trimmed force(RequestForcedTrim command) {

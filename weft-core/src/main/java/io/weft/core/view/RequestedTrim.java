@@ -4,7 +4,7 @@ import io.weft.protocol.admin.AdminMessages.Trimmed;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
 
-/** A fact of the view: the highest position at which an admin has asked the log to begin. The root's leader trims up to it. */
+/** A fact of the view: the highest position at which an admin has asked the log to begin, unless that was withdrawn. The root's leader trims up to it. */
 @Tag(0x4B93E17A)
 public record RequestedTrim(long position) {
     /** Raises the fact. The sender asks again while the reply is below the position. */

@@ -76,13 +76,15 @@ class SlowTrimTest {
         rig.run(2_000);
         BROKERS.forEach(id -> cluster.machine(id).kill());
         cluster.awaitStatus("the log has stopped", report -> !report.ready());
-        cluster.await(rig.weft().admin().trim(2_002).exceptionally(waits -> 0L));
+        CompletableFuture<Long> trim = rig.weft().admin().trim(2_002);
+        rig.run(9_000);
 
         BROKERS.forEach(id -> cluster.machine(id).disk().wipe());
         BROKERS.forEach(cluster::start);
         rig.run(120_000);
 
         assertThat(cluster.status().start()).isEqualTo(2_002);
+        assertThat(trim).isCompletedWithValue(2_002L);
     }
 
     /** Brokers 7 and 8 lose later messages, while those that have the due ones are away for a moment. */
@@ -130,7 +132,10 @@ class SlowTrimTest {
         CompletableFuture<Long> trim = rig.weft().admin().trim(2_002);
         rig.run(170_000);
 
-        assertThatThrownBy(() -> trim.getNow(0L)).hasMessageContaining("accepted");
+        assertThatThrownBy(() -> trim.getNow(0L)).hasMessageContaining("withdrawn");
+        cluster.world().network().intercept(frame -> Verdict.DELIVER);
+        rig.run(60_000);
+        assertThat(cluster.status().start()).isZero();
     }
 
     @Test

@@ -52,9 +52,9 @@ class TrimInAnUpgradeTest {
         cluster.machine(3).speakRelease(3);
         start();
         long last = cluster.await(cluster.await(weft.publisher().openAsync()).publish("plain", new byte[1]));
-        weft.admin().trim(last + 1);
-        cluster.world().run(ofSeconds(1));
+        makeAllDue();
         endUpgrade();
+        cluster.awaitStatus("it is trimmed", report -> report.start() == last + 1);
 
         Map<String, TopicTotal> totals = cluster.await(weft.log().topicCountsAsync());
         stored.messages().stream()
@@ -146,7 +146,7 @@ class TrimInAnUpgradeTest {
     void aTrimWaitsUntilTheLastOldNodeHasGone() {
         cluster.machine(3).speakRelease(3);
         start();
-        weft.admin().trim(end - 1);
+        makeAllDue();
         cluster.world().run(ofSeconds(60));
         assertThat(cluster.status().start()).isEqualTo(stored.start());
         stored.positions()
@@ -155,7 +155,7 @@ class TrimInAnUpgradeTest {
                         assertThat(lag(group).exact()).isEqualTo(lag(group).messages() == 0));
 
         endUpgrade();
-        cluster.awaitStatus("it is trimmed", report -> report.start() == end - 1);
+        cluster.awaitStatus("it is trimmed", report -> report.start() == end);
     }
 
     @Test
@@ -168,6 +168,11 @@ class TrimInAnUpgradeTest {
 
         assertThat(cluster.await(weft.admin().trim(end))).isEqualTo(end);
         assertThat(cluster.node(1).format()).isEqualTo(3);
+    }
+
+    private void makeAllDue() {
+        cluster.await(weft.admin().changeSettings(Map.of("retention.time", "1s")));
+        cluster.world().run(ofSeconds(10));
     }
 
     private void endUpgrade() {

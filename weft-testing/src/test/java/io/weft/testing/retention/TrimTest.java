@@ -225,15 +225,15 @@ class TrimTest {
         rig.start().publish(3_000, 10);
         stopBrokers();
 
-        assertThatThrownBy(() -> rig.trim(1_234))
-                .hasMessageContaining("accepted")
-                .hasMessageContaining("--force");
+        CompletableFuture<Long> trim = rig.weft().admin().trim(1_234);
+        rig.run(9_000);
         assertThat(cluster.status().start()).isZero();
         assertThat(isBehind()).isTrue();
 
         VOTERS.forEach(id -> cluster.machine(id).cutPower());
         cluster.ids().forEach(cluster::start);
         rig.awaitStart(1_234);
+        assertThat(cluster.await(trim)).isEqualTo(1_234);
         assertThat(isBehind()).isFalse();
         rig.assertLossesAreExact();
     }
