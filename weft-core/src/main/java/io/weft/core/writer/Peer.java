@@ -15,6 +15,7 @@ final class Peer {
     final Endpoint endpoint;
     final PeerHealth health;
     final Probe probe;
+    private final Transfer transfer = new Transfer();
 
     @Nullable
     Session session;
@@ -43,6 +44,11 @@ final class Peer {
 
     boolean isUsable() {
         return is(PeerHealth.State.HEALTHY) || is(PeerHealth.State.LATE);
+    }
+
+    /** How much of the wait for a sync has passed since the append's bytes last moved. */
+    long stillNs(long waitNs, long nowNs) {
+        return waitNs == 0 || session == null ? waitNs : transfer.stillNs(session.connection(), nowNs - waitNs, nowNs);
     }
 
     /** It is in no new segment for a while, if there are enough others. */

@@ -151,7 +151,9 @@ final class SyncLatency {
                 if (peer.is(State.LATE) && !late.contains(peer)) {
                     late.add(peer);
                 }
-                if (peer.isUsable() ? waitNs > HUNG_NS : segments.get(i).writable || isOverdue(peer, waitNs, nowNs)) {
+                if (peer.isUsable()
+                        ? peer.stillNs(waitNs, nowNs) > HUNG_NS
+                        : segments.get(i).writable || isOverdue(peer, waitNs, nowNs)) {
                     return peer;
                 }
             }

@@ -66,6 +66,16 @@ public interface Connection {
     /** How many bytes have come so far, of whole frames or not. While that grows the peer is not silent, though the link may be thin. */
     long receivedBytes();
 
+    /** About how many bytes the network has taken so far, of whole frames or not. A connection within a process does not count them. */
+    default long sentBytes() {
+        return 0;
+    }
+
+    /** At most so many more wait for it. */
+    default long unsentBytes() {
+        return 0;
+    }
+
     /** Sends {@link FrameType#WAITING}, if the peer knows it and has nothing else to read. */
     default void sayWaiting() {}
 

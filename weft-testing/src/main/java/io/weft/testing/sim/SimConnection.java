@@ -177,7 +177,14 @@ final class SimConnection implements Connection {
         }
     }
 
-    long unsentBytes() {
+    @Override
+    public long sentBytes() {
+        SimStream out = peer().inbox.stream();
+        return out == null ? 0 : out.sentBytes();
+    }
+
+    @Override
+    public long unsentBytes() {
         SimStream out = peer().inbox.stream();
         return out == null ? 0 : out.writtenBytes() - out.sentBytes();
     }
@@ -344,8 +351,7 @@ final class SimConnection implements Connection {
 
         @Override
         public long sentBytes() {
-            SimStream out = peer().inbox.stream();
-            return out == null ? 0 : out.sentBytes();
+            return SimConnection.this.sentBytes();
         }
 
         @Override

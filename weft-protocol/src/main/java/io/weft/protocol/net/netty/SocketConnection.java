@@ -182,6 +182,16 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     }
 
     @Override
+    public long sentBytes() {
+        return writer.backlog().sentBytes();
+    }
+
+    @Override
+    public long unsentBytes() {
+        return writer.backlog().memoryBytes();
+    }
+
+    @Override
     public long receivedBytes() {
         return reader.receivedBytes();
     }
@@ -405,12 +415,12 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
 
         @Override
         public long sentBytes() {
-            return writer.backlog().sentBytes();
+            return SocketConnection.this.sentBytes();
         }
 
         @Override
         public long unsentBytes() {
-            return writer.backlog().memoryBytes();
+            return SocketConnection.this.unsentBytes();
         }
 
         @Override
