@@ -147,7 +147,8 @@ final class GroupsCommand {
                 names = "--to",
                 required = true,
                 paramLabel = LogPlace.LABEL,
-                description = "A time is like 2027-01-05T12:00:00Z.")
+                description =
+                        "A time is like 2027-01-05T12:00:00Z. kept:POSITION passes over what is gone from there on.")
         private String to = "";
 
         @Override

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.weft.client.context.Call;
+import io.weft.client.read.AcceptedLosses;
 import io.weft.client.read.AssignedSlots;
 import io.weft.client.read.Membership;
 import io.weft.client.read.ReadLoop;
@@ -20,7 +21,13 @@ import java.util.function.LongSupplier;
  *
  * @param sought where the last seek went, which may be past the end of the log
  */
-record Commits(AssignedSlots owned, Cursor cursor, ReadLoop home, Membership membership, LongSupplier sought) {
+record Commits(
+        AssignedSlots owned,
+        AcceptedLosses accepted,
+        Cursor cursor,
+        ReadLoop home,
+        Membership membership,
+        LongSupplier sought) {
     CompletableFuture<Void> all(boolean closing) {
         if (closing && owned.hasUnfinished(cursor.position())) {
             return refuse(
@@ -59,7 +66,10 @@ record Commits(AssignedSlots owned, Cursor cursor, ReadLoop home, Membership mem
 
     private CompletableFuture<Void> store(List<Progress> progress) {
         Call<Done> commit = membership.commit(
-                Objects.requireNonNull(owned.assignment()), progress, cursor.position() <= sought.getAsLong());
+                Objects.requireNonNull(owned.assignment()),
+                progress,
+                accepted.toCommit(progress),
+                cursor.position() <= sought.getAsLong());
         return Weft.start(home.loop(), commit).thenAccept(done -> {});
     }
 

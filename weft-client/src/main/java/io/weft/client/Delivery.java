@@ -1,5 +1,6 @@
 package io.weft.client;
 
+import io.weft.client.read.AcceptedLosses;
 import io.weft.client.read.AssignedSlots;
 import io.weft.client.read.Floors;
 import io.weft.client.read.Floors.Fate;
@@ -13,7 +14,8 @@ import java.util.function.Predicate;
  *
  * @param onLost hears where to go on, just before a {@link TrimmedException} for a hidden message
  */
-record Delivery(Inbox inbox, Cursor cursor, AssignedSlots owned, Floors floors, LongConsumer onLost) {
+record Delivery(
+        Inbox inbox, Cursor cursor, AssignedSlots owned, Floors floors, AcceptedLosses accepted, LongConsumer onLost) {
     /** A poll returns once it has gone through about this much of the log, or has copied as much, even if there is more. */
     static final int POLL_BYTES = 4 << 20;
 
@@ -58,7 +60,8 @@ record Delivery(Inbox inbox, Cursor cursor, AssignedSlots owned, Floors floors, 
             return Fate.PASSED;
         }
         return position < hiddenEnd
-                ? floors.fate(cursor.topic(), position, KafkaPartitions.partitioning(cursor))
+                ? floors.fate(
+                        cursor.topic(), position, KafkaPartitions.partitioning(cursor), accepted.of(cursor.slot()))
                 : Fate.KEPT;
     }
 }

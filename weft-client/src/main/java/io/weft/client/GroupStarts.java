@@ -32,22 +32,16 @@ record GroupStarts(Weft weft, ReadLoop home, Log log, Groups groups) {
                         lookBeyond(own.topics()).thenCompose(others -> reset(group, position, time, own, others)));
     }
 
-    /**
-     * Has a reader accept what its group passes over. A group that begins now notes that first, for its later readers and its lag.
-     *
-     * @param fromKept whether a new group begins with whatever is kept from {@code start} on
-     */
-    CompletableFuture<Void> begin(String group, Floors floors, long start, boolean fromKept) {
+    /** Readies a group for a member's join. A new one first notes what it passes over, for all its readers and its lag. */
+    CompletableFuture<Void> begin(String group, Floors floors, Bookmark ifNew) {
         return groups.stateOf(group).thenCompose(state -> {
-            List<Offset> marks = floors.marks(start);
-            if (state.isEmpty() && fromKept && !marks.isEmpty()) {
-                return groups.change(revision -> new ResetGroup(group, start, revision, marks, true))
-                        .thenCompose(made -> begin(group, floors, start, false));
-            } else if (pendingFor(state, floors).isPresent()) {
-                return complete(group, floors).thenCompose(tried -> begin(group, floors, start, fromKept));
+            List<Offset> marks = ifNew.passed().forGroup();
+            if (state.isEmpty() && !marks.isEmpty() && !floors.topics().isEmpty()) {
+                return groups.change(revision -> new ResetGroup(group, ifNew.position(), revision, marks, true));
             }
-            floors.accept(new PassedFloors(state.map(GroupState::offsets).orElse(List.of())));
-            return completedFuture(null);
+            return pendingFor(state, floors).isPresent()
+                    ? complete(group, floors).thenCompose(tried -> begin(group, floors, ifNew))
+                    : completedFuture(null);
         });
     }
 
@@ -64,7 +58,9 @@ record GroupStarts(Weft weft, ReadLoop home, Log log, Groups groups) {
     private CompletableFuture<Long> store(String group, long from, PendingReset pending, Floors own, Floors others) {
         long start = own.bounds().start();
         long position = new Bounds(start, pending.end()).check(Math.max(from, start));
-        List<Offset> marks = pending.marks(own.topics(), own.marks(0), others.topics(), others.marks(0));
+        PassedFloors gone = pending.beginsAnew(from, start) ? own.gone().newAt(start) : own.gone();
+        List<Offset> marks = pending.marks(
+                own.topics(), gone.forGroup(), others.topics(), others.gone().marks());
         return groups.change(revision -> new ResetGroup(group, position, revision, marks, false))
                 .thenApply(done -> position);
     }
@@ -84,15 +80,17 @@ record GroupStarts(Weft weft, ReadLoop home, Log log, Groups groups) {
 
     private CompletableFuture<Attempt> complete(
             String group, Floors floors, PendingReset pending, GroupState state, long revision) {
-        List<Offset> marks = pending.marksFor(floors.topics(), state.offsets(), floors.marks(0));
-        long start = Math.min(pending.logStart(), floors.lowestUnder(new PassedFloors(marks)));
+        PassedFloors gone = new PassedFloors(
+                pending.marksFor(floors.topics(), state.offsets(), floors.gone().marks()));
+        long start = Math.min(pending.logStart(), floors.lowestUnder(gone));
         return find(pending.from(), pending.time(), floors).thenCompose(found -> {
             // What has gone since the reset may have moved the time's position up.
             long from =
                     pending.time() == null ? found : Math.min(found, Math.min(pending.from(), state.positions()[0]));
             long position = Math.min(pending.end(), Math.max(from, start));
-            return groups.ask(
-                    new ResetGroup(group, position, revision, PassedFloors.joined(List.of(marks), position), false));
+            PassedFloors passed = pending.beginsAnew(from, start) ? gone.newAt(position) : gone;
+            return groups.ask(new ResetGroup(
+                    group, position, revision, passed.above(position).forGroup(), false));
         });
     }
 
@@ -118,10 +116,10 @@ record GroupStarts(Weft weft, ReadLoop home, Log log, Groups groups) {
     }
 
     private CompletableFuture<Floors> look(List<String> topics) {
-        return Weft.start(home.loop(), new Floors(home, topics).load())
-                .thenCompose(floors -> log.boundsFor(topics).thenApply(found -> {
-                    floors.beginWithin(found);
-                    return floors;
-                }));
+        Floors floors = new Floors(home, topics);
+        return Weft.start(home.loop(), floors.findBounds()).thenApply(found -> {
+            floors.beginWithin(found);
+            return floors;
+        });
     }
 }

@@ -1,18 +1,16 @@
 package io.weft.client;
 
+import io.weft.client.read.AcceptedLosses;
 import io.weft.client.read.AssignedSlots;
 import io.weft.client.read.Floors;
 import io.weft.client.read.Inbox;
 import io.weft.client.read.Membership;
-import io.weft.client.read.Pass;
 import io.weft.client.read.ReadFailure;
 import io.weft.client.read.ReadLoop;
 import io.weft.client.read.ReadOptions;
-import io.weft.client.read.Subscription;
-import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages.Assignment;
-import io.weft.protocol.net.Principal;
+import io.weft.protocol.group.PassedFloors;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -40,17 +38,17 @@ public final class Reader implements AutoCloseable {
     private final Weft weft;
     private final ReadLoop home;
     private final ReadOptions options;
-    private final long until;
     private volatile Runnable onNews = () -> {};
     private final Inbox inbox = new Inbox(() -> onNews.run());
     private final Cursor cursor;
     private final AssignedSlots owned;
     private final Floors floors;
+    private final AcceptedLosses accepted;
     private final Delivery delivery;
     private final @Nullable Commits commits;
     private final SlotAnnouncer announcer;
     private final @Nullable Membership membership;
-    private @Nullable Subscription subscription;
+    private final Supply supply;
 
     /** Where the last seek went. That may be past the end of the log, until something beyond it has been read. */
     private long soughtPosition = NOWHERE;
@@ -61,9 +59,6 @@ public final class Reader implements AutoCloseable {
     /** Where the log began, if the last poll threw because the next position had been deleted. */
     private long keptPosition = NOWHERE;
 
-    /** The pass whose end the group has been told of. */
-    private Pass finishedPass = Pass.NONE;
-
     /** Whether {@link #position} has been called since the last poll. */
     private boolean watched;
 
@@ -72,18 +67,34 @@ public final class Reader implements AutoCloseable {
     private boolean closing;
     private boolean closed;
 
-    private Reader(Weft weft, ReadLoop home, ReadOptions options, Floors floors, GroupListener listener, long until) {
+    private enum Seek {
+        TO_EVERY_MESSAGE,
+        TO_KEPT,
+        PAST_LOSS
+    }
+
+    private Reader(
+            Weft weft,
+            ReadLoop home,
+            ReadOptions options,
+            Floors floors,
+            PassedFloors passed,
+            GroupListener listener,
+            long until) {
+        this.accepted = new AcceptedLosses(home, floors, inbox, passed);
         this.floors = floors;
         this.weft = weft;
         this.home = home;
         this.options = options;
-        this.until = until;
         this.owned = new AssignedSlots(options.slots());
         this.cursor = new Cursor(owned);
-        this.delivery = new Delivery(inbox, cursor, owned, floors, kept -> keptPosition = kept);
+        this.delivery = new Delivery(inbox, cursor, owned, floors, accepted, kept -> keptPosition = kept);
         this.announcer = new SlotAnnouncer(this, listener);
         this.membership = options.group().isEmpty() ? null : new Membership(home, options, inbox, until);
-        this.commits = membership == null ? null : new Commits(owned, cursor, home, membership, () -> soughtPosition);
+        this.supply = new Supply(home, options, delivery, membership, until);
+        this.commits = membership == null
+                ? null
+                : new Commits(owned, accepted, cursor, home, membership, () -> soughtPosition);
     }
 
     static CompletableFuture<Reader> open(
@@ -91,13 +102,14 @@ public final class Reader implements AutoCloseable {
             ReadLoop home,
             ReadOptions options,
             Floors floors,
+            PassedFloors passed,
             GroupListener listener,
             long from,
             long until) {
-        Reader reader = new Reader(weft, home, options, floors, listener, until);
+        Reader reader = new Reader(weft, home, options, floors, passed, listener, until);
         if (reader.membership == null) {
             reader.owned.seek(options.slots(), from, 0);
-            reader.subscribe(from, false);
+            reader.supply.subscribe(from, false);
             return CompletableFuture.completedFuture(reader);
         }
         return Weft.start(home.loop(), reader.membership.join(from)).thenApply(joined -> {
@@ -139,7 +151,7 @@ public final class Reader implements AutoCloseable {
             if (!messages.isEmpty()) {
                 long first = messages.get(0).position();
                 messages.clear();
-                subscribe(first, false);
+                supply.subscribe(first, false);
             }
             throw e;
         }
@@ -174,8 +186,8 @@ public final class Reader implements AutoCloseable {
             weft.checkMayBlock();
         }
         long startNs = home.loop().nowNs();
-        if (subscription == null && isActive()) {
-            subscribe(cursor.position(), cursor.position() <= soughtPosition);
+        if (!supply.isRunning() && isActive()) {
+            supply.subscribe(cursor.position(), cursor.position() <= soughtPosition);
         }
         polling = true;
         polled = true;
@@ -188,18 +200,18 @@ public final class Reader implements AutoCloseable {
                 adoptAssignment();
                 announcer.hold(owned.slots());
                 announcer.rethrow();
-                if (membership != null && !isActive() && membership.groupHasFinished() && cursor.position() < until) {
-                    stop(until);
+                if (membership != null && !isActive() && membership.groupHasFinished() && cursor.position() < end()) {
+                    supply.stop(end());
                 }
                 boolean held = membership != null && !membership.hasLease();
                 boolean waits = held || floors.isAwaited();
                 int count = waits ? 0 : delivery.deliver(maxMessages, taker);
-                if (noteEnd() || count > 0 || cursor.position() >= goal) {
+                if (supply.noteEnd() || count > 0 || cursor.position() >= goal) {
                     return count;
                 }
                 checkEnding();
                 long leftNs = timeoutNs - (home.loop().nowNs() - startNs);
-                long patienceNs = checkGroupAnswers(held);
+                long patienceNs = supply.checkGroupAnswers(held);
                 if (leftNs <= 0 || !inbox.await(Math.min(leftNs, patienceNs), waits)) {
                     return 0;
                 }
@@ -217,6 +229,25 @@ public final class Reader implements AutoCloseable {
         return cursor.position();
     }
 
+    /**
+     * Whether it has returned all up to a position, and whatever compaction has replaced those messages with. Only then is a state that
+     * is built from a compacted topic whole. It counts as a call of {@link #position}.
+     */
+    public boolean hasCaughtUp(long position) {
+        return position() >= Math.max(position, floors.compactedTo());
+    }
+
+    /** The position before which it stops, or {@link Long#MAX_VALUE}. */
+    public long end() {
+        return supply.until();
+    }
+
+    /** Its {@link #position}, with the losses that it has accepted, for a program that stores its own place. */
+    public Bookmark bookmark() {
+        return new Bookmark(
+                cursor.position(), accepted.common(owned.slots(), slot -> owned.positionOf(slot, cursor.position())));
+    }
+
     /** The receipt for all that has been returned so far. After a poll, that is the poll's receipt. */
     public Receipt receipt() {
         return new Receipt(owned.pass(), cursor.position());
@@ -227,10 +258,11 @@ public final class Reader implements AutoCloseable {
      * A standby has, once its group has committed that far.
      */
     public boolean isFinished() {
-        if (cursor.position() == until) {
-            owned.tell(until);
+        supply.moveEnd();
+        if (cursor.position() == end()) {
+            owned.tell(end());
         }
-        return noteEnd();
+        return supply.noteEnd();
     }
 
     /** False for a standby, and for a member that has no keys for the moment. It changes only during a poll. */
@@ -254,10 +286,9 @@ public final class Reader implements AutoCloseable {
         if (toldPosition != NOWHERE && position == toldPosition && position != keptPosition) {
             checkIdle();
             owned.repeatUncommitted(position);
-            subscribe(position, true);
+            supply.subscribe(position, true);
         } else {
-            boolean pastTrim = keptPosition != NOWHERE && position >= keptPosition;
-            seek(owned.slots(), position, pastTrim, pastTrim);
+            seek(owned.slots(), position, position == keptPosition ? Seek.PAST_LOSS : Seek.TO_EVERY_MESSAGE);
             owned.tell(position);
         }
     }
@@ -268,7 +299,7 @@ public final class Reader implements AutoCloseable {
         if (moved.size() != slots.size()) {
             throw new IllegalArgumentException("this reader does not have all of those slots: see slots()");
         }
-        seek(moved, position, false, false);
+        seek(moved, position, Seek.TO_EVERY_MESSAGE);
     }
 
     /** Goes on from the first message that was ordered at or after a time. */
@@ -278,7 +309,7 @@ public final class Reader implements AutoCloseable {
 
     /** Goes on with whatever its topics keep from a position, and is not told what they have dropped there. */
     public void seekToKept(long position) {
-        seek(owned.slots(), position, false, true);
+        seek(owned.slots(), position, Seek.TO_KEPT);
     }
 
     /**
@@ -334,7 +365,7 @@ public final class Reader implements AutoCloseable {
     /** Frees what it has fetched ahead, and fetches nothing until the next poll. That goes on from the same message. */
     public void freeBuffers() {
         checkIdle();
-        stop(cursor.position());
+        supply.stop(cursor.position());
     }
 
     /** Makes the poll that is waiting, or else the next one that would wait, return. Any thread may call it. */
@@ -371,14 +402,14 @@ public final class Reader implements AutoCloseable {
             announcer.revoke(owned.slots());
         }
         closed = true;
-        stop(cursor.position());
+        supply.close();
         CompletableFuture<?> left = membership == null || weft.isClosed()
                 ? CompletableFuture.completedFuture(null)
                 : Weft.start(home.loop(), membership.leave());
         return left.handle((done, failure) -> true);
     }
 
-    private void seek(Slots moved, long position, boolean pastTrim, boolean toKept) {
+    private void seek(Slots moved, long position, Seek kind) {
         checkOpen();
         if (!announcer.isCalling()) {
             checkNotPolling();
@@ -386,27 +417,24 @@ public final class Reader implements AutoCloseable {
         Bounds.checkPosition(position);
         toldPosition = NOWHERE;
         keptPosition = NOWHERE;
-        floors.onSeek(toKept, inbox);
         if (!moved.isEmpty()) {
+            supply.stop(cursor.position());
+            switch (kind) {
+                case TO_KEPT -> accepted.acceptGone(moved, position);
+                case PAST_LOSS -> accepted.acceptTold(moved, position);
+                case TO_EVERY_MESSAGE -> {
+                    accepted.acceptNothing(moved);
+                    floors.refresh(inbox);
+                }
+            }
             soughtPosition = moved.equals(owned.slots()) ? position : Math.max(soughtPosition, position);
-            if (pastTrim) {
+            if (kind == Seek.PAST_LOSS) {
                 owned.resume(position, cursor.position());
             } else {
                 owned.seek(moved, position, cursor.position());
             }
-            subscribe(owned.lowest(), true);
+            supply.subscribe(owned.lowest(), true);
         }
-    }
-
-    /** Returns whether it is at its end. The group hears of each change, so that it gives keys to members that still poll. */
-    private boolean noteEnd() {
-        boolean atEnd = cursor.position() >= until && !owned.awaitsSlotsBelow(until, inbox.peekAssignment());
-        Pass finished = atEnd ? owned.pass() : Pass.NONE;
-        if (membership != null && finished != finishedPass && !closed) {
-            finishedPass = finished;
-            membership.setFinished(atEnd ? owned.assignment() : null);
-        }
-        return atEnd;
     }
 
     private void adoptAssignment() {
@@ -419,31 +447,12 @@ public final class Reader implements AutoCloseable {
         owned.disown(lost);
         announcer.revoke(owned.revokedBy(next));
         if (owned.adopt(next, cursor.position())) {
-            subscribe(owned.lowest(), owned.lowest() <= soughtPosition);
-            floors.onNewSlots(inbox);
+            supply.stop(cursor.position());
+            accepted.acceptAsGroup(owned.gained(), options.group());
+            supply.subscribe(owned.lowest(), owned.lowest() <= soughtPosition);
         }
         if (!next.revoked().isEmpty()) {
             Weft.start(home.loop(), membership.release(next));
-        }
-    }
-
-    private void subscribe(long position, boolean check) {
-        stop(position);
-        if (isActive()) {
-            Filter filter = new Filter(options.topics(), owned.slots(), options.partitions());
-            cursor.use(filter, options.key());
-            long readScope = membership == null ? Principal.UNKNOWN_SCOPE : membership.readScope();
-            subscription = new Subscription(home, options, filter, readScope, position, until, inbox);
-            subscription.open(check, owned, floors);
-        }
-    }
-
-    private void stop(long position) {
-        inbox.newRound();
-        cursor.reset(position);
-        if (subscription != null) {
-            subscription.close();
-            subscription = null;
         }
     }
 
@@ -453,23 +462,11 @@ public final class Reader implements AutoCloseable {
             throw new WeftException(failed.cause());
         } else if (readFailure instanceof ReadFailure.Lost lost) {
             keptPosition = lost.position();
-            throw new TrimmedException(lost.what(), lost.position());
+            throw new TrimmedException(lost.what(), lost.position(), lost.clear());
         } else if (readFailure instanceof ReadFailure.Outside outside) {
             keptPosition = outside.position() < outside.start() ? outside.start() : NOWHERE;
             new Bounds(outside.start(), outside.end()).check(outside.position());
         }
-    }
-
-    /** Throws if the reader has had to wait for its group for too long. Otherwise returns when to look again. */
-    private long checkGroupAnswers(boolean held) {
-        if (membership == null) {
-            return Long.MAX_VALUE;
-        }
-        long leftNs = options.stallTimeoutNs() - membership.unansweredNs();
-        if (leftNs < 0 && (held || !isActive())) {
-            throw Groups.unanswered(options.group(), membership.unansweredNs());
-        }
-        return leftNs < 0 ? options.stallTimeoutNs() : leftNs;
     }
 
     private Commits commits() {

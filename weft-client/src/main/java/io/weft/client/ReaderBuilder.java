@@ -9,6 +9,7 @@ import io.weft.client.read.ResumePoint;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Partitions;
 import io.weft.protocol.feed.Slots;
+import io.weft.protocol.group.PassedFloors;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
@@ -32,6 +33,7 @@ public final class ReaderBuilder {
     private String group = "";
     private byte @Nullable [] key;
     private boolean shared;
+    private boolean endMoves;
     private boolean filesFirst;
     private @Nullable GroupListener listener;
     private int sessionTimeoutMs = 5_000;
@@ -42,6 +44,9 @@ public final class ReaderBuilder {
 
     /** Whether it asks for whatever is kept from there on, and not for a position. */
     private boolean fromKept = true;
+
+    /** Otherwise, what it passes over. */
+    private PassedFloors passed = PassedFloors.NONE;
 
     private ToLongFunction<Bounds> until = bounds -> Long.MAX_VALUE;
 
@@ -56,7 +61,7 @@ public final class ReaderBuilder {
         return this;
     }
 
-    /** Reads its topics' files in the archive as far as they reach, also where the brokers have the log. */
+    /** For a scan, which accepts no loss: reads its topics' files in the archive as far as they reach, also where the brokers have the log. */
     ReaderBuilder filesFirst(boolean first) {
         this.filesFirst = first;
         return this;
@@ -132,6 +137,22 @@ public final class ReaderBuilder {
         check(position >= 0, "a position cannot be negative");
         this.from = at(bounds -> position);
         this.fromKept = false;
+        this.passed = PassedFloors.NONE;
+        return this;
+    }
+
+    /** Starts with whatever its topics keep from a position on, and is not told of what is gone by now. */
+    public ReaderBuilder fromKept(long position) {
+        check(position >= 0, "a position cannot be negative");
+        this.from = at(bounds -> bounds.check(Math.max(position, bounds.start())));
+        this.fromKept = true;
+        return this;
+    }
+
+    /** Goes on where a reader of the same topics and keys was, and passes over what that one would have. */
+    public ReaderBuilder from(Bookmark bookmark) {
+        from(bookmark.position());
+        this.passed = bookmark.passed();
         return this;
     }
 
@@ -146,12 +167,14 @@ public final class ReaderBuilder {
     public ReaderBuilder until(long position) {
         check(position >= 0, "a position cannot be negative");
         this.until = bounds -> position;
+        this.endMoves = false;
         return this;
     }
 
-    /** Stops at the end that the log had when it was opened. */
+    /** Stops at the end that the log had when it was opened. If compaction has since replaced messages with later ones, it reads those too. */
     public ReaderBuilder untilEnd() {
         this.until = Bounds::end;
+        this.endMoves = true;
         return this;
     }
 
@@ -202,9 +225,20 @@ public final class ReaderBuilder {
         check(listener == null || !group.isEmpty(), "a listener needs a group");
         check(group.isEmpty() || slots.equals(Slots.ALL), "a group divides the keys itself: use sharedByKey");
         ReadOptions options = new ReadOptions(
-                topics, slots, partitions, group, shared, sessionTimeoutMs, relays, bufferBytes, stallTimeoutNs, key);
+                topics,
+                slots,
+                partitions,
+                group,
+                shared,
+                sessionTimeoutMs,
+                relays,
+                bufferBytes,
+                stallTimeoutNs,
+                key,
+                endMoves);
         Start first = from;
         boolean kept = fromKept;
+        PassedFloors given = filesFirst ? PassedFloors.NOT_EVEN_TOMBSTONES : passed;
         GroupListener told = listener == null ? new GroupListener() {} : listener;
         ToLongFunction<Bounds> end = until;
         Log log = new Log(weft, home);
@@ -219,14 +253,22 @@ public final class ReaderBuilder {
                     return new Bounds(found.start(), found.end());
                 })
                 .thenCompose(bounds -> first.find(log, floors.topics(), bounds)
-                        .thenCompose(position -> kept
-                                ? CompletableFuture.completedFuture(
-                                        Math.max(position, Math.min(floors.lowest(), bounds.end())))
-                                : checkStart(home, options, bounds, position))
-                        .thenCompose(position -> passHidden(floors, options.group(), position, kept)
-                                .thenApply(done -> position))
-                        .thenCompose(position ->
-                                Reader.open(weft, home, options, floors, told, position, end.applyAsLong(bounds))))
+                        .thenCompose(asked -> begin(home, options, floors, asked, kept, given))
+                        .thenCompose(begun -> options.group().isEmpty()
+                                ? CompletableFuture.completedFuture(begun)
+                                : weft.groups()
+                                        .starts()
+                                        .begin(options.group(), floors, begun)
+                                        .thenApply(done -> begun))
+                        .thenCompose(begun -> Reader.open(
+                                weft,
+                                home,
+                                options,
+                                floors,
+                                begun.passed(),
+                                told,
+                                begun.position(),
+                                end.applyAsLong(bounds))))
                 .whenComplete((reader, failure) -> {
                     if (failure != null) {
                         opened.completeExceptionally(failure);
@@ -237,25 +279,29 @@ public final class ReaderBuilder {
         return opened;
     }
 
-    /** A reader that begins with whatever is kept has lost nothing. One whose group has a position goes on from there, and may have. */
-    private CompletableFuture<Void> passHidden(Floors floors, String groupName, long position, boolean kept) {
-        if (!groupName.isEmpty()) {
-            return weft.groups().starts().begin(groupName, floors, position, kept);
-        } else if (kept) {
-            floors.accept();
+    /** A reader that asks for whatever is kept has lost nothing. */
+    private CompletableFuture<Bookmark> begin(
+            ReadLoop home, ReadOptions options, Floors floors, long asked, boolean kept, PassedFloors given) {
+        Bounds bounds = new Bounds(floors.bounds().start(), floors.bounds().end());
+        if (!kept) {
+            return checkStart(home, options, bounds, asked, given)
+                    .thenApply(position -> new Bookmark(position, given.isNew(asked) ? given.newAt(position) : given));
         }
-        return CompletableFuture.completedFuture(null);
+        long first = Math.max(bounds.start(), Math.min(floors.lowest(), bounds.end()));
+        return CompletableFuture.completedFuture(
+                asked <= first ? new Bookmark(first, floors.gone().newAt(first)) : new Bookmark(asked, floors.gone()));
     }
 
     /** A start outside the log will do for a group that has a position, and a trimmed one if none of the reader's messages is gone. */
-    private CompletableFuture<Long> checkStart(ReadLoop home, ReadOptions options, Bounds bounds, long position) {
+    private CompletableFuture<Long> checkStart(
+            ReadLoop home, ReadOptions options, Bounds bounds, long position, PassedFloors given) {
         if (position >= bounds.start() && position <= bounds.end()) {
             return CompletableFuture.completedFuture(position);
         }
         Filter filter = new Filter(options.topics(), options.slots());
         Supplier<CompletableFuture<Long>> resumed = () -> position > bounds.end()
                 ? CompletableFuture.completedFuture(bounds.check(position))
-                : Weft.start(home.loop(), ResumePoint.find(home, filter, position, slot -> position, List.of()))
+                : Weft.start(home.loop(), ResumePoint.find(home, filter, position, slot -> position, given))
                         .thenApply(found -> found < bounds.start() ? bounds.check(position) : found);
         // Should the group be deleted just now, a start that has been trimmed still fails, at the first poll.
         return options.group().isEmpty()

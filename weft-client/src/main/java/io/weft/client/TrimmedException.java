@@ -7,6 +7,7 @@ public final class TrimmedException extends WeftException {
     private static final long serialVersionUID = 1;
 
     private final long start;
+    private final long clear;
 
     public TrimmedException(long position, long start) {
         super(
@@ -14,14 +15,16 @@ public final class TrimmedException extends WeftException {
                 "position " + position + " has been trimmed: the first position kept is " + start
                         + ", so read from there or later");
         this.start = start;
+        this.clear = start;
     }
 
-    TrimmedException(String what, long position) {
+    TrimmedException(String what, long position, long clear) {
         super(
                 Failure.Code.TRIMMED,
                 what + " at or after position " + position + ": seek to " + position
                         + " to go on with what is kept, or begin again from the start");
         this.start = position;
+        this.clear = clear;
     }
 
     TrimmedException(String topic, long position, long start, long hiddenEnd) {
@@ -31,10 +34,19 @@ public final class TrimmedException extends WeftException {
                         + start + " to go on with what is kept"
                         + (hiddenEnd > start ? ", or begin again at " + hiddenEnd + " or later" : ""));
         this.start = start;
+        this.clear = Math.max(start, hiddenEnd);
     }
 
     /** The first position that is kept. A seek to it goes on with every message that the reader's topics keep. */
     public long start() {
         return start;
+    }
+
+    /**
+     * A bare position at which a new reader is not told of this loss. That is where the loss ends, so it may pass kept messages. After
+     * dropped tombstones it is where the topics begin.
+     */
+    public long clearPosition() {
+        return clear;
     }
 }

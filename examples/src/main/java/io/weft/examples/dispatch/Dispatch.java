@@ -37,9 +37,10 @@ public final class Dispatch implements AutoCloseable {
             Snapshot snapshot = Snapshot.latest(weft);
             board = snapshot.board();
             reader = weft.reader()
-                    .topics(Board.ORDERS, Board.TRUCKS, Board.CANCELLATIONS)
+                    .topics(Snapshot.EVENTS)
                     .from(snapshot.position())
                     .open();
+            catchUp();
         } catch (RuntimeException e) {
             weft.close();
             throw e;
@@ -102,8 +103,12 @@ public final class Dispatch implements AutoCloseable {
                 }
             } catch (TrimmedException fellBehind) {
                 Snapshot snapshot = Snapshot.latest(weft);
+                if (snapshot.position() <= reader.position()) {
+                    throw Snapshot.uncovered(fellBehind.clearPosition());
+                }
                 board = snapshot.board();
-                reader.seek(snapshot.position());
+                // Moving the slots by name accepts no loss, even if this is just the position that the exception gave.
+                reader.seek(reader.slots(), snapshot.position());
             }
         }
     }

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 
 /**
@@ -18,6 +19,7 @@ import java.util.Objects;
  */
 record Snapshot(long position, Board board) {
     static final String TOPIC = "dispatch-snapshots";
+    static final List<String> EVENTS = List.of(Board.ORDERS, Board.TRUCKS, Board.CANCELLATIONS);
 
     /** The largest message that Weft takes. A service with more state would store it elsewhere, and publish where. */
     static final int MAX_BYTES = 8 << 20;
@@ -38,13 +40,16 @@ record Snapshot(long position, Board board) {
                 }
             }
         }
-        long start = weft.log().bounds().start();
+        long start = weft.log().bounds(EVENTS).start();
         if (latest.position < start) {
-            throw new IllegalStateException(
-                    "the events before position " + start + " have been trimmed, and no snapshot"
-                            + " covers them: have a running replica take one, and keep the log for longer than their period");
+            throw uncovered(start);
         }
         return latest;
+    }
+
+    static IllegalStateException uncovered(long end) {
+        return new IllegalStateException("the events before position " + end + " have been trimmed, and no snapshot"
+                + " covers them: have a running replica take one, and keep the log for longer than their period");
     }
 
     byte[] toBytes() {

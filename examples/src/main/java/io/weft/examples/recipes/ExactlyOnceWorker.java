@@ -1,8 +1,10 @@
 package io.weft.examples.recipes;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofSeconds;
 
 import io.weft.client.BatchCallback;
+import io.weft.client.Bookmark;
 import io.weft.client.Message;
 import io.weft.client.MessageBatch;
 import io.weft.client.PublishException;
@@ -10,14 +12,13 @@ import io.weft.client.Publisher;
 import io.weft.client.Reader;
 import io.weft.client.ReaderBuilder;
 import io.weft.client.Weft;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
- * Turns each message of one topic into one of another, exactly once. Results and the input's position go into the log as one batch, so
+ * Turns each message of one topic into one of another, exactly once. Results and the input's bookmark go into the log as one batch, so
  * a crash keeps both or neither. Opening the name fences an earlier worker, even one that still runs.
  */
 public final class ExactlyOnceWorker implements AutoCloseable {
@@ -37,8 +38,9 @@ public final class ExactlyOnceWorker implements AutoCloseable {
             while (!saved.isFinished()) {
                 saved.poll(
                         ofSeconds(1),
-                        checkpoint -> resumed.from(
-                                Objects.requireNonNull(checkpoint.value()).getLong()));
+                        checkpoint ->
+                                resumed.from(Bookmark.parse(UTF_8.decode(Objects.requireNonNull(checkpoint.value()))
+                                        .toString())));
             }
         }
         reader = resumed.open();
@@ -54,10 +56,7 @@ public final class ExactlyOnceWorker implements AutoCloseable {
         Stored stored = new Stored();
         try {
             messages.forEach(message -> batch.add(output, message.key(), work.apply(message)));
-            batch.add(
-                    checkpoints,
-                    new byte[0],
-                    ByteBuffer.allocate(Long.BYTES).putLong(reader.position()).array());
+            batch.add(checkpoints, new byte[0], reader.bookmark().toString().getBytes(UTF_8));
             publisher.publish(batch, stored);
         } finally {
             batch.clear();

@@ -39,7 +39,7 @@ public final class KeyValueStore implements AutoCloseable {
     /** Sees every put that had returned, on any replica. */
     public synchronized Optional<String> get(String key) {
         long end = weft.log().bounds().end();
-        while (reader.position() < end) {
+        while (!reader.hasCaughtUp(end)) {
             reader.poll(ofSeconds(1)).forEach(this::apply);
         }
         return Optional.ofNullable(entries.get(key));

@@ -80,6 +80,19 @@ class DispatchTest {
         }
     }
 
+    @Test
+    @Timeout(180)
+    void norDoesOneWhoseEventsAreHidden(@TempDir Path folder) throws Exception {
+        try (LocalCluster cluster =
+                        LocalCluster.temporary(folder, new Layout().nodes(1).faults(0));
+                Weft admin = Weft.connect(cluster.servers())) {
+            admin.publisher().open().publish(Board.ORDERS, new byte[1]).join();
+            admin.admin().topics().delete(Board.ORDERS).join();
+
+            assertThatThrownBy(() -> new Dispatch(cluster.servers()).close()).hasMessageContaining("no snapshot");
+        }
+    }
+
     private static void trim(Weft admin, long position) throws InterruptedException {
         admin.admin().trim(position).join();
         while (admin.log().bounds().start() < position) {

@@ -100,6 +100,29 @@ class RecipesTest {
     }
 
     @Test
+    void aWorkerRestartsWhileItCatchesUpOnACompactedTopic() throws InterruptedException {
+        weft.admin()
+                .topics()
+                .create("table", Map.of("compact", "true", "delete.retention.ms", "1000"))
+                .join();
+        try (Publisher publisher = weft.publisher().open()) {
+            IntStream.range(0, 16).forEach(key -> publisher.publish("table", new byte[] {(byte) key}, new byte[1]));
+            long end = publisher.publish("table", new byte[1], null).join() + 1;
+            weft.admin().trim(end).join();
+            while (weft.log().bounds().start() < end || count("table") > 15) {
+                Thread.sleep(200);
+            }
+        }
+        int done = 0;
+        while (done < 15) {
+            try (ExactlyOnceWorker worker = new ExactlyOnceWorker(weft, "copier", "table", "copies")) {
+                done += worker.step(Message::value);
+            }
+        }
+        assertThat(count("copies")).isEqualTo(15);
+    }
+
+    @Test
     void curlPublishesRetriesDecidesAndReads() throws IOException, InterruptedException {
         Assumptions.assumeTrue(
                 new ProcessBuilder("sh", "-c", "command -v curl").start().waitFor() == 0, "no curl");
@@ -116,6 +139,16 @@ class RecipesTest {
         assertThat(lines.get(4)).contains("\"error\":\"conflict\"");
         assertThat(lines.get(6)).contains("\"value_base64\":\"AP8=\"");
         assertThat(lines.get(8)).contains("truck-1");
+    }
+
+    private int count(String topic) {
+        int count = 0;
+        try (Reader reader = weft.reader().topics(topic).untilEnd().open()) {
+            while (!reader.isFinished()) {
+                count += reader.poll(ofSeconds(1)).size();
+            }
+        }
+        return count;
     }
 
     private void createConditional(String topic) {

@@ -1,13 +1,16 @@
 package io.weft.cli.pipe;
 
 import io.weft.cli.common.UsageException;
+import io.weft.client.Groups;
 import io.weft.client.Log;
 import io.weft.client.ReaderBuilder;
 import io.weft.client.Weft;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
+import java.util.function.ToLongBiFunction;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** A place in the log, as an option names it. */
 public final class LogPlace {
@@ -19,24 +22,31 @@ public final class LogPlace {
     private final ToLongFunction<Log> position;
     private final Instant time;
 
-    /** Whether it asks for whatever is kept from there, rather than for every message. */
-    private final boolean isForKept;
+    /** Null if it asks for every message from there, and not for whatever is kept. */
+    private final @Nullable ToLongBiFunction<Groups, String> resetToKept;
 
     private LogPlace(UnaryOperator<ReaderBuilder> start, ToLongFunction<Log> position) {
-        this(start, position, Instant.MIN, false);
+        this(start, position, Instant.MIN, null);
     }
 
     private LogPlace(
-            UnaryOperator<ReaderBuilder> start, ToLongFunction<Log> position, Instant time, boolean isForKept) {
+            UnaryOperator<ReaderBuilder> start,
+            ToLongFunction<Log> position,
+            Instant time,
+            @Nullable ToLongBiFunction<Groups, String> resetToKept) {
         this.time = time;
-        this.isForKept = isForKept;
+        this.resetToKept = resetToKept;
         this.start = start;
         this.position = position;
     }
 
     public static LogPlace parse(String option, String text) {
         if (text.equals("start")) {
-            return new LogPlace(ReaderBuilder::fromStart, log -> log.bounds().start(), Instant.MIN, true);
+            return new LogPlace(
+                    ReaderBuilder::fromStart,
+                    log -> log.bounds().start(),
+                    Instant.MIN,
+                    (groups, group) -> groups.resetToKept(group, 0));
         }
         if (text.equals("end")) {
             return new LogPlace(ReaderBuilder::fromEnd, log -> log.bounds().end());
@@ -45,11 +55,24 @@ public final class LogPlace {
             long number = Long.parseLong(text);
             return new LogPlace(builder -> builder.from(number), log -> number);
         }
+        if (text.matches("kept:\\d{1,18}")) {
+            long number = Long.parseLong(text.substring("kept:".length()));
+            return new LogPlace(
+                    builder -> builder.fromKept(number),
+                    log -> number,
+                    Instant.MIN,
+                    (groups, group) -> groups.resetToKept(group, number));
+        }
         try {
             Instant time = Instant.parse(text);
-            return new LogPlace(builder -> builder.from(time), log -> log.positionAt(time), time, true);
+            return new LogPlace(
+                    builder -> builder.from(time),
+                    log -> log.positionAt(time),
+                    time,
+                    (groups, group) -> groups.resetToKept(group, time));
         } catch (DateTimeParseException e) {
-            throw new UsageException(option + " takes start, end, a position or a time such as 2027-01-05T12:00:00Z");
+            throw new UsageException(
+                    option + " takes start, end, a position, kept:POSITION or a time such as 2027-01-05T12:00:00Z");
         }
     }
 
@@ -59,10 +82,8 @@ public final class LogPlace {
 
     /** Makes a group resume here, and returns the position. */
     public long reset(Weft weft, String group) {
-        if (isForKept) {
-            return time.equals(Instant.MIN)
-                    ? weft.groups().resetToKept(group, 0)
-                    : weft.groups().resetToKept(group, time);
+        if (resetToKept != null) {
+            return resetToKept.applyAsLong(weft.groups(), group);
         }
         long found = find(weft.log());
         weft.groups().reset(group, found);

@@ -3,10 +3,11 @@ package io.weft.cli.pipe;
 import io.weft.client.MessageView;
 import io.weft.node.http.MessagePrinter;
 import java.io.BufferedOutputStream;
-import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
+import java.nio.channels.Channels;
+import java.nio.channels.WritableByteChannel;
 
 /** Prints messages, one a line. */
 interface Printer {
@@ -19,10 +20,10 @@ interface Printer {
     /** Prints each value's bytes as they are. */
     final class Values implements Printer {
         private final ByteBuffer buffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
-        private final FileChannel out;
+        private final WritableByteChannel out;
 
-        Values(FileOutputStream out) {
-            this.out = out.getChannel();
+        Values(OutputStream out) {
+            this.out = Channels.newChannel(out);
         }
 
         @Override
@@ -57,7 +58,7 @@ interface Printer {
     final class Json implements Printer {
         private final MessagePrinter lines;
 
-        Json(FileOutputStream out) throws IOException {
+        Json(OutputStream out) throws IOException {
             lines = new MessagePrinter(new BufferedOutputStream(out, BUFFER_BYTES));
         }
 

@@ -8,11 +8,14 @@ import io.weft.cli.common.UsageException;
 import io.weft.client.GroupInfo;
 import io.weft.client.Reader;
 import io.weft.client.ReaderBuilder;
+import io.weft.client.TrimmedException;
 import io.weft.client.Weft;
 import io.weft.client.WeftException;
+import java.io.ByteArrayOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,7 +43,8 @@ public final class ReadCommand implements Callable<Integer> {
     @Option(
             names = "--from",
             paramLabel = LogPlace.LABEL,
-            description = "Where to start, unless the group has a position. A time is like 2027-01-05T12:00:00Z.")
+            description = "Where to start, unless the group has a position. A time is like 2027-01-05T12:00:00Z."
+                    + " kept:POSITION passes over what is gone from there on.")
     private @Nullable String from;
 
     @Option(names = "--count", paramLabel = "N", description = "Stops after this many messages.")
@@ -91,10 +95,15 @@ public final class ReadCommand implements Callable<Integer> {
             if (group != null) {
                 Runtime.getRuntime().addShutdownHook(new Thread(() -> leave(reader, left)));
             }
-            if (last) {
-                seekLast(reader);
+            try {
+                if (last) {
+                    printLast(reader, out);
+                } else {
+                    print(reader, printer(out));
+                }
+            } catch (TrimmedException e) {
+                throw withRemedy(e, weft);
             }
-            print(reader, format == Format.JSON ? new Printer.Json(out) : new Printer.Values(out));
         } catch (IOException | UncheckedIOException e) {
             if (!StandardOutput.isClosedPipe(e)) {
                 throw e;
@@ -136,14 +145,34 @@ public final class ReadCommand implements Callable<Integer> {
         return follow ? builder : builder.untilEnd().stallTimeout(STALL_TIMEOUT);
     }
 
-    private static void seekLast(Reader reader) {
-        long[] found = {-1};
-        while (!reader.isFinished()) {
-            reader.poll(POLL_TIMEOUT, message -> found[0] = message.position());
+    private Printer printer(OutputStream out) throws IOException {
+        return format == Format.JSON ? new Printer.Json(out) : new Printer.Values(out);
+    }
+
+    private void printLast(Reader reader, OutputStream out) throws IOException {
+        ByteArrayOutputStream line = new ByteArrayOutputStream();
+        Printer printer = printer(line);
+        while (count > 0 && !reader.isFinished()) {
+            reader.poll(POLL_TIMEOUT, message -> {
+                try {
+                    line.reset();
+                    printer.print(message);
+                    printer.flush();
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            });
         }
-        if (found[0] >= 0) {
-            reader.seekToKept(found[0]);
-        }
+        line.writeTo(out);
+    }
+
+    /** A group goes on from its lowest position, since other members may be behind this one. */
+    private WeftException withRemedy(TrimmedException loss, Weft weft) {
+        String remedy = group == null
+                ? "read with `--from kept:" + loss.start() + "`"
+                : "run `weft groups reset " + group + " --to kept:"
+                        + weft.groups().describe(group).position().orElse(0) + "`";
+        return new WeftException(loss.code(), loss.getMessage() + ". To accept the loss, " + remedy);
     }
 
     private void noteSurprises(GroupInfo known) {

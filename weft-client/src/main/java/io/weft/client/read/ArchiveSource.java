@@ -13,6 +13,7 @@ import io.weft.protocol.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,7 @@ public final class ArchiveSource implements ChunkSource {
     private final List<Part> parts = new ArrayList<>();
 
     private Consumer<List<Offset>> onPassed = marks -> {};
+    private LongConsumer onCompacted = position -> {};
     private Wanted wanted;
 
     /** Where the next part begins. */
@@ -112,6 +114,12 @@ public final class ArchiveSource implements ChunkSource {
     /** Hears when the server has added to the reader's marks. */
     ArchiveSource onPassed(Consumer<List<Offset>> task) {
         onPassed = task;
+        return this;
+    }
+
+    /** Hears, before an answer's messages are delivered, how far their files were compacted. */
+    ArchiveSource onCompacted(LongConsumer task) {
+        onCompacted = task;
         return this;
     }
 
@@ -199,6 +207,7 @@ public final class ArchiveSource implements ChunkSource {
         if (closed) {
             return;
         }
+        onCompacted.accept(answer.compactedTo());
         if (wanted.passed() == null || !answer.passed().isEmpty()) {
             wanted = wanted.passing(answer.passed());
             onPassed.accept(answer.passed());

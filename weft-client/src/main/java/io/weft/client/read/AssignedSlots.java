@@ -160,9 +160,19 @@ public final class AssignedSlots {
         return changed;
     }
 
+    /** Its slots that it did not have before this pass. */
+    public Slots gained() {
+        return Slots.where(slot -> slots.has(slot) && heldSince[slot] == pass.number());
+    }
+
     /** The lowest floor of its slots, or of all slots if it has none. */
     public long lowest() {
         return floors().min().orElseThrow();
+    }
+
+    /** Where a slot stands when reading has got to a position. */
+    public long positionOf(int slot, long reached) {
+        return Math.max(floors[slot], reached);
     }
 
     long[] copyFloors() {

@@ -1,7 +1,6 @@
 package io.weft.client.read;
 
 import io.weft.client.context.Call;
-import io.weft.protocol.group.GroupMessages.Offset;
 import io.weft.protocol.group.PassedFloors;
 import io.weft.protocol.time.Times;
 import io.weft.protocol.topic.Topic;
@@ -11,18 +10,15 @@ import io.weft.protocol.wire.Request;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Which messages of a reader's topics are hidden. They are still in the log, so the reader finds out what it has lost by meeting
- * one. It passes over those that it has <i>accepted</i>: that were hidden when it asked for whatever is kept, or when it was told.
+ * one. It passes over its {@link AcceptedLosses}.
  *
  * <p>It belongs to the application's thread, except that answers arrive on the reader's loop. It asks only while there is something
  * to deliver, so an idle reader costs nothing.
@@ -32,12 +28,10 @@ public final class Floors {
     private final List<String> topics;
     private final AtomicInteger awaited = new AtomicInteger();
     private volatile Table latest = Table.NONE;
-    private volatile Table accepted = Table.NONE;
     private volatile long dueNs;
+    private volatile boolean hasArchive;
+    private volatile long compactedTo;
     private volatile ReadBounds bounds = new ReadBounds(0, 0, 0, List.of(), false);
-
-    /** What it has accepted, for the archive's servers. It holds null from a seek to what is kept until the bounds have been found. */
-    private volatile AtomicReference<@Nullable List<Offset>> passedMarks = new AtomicReference<>(List.of());
 
     /** What a reader must do with a message. */
     public enum Fate {
@@ -49,11 +43,6 @@ public final class Floors {
     /** The topics that have floors. Nothing from {@code end} on is hidden. */
     private record Table(Map<String, Topic> topics, long end) {
         static final Table NONE = new Table(Map.of(), 0);
-
-        boolean hides(String name, long position, int partitioning) {
-            Topic topic = topics.get(name);
-            return topic != null && topic.hides(position, partitioning);
-        }
     }
 
     /** With no topics, nothing is ever hidden. */
@@ -93,11 +82,12 @@ public final class Floors {
                 .orElse(Long.MAX_VALUE);
     }
 
-    public Fate fate(String topic, long position, int partitioning) {
-        if (!latest.hides(topic, position, partitioning)) {
+    public Fate fate(String name, long position, int partitioning, PassedFloors passed) {
+        Topic topic = latest.topics.get(name);
+        if (topic == null || !topic.hides(position, partitioning)) {
             return Fate.KEPT;
         }
-        return accepted.hides(topic, position, partitioning) ? Fate.PASSED : Fate.LOST;
+        return position < passed.floor(topic, topic.partitionOf(position, partitioning)) ? Fate.PASSED : Fate.LOST;
     }
 
     public List<String> topics() {
@@ -107,6 +97,24 @@ public final class Floors {
     /** Takes the bounds with which the reader opens. */
     public void beginWithin(ReadBounds found) {
         bounds = found;
+        hear(found);
+    }
+
+    void hear(ReadBounds found) {
+        if (found.hasArchive()) {
+            hasArchive = true;
+        }
+    }
+
+    /** What the reader has fetched may lack messages that others have replaced below this position. */
+    public long compactedTo() {
+        return compactedTo;
+    }
+
+    void onCompacted(long position) {
+        if (position > compactedTo) {
+            compactedTo = position;
+        }
     }
 
     public ReadBounds bounds() {
@@ -114,7 +122,7 @@ public final class Floors {
     }
 
     boolean hasArchive() {
-        return bounds.hasArchive();
+        return hasArchive;
     }
 
     /** Below this position it began by reading from the archive. */
@@ -122,36 +130,22 @@ public final class Floors {
         return bounds.start() < bounds.archiveEnd() ? bounds.archiveEnd() : 0;
     }
 
-    /** A seek replaces it, so an earlier source's answer changes nothing. */
-    AtomicReference<@Nullable List<Offset>> passedMarks() {
-        return passedMarks;
+    /** Passes over all that was gone when the reader opened. */
+    public PassedFloors gone() {
+        return gone(bounds);
     }
 
-    public void accept() {
-        accepted = latest;
-        passedMarks = new AtomicReference<>(marks(0));
+    PassedFloors gone(ReadBounds found) {
+        return hidden().and(new PassedFloors(found.gone())).above(0);
     }
 
-    public void accept(PassedFloors passed) {
-        passedMarks = new AtomicReference<>(passed.marks());
-        Table table = latest;
-        accepted =
-                new Table(table.topics.values().stream().collect(Collectors.toMap(Topic::name, passed::in)), table.end);
+    PassedFloors hidden() {
+        return PassedFloors.of(latest.topics.values());
     }
 
-    /** Those of {@link PassedFloors}, for a group that begins at a position now. */
-    public List<Offset> marks(long position) {
-        return marks(bounds, position);
-    }
-
-    List<Offset> marks(ReadBounds found, long position) {
-        return PassedFloors.joined(
-                List.of(found.gone(), PassedFloors.marks(new TreeMap<>(latest.topics).values(), position)), position);
-    }
-
-    /** The marks of what it has accepted above a position. */
-    List<Offset> acceptedAbove(long position) {
-        return PassedFloors.marks(new TreeMap<>(accepted.topics).values(), position);
+    /** Asks for the floors, and then for the bounds. */
+    public Call<ReadBounds> findBounds() {
+        return (onFound, onFailure) -> ask(() -> ReadBounds.find(home, topics).start(onFound, onFailure), onFailure);
     }
 
     /** Whether nothing may be delivered until an answer has come. */
@@ -159,25 +153,18 @@ public final class Floors {
         return awaited.get() > 0;
     }
 
-    /** A seek may go back to what has just been hidden. {@code toKept} is for one that asks for whatever is kept from there. */
-    public void onSeek(boolean toKept, Inbox inbox) {
-        passedMarks = new AtomicReference<>(toKept ? null : List.of());
-        accepted = toKept ? accepted : Table.NONE;
-        await(() -> accepted = toKept ? latest : Table.NONE, inbox);
-    }
-
-    /** So may the slots that a member takes over after a long wait. */
-    public void onNewSlots(Inbox inbox) {
-        if (home.loop().nowNs() >= dueNs) {
-            await(() -> {}, inbox);
+    /** For a reader that begins to fetch, perhaps after a long rest. */
+    public void refreshIfStale(Inbox inbox) {
+        if (home.loop().nowNs() >= dueNs && !isAwaited()) {
+            refresh(inbox);
         }
     }
 
-    private void await(Runnable then, Inbox inbox) {
+    /** For a seek, which may go back to what has just been hidden. */
+    public void refresh(Inbox inbox) {
         if (!topics.isEmpty()) {
             awaited.incrementAndGet();
             Runnable release = () -> {
-                then.run();
                 awaited.decrementAndGet();
                 inbox.signal();
             };

@@ -2,8 +2,10 @@ package io.weft.client.read;
 
 import io.weft.client.context.Call;
 import io.weft.client.context.GuardedChange;
+import io.weft.client.read.AcceptedLosses.ToCommit;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages.Assignment;
+import io.weft.protocol.group.GroupMessages.CommitPassing;
 import io.weft.protocol.group.GroupMessages.CommitSlots;
 import io.weft.protocol.group.GroupMessages.DescribeGroup;
 import io.weft.protocol.group.GroupMessages.FinishMember;
@@ -16,12 +18,14 @@ import io.weft.protocol.group.GroupMessages.LeaveGroup;
 import io.weft.protocol.group.GroupMessages.News;
 import io.weft.protocol.group.GroupMessages.Progress;
 import io.weft.protocol.group.GroupMessages.ReleaseSlots;
+import io.weft.protocol.group.PassedFloors;
 import io.weft.protocol.index.IndexMessages;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Request;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -76,6 +80,9 @@ public final class Membership {
 
     private boolean reporting;
 
+    /** The last commit with marks, if those are known to hold for its slots from there on. */
+    private @Nullable CommitPassing stored;
+
     /** A commit replaces what an earlier one stores, and fares as that would, if both agree in all of this. */
     private record Subject(long member, long generation, Slots slots, boolean check) {}
 
@@ -127,12 +134,11 @@ public final class Membership {
     }
 
     /** {@code check} is for positions that may lie past the end of the log, where the group would skip what comes. */
-    public Call<Done> commit(Assignment under, List<Progress> progress, boolean check) {
-        Slots slots = progress.stream().map(Progress::slots).reduce(Slots.NONE, Slots::with);
-        Subject subject = new Subject(under.member(), under.generation(), slots, check);
-        MemberSteps.Action store = (leftNs, onDone, onFailure) -> GuardedChange.unguarded(
-                        home.client(),
+    public Call<Done> commit(Assignment under, List<Progress> progress, @Nullable ToCommit losses, boolean check) {
+        Subject subject = new Subject(under.member(), under.generation(), Progress.slotsOf(progress), check);
+        MemberSteps.Action store = (leftNs, onDone, onFailure) -> store(
                         new CommitSlots(options.group(), under.member(), ++sequence, under.generation(), progress),
+                        losses,
                         leftNs)
                 .start(onDone, onFailure);
         return (onDone, onFailure) -> steps.add(subject, check ? ifInLog(progress, store) : store, onDone, onFailure);
@@ -164,6 +170,43 @@ public final class Membership {
             }
             steps.add(null, leave, onDone, onFailure);
         };
+    }
+
+    /** Marks go along only if they differ from the last commit's, and once an upgrade has ended. */
+    private Call<Done> store(CommitSlots commit, @Nullable ToCommit losses, long leftNs) {
+        Call<Done> bare = GuardedChange.unguarded(home.client(), commit, leftNs);
+        if (losses == null || hasStored(commit, losses)) {
+            return bare;
+        }
+        CommitPassing passing =
+                new CommitPassing(commit, losses.slots(), losses.passed().forGroup(), 0);
+        stored = null;
+        return (onDone, onFailure) -> GuardedChange.unguarded(home.client(), passing, leftNs)
+                .start(
+                        done -> {
+                            stored = losses.hasNew() ? null : passing;
+                            onDone.accept(done);
+                        },
+                        failure -> {
+                            if (failure.equals(Request.TOO_NEW)) {
+                                bare.start(onDone, onFailure);
+                            } else {
+                                onFailure.accept(failure);
+                            }
+                        });
+    }
+
+    private boolean hasStored(CommitSlots commit, ToCommit losses) {
+        long lowest =
+                commit.progress().stream().mapToLong(Progress::position).min().orElse(0);
+        return stored != null
+                && stored.commit().member() == commit.member()
+                && stored.commit().generation() == commit.generation()
+                && stored.slots().equals(losses.slots())
+                && new PassedFloors(stored.passed())
+                        .above(lowest)
+                        .forGroup()
+                        .equals(losses.passed().forGroup());
     }
 
     /** A report that fails, as all do until an upgrade has ended, is made again after the next heartbeat. */

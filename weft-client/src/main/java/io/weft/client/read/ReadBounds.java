@@ -1,10 +1,13 @@
 package io.weft.client.read;
 
 import io.weft.client.context.Call;
+import io.weft.protocol.archive.ArchiveMessages;
 import io.weft.protocol.archive.ArchiveMessages.AskKept;
 import io.weft.protocol.archive.ArchiveMessages.Kept;
 import io.weft.protocol.group.GroupMessages.Offset;
+import io.weft.protocol.group.PassedFloors;
 import io.weft.protocol.index.IndexMessages;
+import io.weft.protocol.wire.Failure;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -16,6 +19,13 @@ import java.util.function.Consumer;
  * @param gone the marks of what those topics lack above {@code start}
  */
 public record ReadBounds(long start, long archiveEnd, long end, List<Offset> gone, boolean hasArchive) {
+    /** Where a new reader can begin without meeting the loss that the archive has found at a position. */
+    long clearOf(Failure loss, long position) {
+        return position > start && loss.message().startsWith(ArchiveMessages.TOMBSTONES_DROPPED)
+                ? start
+                : Math.min(end, Math.max(position, new PassedFloors(gone).endOfLosses()));
+    }
+
     /** With no topics, they are those of the gap-free log. */
     public static Call<ReadBounds> find(ReadLoop home, List<String> topics) {
         return (onFound, onFailure) -> home.askIndex(

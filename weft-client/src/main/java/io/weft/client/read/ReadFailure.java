@@ -6,8 +6,8 @@ import io.weft.protocol.wire.Failure;
 public sealed interface ReadFailure {
     record Failed(Failure cause) implements ReadFailure {}
 
-    /** Some of its topics lack messages from its position on. What they keep can be read from there. */
-    record Lost(long position, String what) implements ReadFailure {}
+    /** Some of its topics lack messages from its position on. What they keep can be read from there. A new reader can begin at {@code clear}. */
+    record Lost(long position, String what, long clear) implements ReadFailure {}
 
     /** Its next position is not among those that the log holds. */
     record Outside(long position, long start, long end) implements ReadFailure {}

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param group empty for none
  * @param stallTimeoutNs {@link Long#MAX_VALUE} for none
+ * @param endMoves whether the position at which it stops is the present, and so moves on with compaction
  */
 public record ReadOptions(
         List<String> topics,
@@ -21,4 +22,5 @@ public record ReadOptions(
         RelayUse relays,
         int bufferBytes,
         long stallTimeoutNs,
-        byte @Nullable [] key) {}
+        byte @Nullable [] key,
+        boolean endMoves) {}

@@ -3,10 +3,9 @@ package io.weft.client.read;
 import io.weft.client.context.Call;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Slots;
-import io.weft.protocol.group.GroupMessages.Offset;
+import io.weft.protocol.group.PassedFloors;
 import io.weft.protocol.lag.LagMessages.AskResume;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.IntToLongFunction;
 
 /** Finds out whether a reader whose position has been trimmed has lost a message, or only passed over those of others. */
@@ -18,14 +17,14 @@ public final class ResumePoint {
      * passing cause.
      *
      * @param floors for each slot, the position below which it wants nothing
-     * @param passed the marks of the hidden messages that it does not miss
+     * @param passed what it does not miss
      */
     public static Call<Long> find(
-            ReadLoop home, Filter filter, long position, IntToLongFunction floors, List<Offset> passed) {
+            ReadLoop home, Filter filter, long position, IntToLongFunction floors, PassedFloors passed) {
         long[] positions = new long[Slots.COUNT];
         Arrays.setAll(positions, slot -> filter.slots().has(slot) ? Math.max(position, floors.applyAsLong(slot)) : -1);
         return (onFound, onFailure) -> home.askLag(
-                new AskResume(filter.topics(), positions, passed),
+                new AskResume(filter.topics(), positions, passed.above(position).forRequest()),
                 resume -> onFound.accept(resume.lost() ? position : Math.max(position, resume.start())),
                 failure -> {
                     if (failure.isPassing()) {

@@ -3,13 +3,13 @@ package io.weft.client.read;
 import io.weft.protocol.archive.ArchiveMessages;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.group.GroupMessages;
+import io.weft.protocol.group.PassedFloors;
 import io.weft.protocol.net.Backoff;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +51,7 @@ public final class Subscription implements ChunkSource.Listener {
     private long archiveEnd;
 
     private List<GroupMessages.Progress> ahead = List.of();
-    private AtomicReference<@Nullable List<GroupMessages.Offset>> passed = new AtomicReference<>();
+    private @Nullable AcceptedLosses accepted;
 
     private @Nullable ArchiveSource archived;
     private @Nullable PlannedSource source;
@@ -86,10 +86,10 @@ public final class Subscription implements ChunkSource.Listener {
     }
 
     /** The same for a reader's slots, some of which may begin further on. A trim that takes none of their messages does not end it. */
-    public void open(boolean check, AssignedSlots owned, Floors topicFloors) {
+    public void open(boolean check, AssignedSlots owned, Floors topicFloors, AcceptedLosses losses) {
         hidden = topicFloors;
         ahead = owned.aheadOf(nextPosition);
-        passed = topicFloors.passedMarks();
+        accepted = losses;
         // Files know where a key is, so they are used even where the brokers have the log.
         archiveEnd = options.key() != null && topicFloors.hasArchive() ? Long.MAX_VALUE : topicFloors.archiveEnd();
         floors = owned.copyFloors();
@@ -104,10 +104,11 @@ public final class Subscription implements ChunkSource.Listener {
                             Math.max(ChunkSource.TICK_NS, Math.min(Times.SLOW_TICK_NS, options.stallTimeoutNs() / 2)),
                             this::watch);
             forgetClose = home.onClose(this::fail);
-            if (check) {
-                askBounds(bounds -> startWithin(bounds, highest));
+            Runnable first = check ? () -> askBounds(bounds -> startWithin(bounds, highest)) : this::start;
+            if (accepted == null) {
+                first.run();
             } else {
-                start();
+                accepted.whenSettled(first);
             }
         });
     }
@@ -153,7 +154,9 @@ public final class Subscription implements ChunkSource.Listener {
                 passTrimmed(bounds, this::readAlone);
             } else if (wasArchived) {
                 stop();
-                inbox.fail(round, new ReadFailure.Lost(nextPosition, failure.message()));
+                inbox.fail(
+                        round,
+                        new ReadFailure.Lost(nextPosition, failure.message(), bounds.clearOf(failure, nextPosition)));
             } else if (nextPosition < archiveEnd) {
                 readAlone();
             } else if (!closed) {
@@ -230,7 +233,8 @@ public final class Subscription implements ChunkSource.Listener {
     /** Moves up to the log's start and goes on, unless that passes a message which it wants. */
     private void passTrimmed(ReadBounds bounds, Runnable goOn) {
         long[] bySlot = floors;
-        if (bySlot == null || closed) {
+        AcceptedLosses losses = accepted;
+        if (bySlot == null || losses == null || closed) {
             endOutside(nextPosition, bounds);
             return;
         }
@@ -239,11 +243,16 @@ public final class Subscription implements ChunkSource.Listener {
                 endOutside(nextPosition, bounds);
                 return;
             }
+            losses.onMovedUp(wish.filter().slots(), this::positionOf, position);
             onChunk(ReadChunk.empty(nextPosition, Math.min(position, to)));
             goOn.run();
         };
-        List<GroupMessages.Offset> accepted = hidden == null ? List.of() : hidden.acceptedAbove(nextPosition);
-        ResumePoint.find(home, wish.filter(), nextPosition, slot -> bySlot[slot], accepted)
+        ResumePoint.find(
+                        home,
+                        wish.filter(),
+                        nextPosition,
+                        slot -> Math.max(bySlot[slot], losses.of(slot).start()),
+                        passed(losses))
                 .start(onFound, failure -> passTrimmed(bounds, goOn));
     }
 
@@ -259,13 +268,21 @@ public final class Subscription implements ChunkSource.Listener {
         readAlone();
     }
 
-    private void readArchive(Floors topicFloors) {
+    private long positionOf(int slot) {
+        return floors == null ? nextPosition : Math.max(floors[slot], nextPosition);
+    }
+
+    private PassedFloors passed(AcceptedLosses losses) {
+        return losses.common(wish.filter().slots(), this::positionOf);
+    }
+
+    private void readArchive(Floors topicFloors, AcceptedLosses losses) {
         ArchiveMessages.Wanted wanted = new ArchiveMessages.Wanted(
                         wish.filter(),
                         wish.readScope(),
                         topicFloors.topics().isEmpty(),
                         ArchiveMessages.ALL_PARTITIONS,
-                        passed.get())
+                        passed(losses).forRequest())
                 .withShare(ahead, !options.group().isEmpty())
                 .withKey(options.key());
         Runnable onEnd = () -> {
@@ -274,13 +291,17 @@ public final class Subscription implements ChunkSource.Listener {
             readAlone();
         };
         archived = new ArchiveSource(home, wanted, nextPosition, to, options.bufferBytes(), this, onEnd)
-                .onPassed(passed::set);
+                .onPassed(marks -> losses.onServerMarks(wish.filter().slots(), new PassedFloors(marks)))
+                .onCompacted(topicFloors::onCompacted);
     }
 
     private void readAlone() {
-        if (!closed && hidden != null && nextPosition < archiveEnd) {
-            readArchive(hidden);
+        if (!closed && hidden != null && accepted != null && nextPosition < archiveEnd) {
+            readArchive(hidden, accepted);
         } else if (!closed) {
+            if (accepted != null) {
+                accepted.onReadingLog(wish.filter().slots(), nextPosition);
+            }
             source = new PlannedSource(
                     home, wish, nextPosition, to, () -> tail == null || !tail.hasCompany() || unsuited, this);
             lookForTailLater();
@@ -366,8 +387,8 @@ public final class Subscription implements ChunkSource.Listener {
     private void askBounds(Consumer<ReadBounds> then) {
         Consumer<ReadBounds> take = found -> {
             archiveEnd = found.archiveEnd();
-            if (hidden != null && passed.get() == null) {
-                passed.set(hidden.marks(found, 0));
+            if (hidden != null) {
+                hidden.hear(found);
             }
             then.accept(hidden != null ? found : new ReadBounds(archiveEnd, archiveEnd, found.end(), List.of(), false));
         };

@@ -12,6 +12,7 @@ import io.weft.protocol.group.GroupMessages.Assignment;
 import io.weft.protocol.group.GroupMessages.Attempt;
 import io.weft.protocol.group.GroupMessages.Change;
 import io.weft.protocol.group.GroupMessages.CommitOffsets;
+import io.weft.protocol.group.GroupMessages.CommitPassing;
 import io.weft.protocol.group.GroupMessages.CommitSlots;
 import io.weft.protocol.group.GroupMessages.DeleteGroup;
 import io.weft.protocol.group.GroupMessages.DescribeGroup;
@@ -49,17 +50,8 @@ import org.jspecify.annotations.Nullable;
  * there is one. Every answer waits for the root, so a deposed shard assigns, confirms and renews nothing.
  */
 public final class Coordinator implements Tenant<GroupTable> {
-    /** The quota: what the groups of one bucket may take. That is 64 groups with no named offsets. */
-    static final int BUCKET_BYTES = 1 << 20;
-
-    /** The table of Kafka's topics has a quota of its own, which holds the most topics with the longest names. */
-    private static final int TABLE_BYTES = 3 << 20;
-
     static final int MAX_MEMBERS = Slots.COUNT;
     private static final Done DONE = new Done();
-
-    /** New groups get only this much of a shard's memory for groups, so that those which exist can still be joined. */
-    private static final int NEW_GROUPS_PERCENT = 75;
 
     /** A list of groups ends with the bucket that takes its names past this. */
     private static final int LIST_CHARS = 128 << 10;
@@ -137,7 +129,17 @@ public final class Coordinator implements Tenant<GroupTable> {
         });
         route(routes, lane, CommitLimited.class, (bucket, limited) -> {
             checkRights(bucket, limited.group(), limited.commit().member(), limited.readScope());
-            return commit(bucket, limited.commit());
+            return commit(bucket, limited.commit(), limited.commit());
+        });
+        route(routes, lane, CommitPassing.class, (bucket, passing) -> {
+            checkRights(bucket, passing.group(), passing.commit().member(), passing.readScope());
+            // A commit never fails for want of room. Without the marks, the next member is told again.
+            List<Offset> marks = existingOrNew(bucket, passing.group()).marksAfter(passing);
+            boolean fits = GroupQuota.refusal(bucket, passing.group(), false, List.of(), marks) == null;
+            return commit(
+                    bucket,
+                    passing.commit(),
+                    new CommitPassing(passing.commit(), passing.slots(), fits ? passing.passed() : List.of(), 0));
         });
         route(routes, lane, ReleaseSlots.class, Coordinator::release);
         route(routes, lane, FinishMember.class, Coordinator::finish);
@@ -170,6 +172,7 @@ public final class Coordinator implements Tenant<GroupTable> {
             Owned<GroupTable> bucket = lane.bucket(Buckets.ofName(request.group()));
             boolean commits = request instanceof CommitSlots
                     || request instanceof CommitLimited
+                    || request instanceof CommitPassing
                     || request instanceof CommitOffsets;
             if (bucket == null || (commits && lane.isShortOfSpace())) {
                 refuseForNow(lane, reply);
@@ -227,7 +230,7 @@ public final class Coordinator implements Tenant<GroupTable> {
                                 + mark.offset() + " to read all from there, or --to " + group.lowestPosition()
                                 + " to pass over them");
             });
-            checkQuota(bucket, join.group(), true, join.topics(), group.dropped(join));
+            GroupQuota.check(bucket, join.group(), true, join.topics(), group.dropped(join));
             if (revision < Math.max(group.joinableFrom(join), bucket.state().leftAt(join.member()))) {
                 return null;
             }
@@ -254,7 +257,7 @@ public final class Coordinator implements Tenant<GroupTable> {
         return new News(group.generation() == keep.generation() ? null : group.assignment(keep.member()));
     }
 
-    private static Done commit(Owned<GroupTable> bucket, CommitSlots commit) {
+    private static Done commit(Owned<GroupTable> bucket, CommitSlots commit, Change change) {
         if (commit.sequence() > heardFrom(bucket, commit.group(), commit.member()).sequence) {
             if (!existing(bucket, commit.group()).isCurrent(commit)) {
                 throw new Refusal(
@@ -262,7 +265,7 @@ public final class Coordinator implements Tenant<GroupTable> {
                         "some of this reader's keys in group " + commit.group()
                                 + " have gone to another member: poll again to get the new share");
             }
-            record(bucket, commit);
+            record(bucket, change);
         }
         return DONE;
     }
@@ -299,7 +302,7 @@ public final class Coordinator implements Tenant<GroupTable> {
         }
         checkIdle(bucket, reset.group());
         KafkaUse.checkMayGetPosition(reset.group(), existingOrNew(bucket, reset.group()));
-        checkQuota(bucket, reset.group(), false, List.of(), reset.passed());
+        GroupQuota.check(bucket, reset.group(), false, List.of(), reset.passed());
         return recordIf(existingOrNew(bucket, reset.group()).changedAt() <= reset.revision(), bucket, reset);
     }
 
@@ -341,7 +344,7 @@ public final class Coordinator implements Tenant<GroupTable> {
                         .map(Offset::name)
                         .allMatch(name -> group.has(name) || KafkaGroups.isDeletionTrace(name))
                 || commit.offsets().isEmpty()) {
-            checkQuota(bucket, commit.group(), false, List.of(), commit.offsets());
+            GroupQuota.check(bucket, commit.group(), false, List.of(), commit.offsets());
         }
         boolean current = bucket.state().raisesFence(commit) || group.changedAt(commit.offsets()) <= commit.revision();
         if (current
@@ -394,7 +397,7 @@ public final class Coordinator implements Tenant<GroupTable> {
 
     private static void record(Owned<GroupTable> bucket, Change change) {
         byte[] record = GroupTable.encode(change);
-        if (record.length > BUCKET_BYTES) {
+        if (record.length > GroupQuota.BUCKET_BYTES) {
             throw new Refusal(Failure.Code.INVALID, "too many offsets in one commit: send them in parts of 1 MiB");
         }
         bucket.record(record);
@@ -427,31 +430,6 @@ public final class Coordinator implements Tenant<GroupTable> {
     private static void checkIdle(Owned<GroupTable> bucket, String name) {
         if (!existingOrNew(bucket, name).members().isEmpty()) {
             throw new Refusal(Failure.Code.INVALID, "group " + name + " has members: stop its readers first");
-        }
-    }
-
-    private static void checkQuota(
-            Owned<GroupTable> bucket, String name, boolean join, List<String> topics, List<Offset> offsets) {
-        Group group = existingOrNew(bucket, name);
-        boolean isNew = bucket.state().get(name) == null;
-        int growth = group.growthBytes(topics, offsets) + (isNew ? group.bytes() : 0);
-        Group table = bucket.state().get(KafkaGroups.PARTITION_COUNTS);
-        int tableBytes = table == null ? 0 : table.bytes();
-        int room = name.equals(KafkaGroups.PARTITION_COUNTS)
-                ? TABLE_BYTES - tableBytes
-                : BUCKET_BYTES - (bucket.state().bytes() - tableBytes);
-        if (growth > 0 && growth > room) {
-            throw new Refusal(
-                    Failure.Code.FULL,
-                    "there is no room for group " + name + " to grow: delete groups or offsets that are not in use");
-        }
-        int memory = group.memoryGrowthBytes(join, topics, offsets) + (isNew ? GroupTable.memoryBytes(name, group) : 0);
-        if (memory > 0
-                && !bucket.hasMemory(memory, isNew && !GroupMessages.isReserved(name) ? NEW_GROUPS_PERCENT : 100)) {
-            throw new Refusal(
-                    Failure.Code.FULL,
-                    "the sequencers have no memory for group " + name
-                            + " to grow: delete groups or offsets that are not in use, or give them a larger heap");
         }
     }
 

@@ -1,11 +1,15 @@
 package io.weft.core.group;
 
+import static io.weft.core.group.SlotTables.packed;
+import static io.weft.core.group.SlotTables.whole;
+
 import io.netty.buffer.ByteBufUtil;
 import io.weft.client.KafkaGroups;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages;
 import io.weft.protocol.group.GroupMessages.Assignment;
 import io.weft.protocol.group.GroupMessages.CommitOffsets;
+import io.weft.protocol.group.GroupMessages.CommitPassing;
 import io.weft.protocol.group.GroupMessages.CommitSlots;
 import io.weft.protocol.group.GroupMessages.FinishMember;
 import io.weft.protocol.group.GroupMessages.GroupState;
@@ -14,6 +18,7 @@ import io.weft.protocol.group.GroupMessages.Offset;
 import io.weft.protocol.group.GroupMessages.Progress;
 import io.weft.protocol.group.GroupMessages.ReleaseSlots;
 import io.weft.protocol.group.PassedFloors;
+import io.weft.protocol.group.SlotMarks;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
@@ -109,7 +114,7 @@ final class Group {
             member.sequence = saved.sequences[i];
             members.put(member.id, member);
         }
-        reshape(members.isEmpty() ? Group::packed : Group::whole);
+        reshape(members.isEmpty() ? SlotTables::packed : SlotTables::whole);
     }
 
     Saved save(String name) {
@@ -120,7 +125,7 @@ final class Group {
         long[] revisions = storedAt.values().stream().mapToLong(at -> at).toArray();
         return new Saved(
                 name,
-                state(List.copyOf(offsets.values()), Group::packed),
+                state(List.copyOf(offsets.values()), SlotTables::packed),
                 packed(targets),
                 packed(since),
                 timeoutsMs,
@@ -158,7 +163,7 @@ final class Group {
         return bytes;
     }
 
-    /** About what it takes on the heap. Only joins and commits of named offsets make that grow. */
+    /** About what it takes on the heap. Only joins, and changes that store named offsets or marks, make that grow. */
     int memoryBytes() {
         int tables = (owners.length + targets.length + since.length + positions.length) * Long.BYTES;
         return OBJECT_BYTES
@@ -318,9 +323,18 @@ final class Group {
 
     void commit(CommitSlots commit) {
         Objects.requireNonNull(members.get(commit.member())).sequence = commit.sequence();
-        for (Progress progress : commit.progress()) {
-            progress.slots().stream().forEach(slot -> positions[slot] = progress.position());
-        }
+        Progress.copy(commit.progress(), positions);
+    }
+
+    void commit(CommitPassing passing) {
+        List<Offset> marks = marksAfter(passing);
+        commit(passing.commit());
+        forgetPassedFloors(Long.MAX_VALUE);
+        marks.forEach(mark -> setOffset(mark, changedAt));
+    }
+
+    List<Offset> marksAfter(CommitPassing passing) {
+        return SlotMarks.in(List.copyOf(offsets.values())).after(passing, whole(positions));
     }
 
     void release(ReleaseSlots release) {
@@ -410,7 +424,7 @@ final class Group {
 
     private void rebalance() {
         generation++;
-        reshape(Group::whole);
+        reshape(SlotTables::whole);
         Balancer.retarget(targets, members(), shared, this::hasRead);
         for (int slot = 0; slot < Slots.COUNT; slot++) {
             if (!members.containsKey(owners[slot])) {
@@ -418,7 +432,7 @@ final class Group {
             }
         }
         if (members.isEmpty()) {
-            reshape(Group::packed);
+            reshape(SlotTables::packed);
         }
     }
 
@@ -432,20 +446,6 @@ final class Group {
         targets = shape.apply(targets);
         since = shape.apply(since);
         positions = shape.apply(positions);
-    }
-
-    private static long[] packed(long[] table) {
-        boolean uniform = Arrays.equals(table, 0, table.length - 1, table, 1, table.length);
-        return uniform && table.length > 1 ? new long[] {table[0]} : table;
-    }
-
-    private static long[] whole(long[] table) {
-        if (table.length > 1) {
-            return table;
-        }
-        long[] slots = new long[Slots.COUNT];
-        Arrays.fill(slots, table[0]);
-        return slots;
     }
 
     private void handOver(int slot) {

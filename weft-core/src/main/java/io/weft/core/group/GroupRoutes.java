@@ -9,6 +9,7 @@ import io.weft.core.view.ShardInfo;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.group.GroupMessages;
 import io.weft.protocol.group.GroupMessages.CommitOffsets;
+import io.weft.protocol.group.GroupMessages.CommitPassing;
 import io.weft.protocol.group.GroupMessages.CommitSlots;
 import io.weft.protocol.group.GroupMessages.DeleteGroup;
 import io.weft.protocol.group.GroupMessages.DescribeGroup;
@@ -63,6 +64,7 @@ public final class GroupRoutes {
         front.onRequest(JoinAt.class, routes::join);
         front.onRequest(KeepMember.class, routes::keep);
         front.onRequest(CommitSlots.class, routes::commit);
+        front.onRequest(CommitPassing.class, routes::commitPassing);
         routes.forward(ReleaseSlots.class);
         routes.forward(FinishMember.class);
         routes.forward(LeaveGroup.class);
@@ -108,6 +110,15 @@ public final class GroupRoutes {
 
     private void commit(Cluster cluster, CommitSlots commit, Reply<Done> reply) {
         ask(cluster, Right.GROUP, new Coordinator.CommitLimited(commit, scopeOf(reply)), reply, reply::send);
+    }
+
+    private void commitPassing(Cluster cluster, CommitPassing asked, Reply<Done> reply) {
+        ask(
+                cluster,
+                Right.GROUP,
+                new CommitPassing(asked.commit(), asked.slots(), asked.passed(), scopeOf(reply)),
+                reply,
+                reply::send);
     }
 
     private static long scopeOf(Reply<?> reply) {

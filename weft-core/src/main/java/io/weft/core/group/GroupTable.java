@@ -9,6 +9,7 @@ import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages;
 import io.weft.protocol.group.GroupMessages.Change;
 import io.weft.protocol.group.GroupMessages.CommitOffsets;
+import io.weft.protocol.group.GroupMessages.CommitPassing;
 import io.weft.protocol.group.GroupMessages.CommitSlots;
 import io.weft.protocol.group.GroupMessages.DeleteGroup;
 import io.weft.protocol.group.GroupMessages.FinishMember;
@@ -183,6 +184,8 @@ public final class GroupTable implements Tenant.State<GroupTable> {
         group.beginChange(++revision);
         if (change instanceof CommitSlots commit) {
             group.commit(commit);
+        } else if (change instanceof CommitPassing passing) {
+            group.commit(passing);
         } else if (change instanceof CommitOffsets commit && forgets(commit, group)) {
             groups.remove(change.group());
             deletedAt = revision;

@@ -41,6 +41,9 @@ final class BacklogCounter {
     /** With its lookups and their answers. */
     private static final int BOOKMARK_BYTES = 640;
 
+    /** Stands for the deleted topics that the root has forgotten. No topic has this name. */
+    private static final String FORGOTTEN = "*";
+
     private final LagSources sources;
     private final long below;
     private final Set<Bookmark> bookmarks = new LinkedHashSet<>();
@@ -85,11 +88,11 @@ final class BacklogCounter {
             if (!named.isEmpty()) {
                 named.stream().filter(this::counts).forEach(topic -> markNamed(topic, slots, at, passed, marks));
             } else if (readable != null && readable.known()) {
-                readable.topics().forEach(topic -> add(inTopic(topic, slots, at, logStart), marks));
+                markUnnamed(readable.topics(), slots, at, logStart, marks);
             } else if (slots.equals(Slots.ALL) && at >= givenUpEnd) {
                 add(Bookmark.inWholeLog(at), marks);
             } else {
-                sources.topics().all().forEach(topic -> add(inTopic(topic.name(), slots, at, logStart), marks));
+                markUnnamed(sources.topics().all().stream().map(Topic::name).toList(), slots, at, logStart, marks);
             }
         }
         return marks;
@@ -189,6 +192,13 @@ final class BacklogCounter {
                 || topic == null
                 || !topic.settings().outlivesLog()
                 || topic.settings().followsLog();
+    }
+
+    private void markUnnamed(List<String> topics, Slots slots, long at, long logStart, List<Bookmark> marks) {
+        topics.forEach(topic -> add(inTopic(topic, slots, at, logStart), marks));
+        if (sources.topics().hasDropped()) {
+            add(inTopic(FORGOTTEN, slots, at, logStart), marks);
+        }
     }
 
     private void markNamed(String name, Slots slots, long at, @Nullable PassedFloors passed, List<Bookmark> marks) {

@@ -236,7 +236,8 @@ final class Subscriptions {
                     RelayUse.NEVER,
                     bufferBytes,
                     STALL_NS,
-                    null);
+                    null,
+                    false);
             isReplay = from < recentPosition;
             subscription = new Subscription(
                     isReplay ? replayHome : home, options, filter, Principal.UNKNOWN_SCOPE, from, to, inbox);

@@ -27,10 +27,23 @@ final class ApiException extends RuntimeException {
     private final Problem problem;
     private final long position;
 
+    /** What a read gives as its {@code from} to go on with all that is kept, or empty. */
+    private final String from;
+
     ApiException(Problem problem, String message, long position) {
+        this(problem, message, position, "");
+    }
+
+    private ApiException(Problem problem, String message, long position, String from) {
         super(message.substring(0, Math.min(message.length(), MAX_MESSAGE_CHARS)), null, false, false);
         this.problem = problem;
         this.position = position;
+        this.from = from;
+    }
+
+    static ApiException trimmed(TrimmedException loss, long position) {
+        return new ApiException(
+                Problem.TRIMMED, String.valueOf(loss.getMessage()), position, ReadRequest.KEPT + loss.start());
     }
 
     static ApiException of(Throwable thrown) {
@@ -39,7 +52,7 @@ final class ApiException extends RuntimeException {
         if (cause instanceof ApiException known) {
             return known;
         } else if (cause instanceof TrimmedException trimmed) {
-            return Problem.TRIMMED.at(trimmed.start(), message);
+            return trimmed(trimmed, trimmed.clearPosition());
         } else if (cause instanceof WeftException failure) {
             return Problem.of(failure).because(message);
         } else if (cause instanceof IllegalArgumentException) {
@@ -68,6 +81,9 @@ final class ApiException extends RuntimeException {
                 .objectNode()
                 .put("error", problem.name().toLowerCase(Locale.ROOT))
                 .put("message", getMessage());
+        if (!from.isEmpty()) {
+            json.put("from", from);
+        }
         return ((position == NOWHERE ? json : json.put("position", position)) + "\n").getBytes(UTF_8);
     }
 }

@@ -2,10 +2,13 @@ package io.weft.node.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufOutputStream;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
+import io.weft.client.Bookmark;
 import io.weft.client.MessageView;
 import io.weft.client.Reader;
 import io.weft.client.ReaderBuilder;
+import io.weft.client.TrimmedException;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Principal;
@@ -13,6 +16,7 @@ import io.weft.protocol.quota.Throttle;
 import io.weft.protocol.time.Times;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +28,11 @@ import org.jspecify.annotations.Nullable;
  * slow client only falls behind, unless others wait for the memory that it holds.
  */
 final class ReadRequest implements Throttle.Waiter {
+    static final String KEPT = "kept:";
+
+    /** A longer bookmark would not fit in a URL. */
+    private static final int MAX_BOOKMARK_CHARS = 2048;
+
     private static final int BUFFER_BYTES = 1 << 20;
 
     private static final int PIECE_BYTES = 48 << 10;
@@ -42,7 +51,9 @@ final class ReadRequest implements Throttle.Waiter {
     private final long startNs;
     private @Nullable Reader reader;
     private long wanted;
-    private long end = Long.MAX_VALUE;
+    private boolean follow;
+    private boolean endsWithBookmark;
+    private @Nullable LossSearch afterLoss;
 
     /** Whether a next step is due already: after a write, after a wait for memory, or in the loop's queue. */
     private boolean due;
@@ -59,22 +70,20 @@ final class ReadRequest implements Throttle.Waiter {
     }
 
     void start() {
-        Query query = new Query(exchange.request().uri(), "from", "topic", "key", "count", "follow");
+        Query query = new Query(exchange.request().uri(), "from", "topic", "key", "count", "follow", "bookmark");
         ReaderBuilder builder = builder(query);
         wanted = query.number("count").orElse(Long.MAX_VALUE);
-        boolean follow = query.flag("follow");
+        follow = query.flag("follow");
+        endsWithBookmark = query.flag("bookmark");
         MemoryShare requests = api.memory(MemoryUse.HTTP_REQUESTS);
         if (!requests.tryTakeSpare(READER_BYTES)) {
             throw ApiException.noRoom(requests);
         }
         CompletableFuture<Reader> opening = follow
                 ? builder.openAsync()
-                : api.weft().log().boundsAsync().thenCompose(bounds -> {
-                    end = bounds.end();
-                    return builder.until(end)
-                            .stallTimeout(Deadline.PATIENCE.multipliedBy(3))
-                            .openAsync();
-                });
+                : builder.untilEnd()
+                        .stallTimeout(Deadline.PATIENCE.multipliedBy(3))
+                        .openAsync();
         exchange.deadline().clear();
         exchange.setReading(true);
         opening.whenCompleteAsync(
@@ -100,20 +109,27 @@ final class ReadRequest implements Throttle.Waiter {
             throw Problem.DENIED.because("these credentials may read no topic: ask an admin for the right");
         }
         query.bytes("key").ifPresent(builder::key);
-        return switch (query.text("from").orElse("start")) {
+        String from = query.text("from").orElse("start");
+        if (from.startsWith(KEPT)) {
+            return builder.fromKept(Query.parseNumber("from", from.substring(KEPT.length()), 0, Long.MAX_VALUE));
+        }
+        return switch (from) {
             case "start" -> builder.fromStart();
             case "end" -> builder.fromEnd();
-            default -> builder.from(query.number("from").orElseThrow());
+            default ->
+                from.contains(".")
+                        ? builder.from(Bookmark.parse(from))
+                        : builder.from(query.number("from").orElseThrow());
         };
     }
 
     private void begin(Reader opened) {
         reader = opened;
         exchange.answerHeaders().set("weft-from", opened.position());
-        if (end != Long.MAX_VALUE && wanted == Long.MAX_VALUE) {
-            exchange.answerHeaders().set("weft-end", end);
+        if (!follow && wanted == Long.MAX_VALUE) {
+            exchange.answerHeaders().set("weft-end", Math.max(opened.position(), opened.end()));
         }
-        if (end == Long.MAX_VALUE) {
+        if (follow) {
             exchange.beginStream();
         }
         opened.onNews(this::wake);
@@ -131,14 +147,22 @@ final class ReadRequest implements Throttle.Waiter {
     private void resume() {
         due = false;
         exchange.attempt(() -> {
-            if (wanted == 0
-                    || (end != Long.MAX_VALUE && Objects.requireNonNull(reader).position() >= end)) {
-                Objects.requireNonNull(reader).freeBuffers();
-                exchange.endStream();
+            Reader source = Objects.requireNonNull(reader);
+            if (afterLoss == null && (wanted == 0 || source.isFinished())) {
+                finish(source);
             } else {
                 api.readQuota().inTurn(caller.name(), this);
             }
         });
+    }
+
+    private void finish(Reader source) {
+        if (endsWithBookmark) {
+            String whole = source.bookmark().toString();
+            String bookmark = whole.length() <= MAX_BOOKMARK_CHARS ? whole : Long.toString(source.position());
+            exchange.stream(Unpooled.copiedBuffer("{\"from\":\"" + bookmark + "\"}\n", StandardCharsets.UTF_8));
+        }
+        exchange.endStream();
     }
 
     /** A piece's size is known only once it is printed. So one may pass the share's limit, and the next waits until there is room. */
@@ -191,13 +215,25 @@ final class ReadRequest implements Throttle.Waiter {
         exchange.deadline().clear();
         long from = source.position();
         for (int seen = 0; seen < PIECE_MESSAGES && wanted > 0 && piece.readableBytes() < mostBytes; seen++) {
-            if (source.poll(Duration.ZERO, 1, print) == 0) {
+            if (poll(source, print) == 0) {
                 // A poll also returns nothing after a long stretch without a wanted message.
                 more |= source.position() > from;
                 return;
             }
         }
         more = true;
+    }
+
+    private int poll(Reader source, Consumer<MessageView> print) {
+        if (afterLoss == null) {
+            try {
+                return source.poll(Duration.ZERO, 1, print);
+            } catch (TrimmedException loss) {
+                afterLoss = new LossSearch(source, loss);
+            }
+        }
+        afterLoss.poll();
+        return 0;
     }
 
     private void print(MessageView message, MessagePrinter printer) {

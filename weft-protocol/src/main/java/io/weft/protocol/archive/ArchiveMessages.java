@@ -6,6 +6,7 @@ import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages.Offset;
 import io.weft.protocol.group.GroupMessages.Progress;
 import io.weft.protocol.index.IndexMessages;
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Sized;
 import io.weft.protocol.wire.Tag;
@@ -18,6 +19,9 @@ public final class ArchiveMessages {
 
     /** The most bytes that an answer is filled to. Its last message may take it beyond. */
     public static final int MAX_READ_BYTES = 2 << 20;
+
+    /** How the failure of a read begins that may have missed a key's deletion. The topic follows. */
+    public static final String TOMBSTONES_DROPPED = "compaction has dropped tombstones of ";
 
     private ArchiveMessages() {}
 
@@ -127,6 +131,21 @@ public final class ArchiveMessages {
      * @param bytes items as in {@link io.weft.protocol.feed.Chunks}. They are borrowed for the call that gets them
      * @param offsets one for each message, if the request names a partition
      * @param passed the marks for the next request, or none if they stay the same
+     * @param compactedTo a message of the range may have been dropped for a later one of its key below this position
      */
-    public record Archived(long end, int items, ByteBuf bytes, long[] offsets, List<Offset> passed) {}
+    public record Archived(
+            long end,
+            int items,
+            ByteBuf bytes,
+            long[] offsets,
+            List<Offset> passed,
+            @Added long compactedTo) {
+        public Archived(long end, int items, ByteBuf bytes, long[] offsets, List<Offset> passed) {
+            this(end, items, bytes, offsets, passed, 0);
+        }
+
+        public Archived compacted(long to) {
+            return new Archived(end, items, bytes, offsets, passed, to);
+        }
+    }
 }

@@ -140,6 +140,42 @@ public final class GroupMessages {
             check(progress.size() <= Slots.COUNT);
         }
 
+        public Slots slots() {
+            return Progress.slotsOf(progress);
+        }
+
+        @Override
+        public boolean leavesDoubt() {
+            return true;
+        }
+    }
+
+    /**
+     * A commit that also stores what its member passes over in its slots.
+     *
+     * @param slots those of the commit's that the marks are of
+     * @param passed the marks of {@link PassedFloors}
+     * @param readScope what the member may read now. The node that takes the request sets it
+     */
+    @Sized
+    @Tag(0x5E2A77C1)
+    public record CommitPassing(CommitSlots commit, Slots slots, List<Offset> passed, long readScope)
+            implements GroupRequest<Done>, Change {
+        public CommitPassing {
+            check(passed.stream().allMatch(SlotMarks::isPlainMark)
+                    && slots.without(commit.slots()).isEmpty());
+        }
+
+        @Override
+        public String group() {
+            return commit.group();
+        }
+
+        @Override
+        public int release() {
+            return 5;
+        }
+
         @Override
         public boolean leavesDoubt() {
             return true;
@@ -150,6 +186,14 @@ public final class GroupMessages {
     public record Progress(Slots slots, long position) {
         public Progress {
             check(position >= 0);
+        }
+
+        public static void copy(List<Progress> parts, long[] bySlot) {
+            parts.forEach(part -> part.slots.stream().forEach(slot -> bySlot[slot] = part.position));
+        }
+
+        public static Slots slotsOf(List<Progress> parts) {
+            return parts.stream().map(Progress::slots).reduce(Slots.NONE, Slots::with);
         }
     }
 
@@ -205,7 +249,7 @@ public final class GroupMessages {
             @Added List<Offset> passed,
             @Added boolean onlyIfNew) implements GroupRequest<Attempt>, Change, Guarded {
         public ResetGroup {
-            check(position >= 0 && passed.stream().allMatch(PassedFloors::isMark));
+            check(position >= 0 && passed.stream().allMatch(SlotMarks::isPlainMark));
         }
 
         public ResetGroup(String group, long position, long revision) {

@@ -1,38 +1,104 @@
 package io.weft.protocol.group;
 
+import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages.Offset;
 import io.weft.protocol.topic.Topic;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BinaryOperator;
+import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * The floors that a group's topics had when it began with whatever they kept. It has not lost what those hide. No one position
- * says that, since floors differ between topics and partitions. So the group keeps a named offset, a <i>mark</i>, for each floor above its position.
+ * What a reader passes over without being told: all that was gone when it asked for whatever is kept. No one position says that, since
+ * floors differ between topics and partitions. So it has a named offset, a <i>mark</i>, for each. A group stores them among its offsets.
+ *
+ * <p>It never changes. Leaving a mark out is always safe, since the reader is then told.
  */
 public final class PassedFloors {
     static final String PREFIX = "#passed:";
 
+    private static final String FILES = PREFIX + "/files";
+    private static final String NEW = PREFIX + "/new";
+    private static final String START = PREFIX + "/start";
+    private static final String STRICT = PREFIX + "/strict";
+    private static final String TOMBSTONES = "/tombstones";
+
+    public static final PassedFloors NONE = new PassedFloors(List.of());
+
+    /** For a scan that must meet every change of a key. It needs even the tombstones of values that it has not seen. */
+    public static final PassedFloors NOT_EVEN_TOMBSTONES = NONE.with(new Offset(STRICT, Long.MAX_VALUE, ""));
+
     /** What release 0.4 stores in place of a {@link PendingReset}. */
     public static final Offset PENDING = new Offset(PREFIX + "*", 0, "");
 
-    /** The group is told of what further floors hide. */
-    private static final int MOST_MARKS = 2048;
+    static final int MOST_IN_GROUP = 2048;
+    private static final int MOST_BYTES_IN_REQUEST = 1 << 20;
 
     private final Map<String, Long> marks;
+    private final long highest;
+    private final int hash;
 
-    /** It takes the marks from among a group's offsets. */
+    /** Some slots that have the same marks and position. */
+    private record Stand(PassedFloors passed, long position) {
+        /** How high a mark of this name may be, if it is to hide no loss from these slots. */
+        long allows(Offset mark) {
+            if (mark.name().equals(FILES) || (isOfTombstones(mark) && passed.isNew(position))) {
+                return Long.MAX_VALUE;
+            }
+            return Math.max(
+                    position,
+                    isOfTombstones(mark) ? passed.tombstones(topicOf(mark), position) : passed.get(mark.name()));
+        }
+    }
+
+    /** It takes the marks from among a group's offsets, and the highest of each name. */
     public PassedFloors(List<Offset> offsets) {
         marks = offsets.stream()
                 .filter(PassedFloors::isMark)
                 .collect(Collectors.toMap(Offset::name, Offset::offset, Math::max));
+        highest = marks.values().stream().reduce(0L, Math::max);
+        hash = marks.hashCode();
+    }
+
+    /** Passes over all that these topics hide. */
+    public static PassedFloors of(Collection<Topic> topics) {
+        return new PassedFloors(topics.stream()
+                .flatMap(topic -> Stream.concat(
+                        Stream.of(new Offset(PREFIX + topic.name(), topic.floor(), "")),
+                        IntStream.range(0, topic.floors().length)
+                                .filter(partition -> topic.floor(partition) > topic.floor())
+                                .mapToObj(partition -> new Offset(name(topic, partition), topic.floor(partition), ""))))
+                .toList());
+    }
+
+    /** The marks that hold for all of some slots, each of which has its own marks and position. */
+    static PassedFloors common(Slots slots, IntFunction<PassedFloors> marks, IntToLongFunction positions) {
+        if (slots.stream().allMatch(slot -> marks.apply(slot).highest <= positions.applyAsLong(slot))) {
+            return NONE;
+        }
+        List<Stand> stands = slots.stream()
+                .mapToObj(slot -> new Stand(marks.apply(slot), positions.applyAsLong(slot)))
+                .distinct()
+                .toList();
+        long lowest = stands.stream().mapToLong(Stand::position).min().orElseThrow();
+        PassedFloors any = stands.stream().map(Stand::passed).distinct().reduce(NONE, PassedFloors::and);
+        return new PassedFloors(any.above(lowest).marks().stream()
+                        .map(mark -> new Offset(
+                                mark.name(),
+                                stands.stream()
+                                        .mapToLong(stand -> stand.allows(mark))
+                                        .reduce(mark.offset(), Math::min),
+                                ""))
+                        .toList())
+                .above(lowest);
     }
 
     public static boolean isMark(Offset offset) {
@@ -47,21 +113,7 @@ public final class PassedFloors {
 
     /** Such a mark depends on how the reader has read, and not only on what is gone. */
     static boolean isOfTombstones(Offset mark) {
-        return mark.name().equals(filesMark(0).name())
-                || mark.name().equals(tombstoneMark(topicOf(mark), 0).name());
-    }
-
-    /** For a group that begins at a position now. */
-    public static List<Offset> marks(Collection<Topic> topics, long position) {
-        return topics.stream()
-                .flatMap(topic -> Stream.concat(
-                        Stream.of(new Offset(PREFIX + topic.name(), topic.floor(), "")),
-                        IntStream.range(0, topic.floors().length)
-                                .filter(partition -> topic.floor(partition) > topic.floor())
-                                .mapToObj(partition -> new Offset(name(topic, partition), topic.floor(partition), ""))))
-                .filter(mark -> mark.offset() > position)
-                .limit(MOST_MARKS)
-                .toList();
+        return mark.name().equals(FILES) || mark.name().endsWith(TOMBSTONES);
     }
 
     /** For a reader that does not miss what the archive has lost of a topic below a position. */
@@ -71,57 +123,103 @@ public final class PassedFloors {
 
     /** The same for tombstones whose keys' older messages had left the topic's files. The log may still have had those. */
     public static Offset tombstoneMark(String topic, long position) {
-        return new Offset(PREFIX + topic + "/tombstones", position, "");
+        return new Offset(PREFIX + topic + TOMBSTONES, position, "");
     }
 
     /** A reader that stands below this position has read only topics' own files, so its marks of tombstones hold. */
     public static Offset filesMark(long position) {
-        return new Offset(PREFIX + "/files", position, "");
-    }
-
-    /** The highest mark of each name, if it lies above a position. */
-    public static List<Offset> joined(List<List<Offset>> lists, long position) {
-        Map<String, Offset> highest = new LinkedHashMap<>();
-        lists.stream()
-                .flatMap(List::stream)
-                .filter(mark -> mark.offset() > position)
-                .forEach(mark -> highest.merge(
-                        mark.name(), mark, BinaryOperator.maxBy(Comparator.comparingLong(Offset::offset))));
-        return highest.values().stream().limit(MOST_MARKS).toList();
+        return new Offset(FILES, position, "");
     }
 
     public long floor(String topic) {
-        return marks.getOrDefault(PREFIX + topic, 0L);
+        return get(PREFIX + topic);
+    }
+
+    public long floor(Topic topic, int partition) {
+        return Math.max(floor(topic.name()), get(name(topic, partition)));
+    }
+
+    /** The topic with the floors that are passed over. */
+    public Topic in(Topic topic) {
+        long[] floors = IntStream.range(0, marks.isEmpty() ? 0 : topic.mostPartitions())
+                .mapToLong(partition -> get(name(topic, partition)))
+                .toArray();
+        return topic.withFloors(floor(topic.name()), floors);
     }
 
     public long loss(String topic) {
-        return marks.getOrDefault(lossMark(topic, 0).name(), 0L);
+        return get(lossMark(topic, 0).name());
+    }
+
+    /** It passes over everything below this position. */
+    public long start() {
+        return get(START);
+    }
+
+    /** None of the losses that it passes over lies at or above this position. */
+    public long endOfLosses() {
+        return only(mark -> !topicOf(mark).isEmpty()).highest;
+    }
+
+    public boolean needsAllTombstones() {
+        return marks.containsKey(STRICT);
+    }
+
+    /** Whether a reader at a position has read nothing yet. It then needs no tombstone that has gone so far. */
+    public boolean isNew(long position) {
+        return !needsAllTombstones() && (position == 0 || position < get(NEW));
     }
 
     public boolean hasReadOnlyFiles(long position) {
-        return position < marks.getOrDefault(filesMark(0).name(), 0L);
+        return position < get(FILES);
     }
 
     /** Below what it gives, a reader at a position needs no tombstone. */
     public long tombstones(String topic, long position) {
-        return hasReadOnlyFiles(position)
-                ? marks.getOrDefault(tombstoneMark(topic, 0).name(), 0L)
-                : 0;
+        return hasReadOnlyFiles(position) ? get(tombstoneMark(topic, 0).name()) : 0;
     }
 
-    /** Whether the marks count on a position's being read from files. */
-    public boolean expectFilesAt(long position) {
-        return position < marks.getOrDefault(filesMark(0).name(), 0L);
+    /** For a reader that has read nothing below a position. */
+    public PassedFloors newAt(long position) {
+        return position == 0 ? this : with(new Offset(NEW, position + 1, ""));
     }
 
-    /** For a reader that turns to the log sooner than it was expected to. */
-    public List<Offset> leavingFiles() {
-        Offset left = filesMark(0);
-        return marks().stream()
-                .map(mark -> mark.name().equals(left.name()) ? left : mark)
-                .toList();
+    public PassedFloors withStart(long position) {
+        return with(new Offset(START, position, ""));
     }
 
+    /** For a reader that reads the log from a position on. */
+    public PassedFloors leavingFilesAt(long position) {
+        return hasReadOnlyFiles(position + 1) ? with(filesMark(position + 1)) : this;
+    }
+
+    public PassedFloors withTombstonesOf(PassedFloors other) {
+        return only(mark -> !isOfTombstones(mark)).and(other.only(PassedFloors::isOfTombstones));
+    }
+
+    /** In place of the mark of that name. */
+    public PassedFloors with(Offset mark) {
+        return only(old -> !old.name().equals(mark.name())).and(new PassedFloors(List.of(mark)));
+    }
+
+    /** The higher mark of each name. */
+    public PassedFloors and(PassedFloors other) {
+        return new PassedFloors(
+                Stream.concat(marks().stream(), other.marks().stream()).toList());
+    }
+
+    /** What others lack of these. Marks of tombstones hold only together, so it has all of those or none. */
+    PassedFloors beyond(PassedFloors others) {
+        PassedFloors higher = only(mark -> mark.offset() > others.get(mark.name()));
+        return higher.marks.isEmpty() ? NONE : higher.withTombstonesOf(this);
+    }
+
+    /** Those that matter to a reader at a position. */
+    public PassedFloors above(long position) {
+        return highest <= position ? NONE : only(mark -> mark.offset() > position);
+    }
+
+    /** In the order of their names. */
     public List<Offset> marks() {
         return new TreeMap<>(marks)
                 .entrySet().stream()
@@ -129,12 +227,43 @@ public final class PassedFloors {
                         .toList();
     }
 
-    /** The topic with the floors that the group passes over. */
-    public Topic in(Topic topic) {
-        long[] floors = IntStream.range(0, marks.isEmpty() ? 0 : topic.mostPartitions())
-                .mapToLong(partition -> marks.getOrDefault(name(topic, partition), 0L))
-                .toArray();
-        return topic.withFloors(floor(topic.name()), floors);
+    /** As many as a group stores. The highest matter for longest. */
+    public List<Offset> forGroup() {
+        return marks().stream()
+                .sorted(Comparator.comparingLong(Offset::offset).reversed())
+                .limit(MOST_IN_GROUP)
+                .toList();
+    }
+
+    /** As many as fit in a request. */
+    public List<Offset> forRequest() {
+        List<Offset> fitting = new ArrayList<>();
+        int bytes = 0;
+        for (Offset mark : marks()) {
+            bytes += mark.name().length() + 2 * Long.BYTES;
+            if (bytes <= MOST_BYTES_IN_REQUEST) {
+                fitting.add(mark);
+            }
+        }
+        return fitting;
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof PassedFloors that && hash == that.hash && marks.equals(that.marks);
+    }
+
+    @Override
+    public int hashCode() {
+        return hash;
+    }
+
+    private long get(String name) {
+        return marks.getOrDefault(name, 0L);
+    }
+
+    private PassedFloors only(Predicate<Offset> wanted) {
+        return new PassedFloors(marks().stream().filter(wanted).toList());
     }
 
     private static String name(Topic topic, int partition) {

@@ -46,6 +46,11 @@ public record PendingReset(long from, @Nullable Instant time, long logStart, lon
                 end.offset()));
     }
 
+    /** Whether it asks for all that is kept from a start on. A position that is just the start may be where the group had got to. */
+    public boolean beginsAnew(long position, long start) {
+        return time == null ? position < start : position <= start;
+    }
+
     /** What the group stores, given what is gone of its own topics and of the others. */
     public List<Offset> marks(
             List<String> own, List<Offset> goneOfOwn, List<String> others, List<Offset> goneOfOthers) {

@@ -26,6 +26,7 @@ import io.weft.protocol.admin.SettingsMessages.ChangeSettings;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.group.GroupMessages;
 import io.weft.protocol.group.GroupMessages.CommitOffsets;
+import io.weft.protocol.group.GroupMessages.CommitPassing;
 import io.weft.protocol.group.GroupMessages.CommitSlots;
 import io.weft.protocol.group.GroupMessages.DeleteGroup;
 import io.weft.protocol.group.GroupMessages.FinishMember;
@@ -205,6 +206,19 @@ class LateCopiesTest {
                         List.of(CommitSlots.class, ReleaseSlots.class, LeaveGroup.class),
                         LateCopiesTest::shareAndLeave,
                         o -> o.member(terms -> terms)),
+                new Case(
+                        "a commit of an accepted loss, then a reset to a position",
+                        List.of(CommitPassing.class),
+                        o -> {
+                            o.await(o.admin.topics().create("gone", 1, Map.of()));
+                            o.await(o.admin.topics().delete("gone"));
+                            Reader member = o.member(terms -> terms.topics("gone"));
+                            member.seekToKept(0);
+                            o.run(1);
+                            o.await(member.commitAsync());
+                            o.await(member.closeAsync());
+                        },
+                        o -> o.await(o.groups.resetAsync(GROUP, 10))),
                 new Case(
                         "a member's finish, then its leave and another member",
                         List.of(FinishMember.class),

@@ -29,6 +29,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,6 +44,9 @@ final class MissingMessages {
 
     /** Each with floors below which nothing is kept. */
     private final Map<String, Topic> topics = new TreeMap<>();
+
+    /** For each name, the position below which a deleted topic that the root has forgotten may have had messages. */
+    private final Map<String, Long> forgottenEnds = new TreeMap<>();
 
     /** Some slots that stand below a message which a topic has lost. They have lost nothing below {@code from}. */
     private record Suspect(String topic, Slots slots, long from) {
@@ -67,7 +71,10 @@ final class MissingMessages {
         Map<String, Long> starts = listing.kept().stream().collect(Collectors.toMap(KeptTopic::name, KeptTopic::from));
         for (String name : names) {
             Topic topic = table.topic(name);
-            if (topic != null) {
+            if (topic == null) {
+                forgottenEnds.put(name, table.hasDropped() ? listing.logStart() : 0);
+            } else {
+                forgottenEnds.put(name, Math.min(topic.forgottenEnd(), Math.max(listing.logStart(), topic.floor())));
                 topics.put(
                         name,
                         topic.withFloors(
@@ -87,41 +94,66 @@ final class MissingMessages {
         return compactedEnd;
     }
 
+    /** Compaction has replaced messages only with ones below this position. */
+    long compactedTo() {
+        return listing.kept().stream()
+                .filter(kept -> kept.compact() || cleanTo(kept) > 0)
+                .mapToLong(
+                        kept -> Math.max(cleanTo(kept), kept.tidied().cleaned().seenEnd()))
+                .reduce(0, Math::max);
+    }
+
     List<Offset> marks() {
         List<Offset> losses = listing.kept().stream()
                 .map(kept -> PassedFloors.lossMark(kept.name(), kept.lostTo()))
                 .toList();
-        return PassedFloors.joined(List.of(losses, tombstoneMarks(), PassedFloors.marks(topics.values(), 0)), 0);
+        List<Offset> forgotten = forgottenEnds.entrySet().stream()
+                .map(end -> PassedFloors.lossMark(end.getKey(), end.getValue()))
+                .toList();
+        return PassedFloors.of(topics.values())
+                .and(new PassedFloors(losses))
+                .and(new PassedFloors(forgotten))
+                .and(tombstoneMarks(topic -> true))
+                .above(0)
+                .forRequest();
     }
 
-    /** What a request passes over. A reader that has seen no value yet needs no tombstone. */
+    /** What a request passes over. A reader that can have seen no value of a topic yet needs none of its tombstones. */
     List<Offset> passedBy(ReadArchive request) {
-        List<Offset> given = request.wanted().passed();
-        if (given == null) {
+        List<Offset> marks = request.wanted().passed();
+        if (marks == null) {
             return marks();
         }
-        long furthest = standsOf(request).stream().mapToLong(Progress::position).reduce(request.from(), Math::max);
-        if (furthest <= start()) {
-            return PassedFloors.joined(List.of(given, tombstoneMarks()), 0);
+        PassedFloors given = new PassedFloors(marks);
+        if (given.needsAllTombstones()) {
+            return marks;
         }
-        return new PassedFloors(given).hasReadOnlyFiles(furthest)
-                ? PassedFloors.joined(List.of(given, List.of(filesMark())), 0)
-                : given;
+        long furthest = standsOf(request).stream().mapToLong(Progress::position).reduce(request.from(), Math::max);
+        PassedFloors unseen = tombstoneMarks(topic -> given.isNew(furthest) || furthest <= topic.firstCreated());
+        long filesEnd = Math.max(request.from(), filesEnd());
+        if (given.hasReadOnlyFiles(furthest)) {
+            return given.and(unseen).with(PassedFloors.filesMark(filesEnd + 1)).marks();
+        }
+        return (unseen.equals(PassedFloors.NONE) ? given.leavingFilesAt(filesEnd) : given.withTombstonesOf(unseen))
+                .marks();
     }
 
-    private List<Offset> tombstoneMarks() {
-        return listing.kept().stream()
-                .filter(kept -> cleanTo(kept) > 0)
-                .flatMap(kept -> Stream.of(filesMark(), PassedFloors.tombstoneMark(kept.name(), cleanTo(kept))))
-                .toList();
+    private PassedFloors tombstoneMarks(Predicate<Topic> wanted) {
+        return new PassedFloors(listing.kept().stream()
+                .filter(kept ->
+                        cleanTo(kept) > 0 && topics.containsKey(kept.name()) && wanted.test(topics.get(kept.name())))
+                .flatMap(kept -> Stream.of(
+                        PassedFloors.filesMark(filesEnd() + 1), PassedFloors.tombstoneMark(kept.name(), cleanTo(kept))))
+                .toList());
     }
 
     private static long cleanTo(KeptTopic kept) {
         return Math.max(kept.tombstonesFrom(), kept.tidied().cleaned().cleanTo());
     }
 
-    private Offset filesMark() {
-        return PassedFloors.filesMark(Math.max(listing.logStart(), compactedEnd) + 1);
+    /** From here on, a reader may be given the log in place of the topics' own files. */
+    private long filesEnd() {
+        return Math.max(listing.logStart(), compactedEnd);
     }
 
     /** Where the reader's slots stand. */
@@ -155,7 +187,14 @@ final class MissingMessages {
                     && stands.stream()
                             .mapToLong(Progress::position)
                             .anyMatch(at -> kept.tombstonesFrom() > Math.max(at, passed.tombstones(kept.name(), at)))) {
-                return completedFuture(Optional.of("compaction has dropped tombstones of " + kept.name()));
+                return completedFuture(Optional.of(ArchiveMessages.TOMBSTONES_DROPPED + kept.name()));
+            }
+        }
+        for (Map.Entry<String, Long> end : forgottenEnds.entrySet()) {
+            long wantedFrom = Math.max(request.from(), Math.max(passed.loss(end.getKey()), passed.floor(end.getKey())));
+            if (request.wanted().partition() == ArchiveMessages.ALL_PARTITIONS && end.getValue() > wantedFrom) {
+                return completedFuture(
+                        Optional.of("messages of a deleted topic " + end.getKey() + " may have been trimmed"));
             }
         }
         List<Topic> accepted = topics.values().stream()

@@ -103,17 +103,18 @@ final class RangeRead {
         missing = found;
         hidden = found.hiddenFrom(request, marks);
         needsFiles = wanted.inGroup()
-                && new PassedFloors(marks).expectFilesAt(from)
+                && new PassedFloors(marks).hasReadOnlyFiles(from)
                 && listing.kept().stream().anyMatch(kept -> kept.tombstonesFrom() > from);
         return found.loss(request, marks, sources.index())
                 .thenCompose(loss -> loss.isPresent() ? trimmed(loss.get()) : read(listing))
+                .thenApply(answer -> answer.compacted(found.compactedTo()))
                 .exceptionallyCompose(thrown -> {
                     if (needsFiles) {
                         return failedFuture(thrown);
                     }
                     missing = null;
                     hidden = HiddenMessages.NONE;
-                    passed = new PassedFloors(marks).leavingFiles();
+                    passed = new PassedFloors(marks).leavingFilesAt(from).marks();
                     // The log still has whatever these files cannot give.
                     return from >= listing.localStart()
                             ? completedFuture(nothingUpTo(from))

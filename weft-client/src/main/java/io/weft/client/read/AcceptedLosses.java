@@ -1,0 +1,191 @@
+package io.weft.client.read;
+
+import io.weft.client.context.Call;
+import io.weft.protocol.feed.Slots;
+import io.weft.protocol.group.GroupMessages.DescribeGroup;
+import io.weft.protocol.group.GroupMessages.Progress;
+import io.weft.protocol.group.PassedFloors;
+import io.weft.protocol.group.SlotMarks;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * For each of a reader's slots, the losses that it {@linkplain PassedFloors passes over}. They go with the slot's position: whatever
+ * sets that, be it the open, a seek or the group, also sets these, and for the same slots.
+ *
+ * <p>Some take a question to the cluster. Until all are answered, the reader fetches and delivers nothing. Answers come on the
+ * reader's loop, and any thread may call it.
+ */
+public final class AcceptedLosses {
+    private static final long ANSWERED = 0;
+
+    private final ReadLoop home;
+    private final Floors floors;
+    private final Inbox inbox;
+    private final SlotMarks marks;
+
+    /** For each slot, the number of the question whose answer it awaits. */
+    private final long[] awaited = new long[Slots.COUNT];
+
+    private long questions;
+    private volatile boolean settled = true;
+    private Runnable onSettled = () -> {};
+
+    /** {@code hasNew} is whether some of the slots have read nothing, so that the group's marks need not hold for them yet. */
+    public record ToCommit(Slots slots, PassedFloors passed, boolean hasNew) {}
+
+    public AcceptedLosses(ReadLoop home, Floors floors, Inbox inbox, PassedFloors first) {
+        this.home = home;
+        this.floors = floors;
+        this.inbox = inbox;
+        this.marks = new SlotMarks(first);
+    }
+
+    public synchronized PassedFloors of(int slot) {
+        return marks.of(slot);
+    }
+
+    /** What holds for all of some slots, at their positions. */
+    public synchronized PassedFloors common(Slots slots, IntToLongFunction positions) {
+        return marks.common(slots, positions);
+    }
+
+    /** What goes with some positions. It is null if the group can have no marks. Slots that await an answer are left out. */
+    public synchronized @Nullable ToCommit toCommit(List<Progress> progress) {
+        if (floors.topics().isEmpty() || (floors.end() == 0 && !floors.hasArchive())) {
+            return null;
+        }
+        long[] positions = new long[Slots.COUNT];
+        Progress.copy(progress, positions);
+        Slots all = Progress.slotsOf(progress);
+        Slots known = Slots.where(slot -> all.has(slot) && awaited[slot] == ANSWERED);
+        return new ToCommit(
+                known,
+                common(known, slot -> positions[slot]),
+                known.stream().anyMatch(slot -> marks.of(slot).isNew(positions[slot])));
+    }
+
+    /** For a seek that asks for every message. */
+    public synchronized void acceptNothing(Slots slots) {
+        marks.update(slots, any -> PassedFloors.NONE);
+        await(slots, ANSWERED);
+    }
+
+    /** For a seek that asks for whatever is kept. One to below the start begins anew. */
+    public void acceptGone(Slots slots, long position) {
+        ask(
+                slots,
+                (onFound, onFailure) -> floors.findBounds()
+                        .start(
+                                bounds -> {
+                                    PassedFloors gone = floors.gone(bounds).withStart(bounds.start());
+                                    onFound.accept(new SlotMarks(
+                                            position < bounds.start() ? gone.newAt(bounds.start()) : gone));
+                                },
+                                onFailure));
+    }
+
+    /** For a seek to where an exception has said that reading goes on. A trim that has passed that since is another loss. */
+    public void acceptTold(Slots slots, long position) {
+        if (floors.topics().isEmpty()) {
+            acceptNothing(slots);
+            return;
+        }
+        ask(
+                slots,
+                (onFound, onFailure) -> floors.findBounds()
+                        .start(
+                                bounds -> onFound.accept(new SlotMarks(
+                                        position < bounds.start() ? floors.hidden() : floors.gone(bounds))),
+                                onFailure));
+    }
+
+    /** For slots that begin where their group stands. */
+    public void acceptAsGroup(Slots slots, String group) {
+        acceptNothing(slots);
+        if (!floors.topics().isEmpty()) {
+            ask(
+                    slots,
+                    (onFound, onFailure) -> home.askFront(
+                            new DescribeGroup(group),
+                            state -> onFound.accept(SlotMarks.in(state.offsets())),
+                            onFailure));
+        }
+    }
+
+    public synchronized void close() {
+        await(Slots.ALL, ANSWERED);
+    }
+
+    /** The archive's server knows which files it has given the slots, and so which tombstones they need. */
+    synchronized void onServerMarks(Slots slots, PassedFloors given) {
+        marks.update(slots, own -> own.withTombstonesOf(given));
+    }
+
+    /** The log has values whose tombstones the files have dropped. */
+    synchronized void onReadingLog(Slots slots, long from) {
+        marks.update(slots, own -> own.leavingFilesAt(from));
+    }
+
+    /** Slots that move up over trimmed positions have read no more than before. */
+    synchronized void onMovedUp(Slots slots, IntToLongFunction from, long to) {
+        marks.update(
+                Slots.where(slot -> slots.has(slot) && of(slot).isNew(from.applyAsLong(slot))), own -> own.newAt(to));
+    }
+
+    /** On the loop. A task replaces an earlier one that still waits. */
+    void whenSettled(Runnable task) {
+        onSettled = task;
+        runIfSettled();
+    }
+
+    private synchronized void ask(Slots slots, Call<SlotMarks> question) {
+        long number = ++questions;
+        await(slots, number);
+        home.loop().execute(() -> ask(number, question));
+    }
+
+    private void ask(long number, Call<SlotMarks> question) {
+        if (awaiting(number).isEmpty()) {
+            return;
+        }
+        Consumer<SlotMarks> onAnswer = passed -> {
+            take(number, passed);
+            runIfSettled();
+            inbox.signal();
+        };
+        question.start(onAnswer, failure -> {
+            if (failure.isPassing()) {
+                ask(number, question);
+            } else {
+                // The read itself meets the same refusal.
+                onAnswer.accept(new SlotMarks(PassedFloors.NONE));
+            }
+        });
+    }
+
+    private synchronized void take(long number, SlotMarks passed) {
+        Slots slots = awaiting(number);
+        marks.copy(slots, passed);
+        await(slots, ANSWERED);
+    }
+
+    private synchronized Slots awaiting(long number) {
+        return Slots.where(slot -> awaited[slot] == number);
+    }
+
+    private void await(Slots slots, long number) {
+        slots.stream().forEach(slot -> awaited[slot] = number);
+        settled = awaiting(ANSWERED).equals(Slots.ALL);
+    }
+
+    private void runIfSettled() {
+        if (settled) {
+            Runnable task = onSettled;
+            onSettled = () -> {};
+            task.run();
+        }
+    }
+}

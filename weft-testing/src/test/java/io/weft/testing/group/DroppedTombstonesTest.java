@@ -1,0 +1,115 @@
+package io.weft.testing.group;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.client.Decision;
+import io.weft.testing.sim.SimMachine;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Whoever may have seen a key's value gets its tombstone or is told. Nobody else is stopped by a dropped one. */
+class DroppedTombstonesTest extends OnKeptLog {
+    private static final Map<String, String> COMPACT = Map.of("compact", "true", "delete.retention.ms", "1000");
+
+    @Test
+    void aReaderThatStandsWhereTheKeptMessagesBeginIsNotNew() {
+        publish("t", 20);
+        consume(member("t"), 20);
+        log.trimAll();
+        log.set("t", COMPACT);
+        deleteAndDrop(10);
+
+        read(member("t")).assertIs(range(20, 31));
+        log.trimAll();
+        read(member("t")).assertTold();
+        read(reader("t").from(20)).assertTold();
+    }
+
+    @Test
+    void butAGroupThatBeganThereIsHoweverLongItWaits() {
+        publish("t", 20);
+        log.trimAll();
+        log.set("t", COMPACT);
+        read(member("t"));
+        publish("t", 10);
+        deleteAndDrop(5);
+        log.trimAll();
+
+        consume(member("t"), 2).assertIs(range(25, 27));
+        read(member("t")).assertIs(List.of(27L, 28L, 29L, 35L));
+    }
+
+    @Test
+    void aGroupThatReplaysFromPositionZeroCanRestartAfterEachMessage() {
+        log.create("t", COMPACT);
+        publish("t", 6);
+        deleteAndDrop(1);
+        log.trimAll();
+
+        for (long position : List.of(1L, 2L, 3L, 4L, 5L, 7L)) {
+            consume(member("t").from(0), 1).assertIs(List.of(position));
+        }
+    }
+
+    @Test
+    void aGroupThatTurnsFromTheFilesToTheLogNeedsTheTombstonesAgain() {
+        log.create("t", COMPACT);
+        log.send("t", "first", 10);
+        publish("t", 10);
+        deleteAndDrop(10);
+        consume(member("t"), 1).assertIs(List.of(0L));
+        consume(member("t", "plain"), 10).assertIs(range(1, 11));
+        log.trimAll();
+
+        read(member("t", "plain")).assertTold();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aConditionFromBeforeADroppedTombstoneNeverWins(boolean trimmed) {
+        log.create("t", Map.of("conditional", "true", "compact", "true", "delete.retention.ms", "1000"));
+        publishIf("before", 0, new byte[1]);
+        publishIf("k", 0, new byte[1]);
+        publishIf("k", 2, null);
+        publishIf("after", 0, new byte[1]);
+        run(60);
+        read(reader("t")).assertIs(List.of(0L, 3L));
+        if (trimmed) {
+            log.trimAll();
+        }
+        log.cluster.machines().forEach(SimMachine::cutPower);
+        log.cluster.ids().forEach(log.cluster::start);
+        log.cluster.awaitHealthy();
+
+        for (long seen : List.of(2L, 2L, 0L)) {
+            assertThat(publishIf("k", seen, new byte[1]))
+                    .contains(trimmed ? "too old" : new Decision(true, 2).toString());
+            run(2);
+        }
+    }
+
+    private String publishIf(String key, long unchangedSince, byte[] value) {
+        return await(log.weft
+                .publishIf("t", key.getBytes(UTF_8), unchangedSince, value)
+                .handle((decision, thrown) -> String.valueOf(thrown == null ? decision : thrown)));
+    }
+
+    /** Deletes the first keys, publishes one more, and waits until the tombstones have gone. */
+    private void deleteAndDrop(int keys) {
+        for (int key = 0; key < keys; key++) {
+            log.send("t", "key-" + key, 0);
+        }
+        log.send("t", "last", 10);
+        run(60);
+        assertThat(read(reader("t")).messages()).isNotEmpty().allMatch(message -> message.value() != null);
+    }
+
+    private static List<Long> range(long from, long to) {
+        return LongStream.range(from, to).boxed().toList();
+    }
+}

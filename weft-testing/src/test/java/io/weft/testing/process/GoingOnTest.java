@@ -1,0 +1,167 @@
+package io.weft.testing.process;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.weft.cli.local.Layout;
+import io.weft.cli.local.LocalCluster;
+import io.weft.client.Publisher;
+import io.weft.client.Weft;
+import java.io.IOException;
+import java.net.http.HttpHeaders;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** Where HTTP and the command line say that a read goes on, it does. */
+@Timeout(300)
+@Execution(ExecutionMode.SAME_THREAD)
+class GoingOnTest {
+    private static final ObjectMapper JSON = new ObjectMapper();
+
+    @TempDir
+    static Path folder;
+
+    private static LocalCluster cluster;
+    private static Weft weft;
+    private static Publisher publisher;
+    private static HttpUser user;
+
+    @BeforeAll
+    static void start() throws IOException {
+        cluster = LocalCluster.temporary(folder, new Layout().nodes(1).faults(0));
+        weft = cluster.connect();
+        publisher = weft.publisher().open();
+        user = new HttpUser(cluster.node(1), "");
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        weft.close();
+        cluster.close();
+    }
+
+    @Test
+    void oneAnswerLeadsPastARunOfHiddenMessages() throws IOException {
+        long first = publish("short", "a", "v");
+        publish("short", "b", "v");
+        publish("short", "c", "v");
+        long kept = publish("long", "d", "v");
+        publish("short", "e", "v");
+        weft.admin().topics().delete("short").join();
+        String query = "topic=short&topic=long&from=";
+
+        JsonNode refusal = get(query + first).get(0);
+
+        assertThat(refusal.get("position").asLong()).isEqualTo(kept);
+        assertThat(keys(get(query + refusal.get("from").asText()))).containsExactly("d");
+    }
+
+    @Test
+    void aCompactedTopicCanBeReadAgainAndInPages() throws IOException {
+        weft.admin()
+                .topics()
+                .create("table", Map.of("compact", "true", "delete.retention.ms", "1000"))
+                .join();
+        publish("table", "a", "v");
+        publish("table", "k", "v");
+        long middle = publish("table", "b", "v");
+        publish("table", "k", null);
+        trim(publish("table", "c", "v") + 1);
+        while (get("topic=table").size() > 3) {
+            Drill.sleep(Duration.ofMillis(200));
+        }
+
+        JsonNode refusal = get("topic=table&from=" + middle).get(0);
+        assertThat(keys(get("topic=table&from=" + refusal.get("position")))).containsExactly("a", "b", "c");
+
+        String from = "start";
+        for (String key : List.of("a", "b", "c")) {
+            List<JsonNode> page = get("topic=table&count=1&bookmark=true&from=" + from);
+            assertThat(keys(page)).containsExactly(key, "");
+            from = page.get(1).get("from").asText();
+        }
+    }
+
+    @Test
+    void aMalformedStartIsRefused() {
+        assertThat(List.of("1.5", "0.AAAA", "0._____w", "-1.", "kept:", "kept:-1", "kept:999999999"))
+                .allSatisfy(from ->
+                        assertThat(user.get("from=" + from).statusCode()).isEqualTo(400));
+    }
+
+    @Test
+    void theCommandThatAGroupIsToldToRunLeadsToAllThatIsKept() throws IOException {
+        weft.admin().topics().create("audit", Map.of("retention.time", "365d")).join();
+        Cli cli = Cli.at(cluster.servers());
+        String read = "read --group billing --topic audit --topic scans";
+        publish("audit", "k", "first");
+        cli.run(read).expect(0);
+        publish("audit", "k", "second");
+        trim(publish("scans", "k", "lost") + 1);
+
+        String told = cli.run(read).expect(1).err();
+        assertThat(told).contains("`weft groups reset ");
+        cli.run(told.substring(told.indexOf("groups reset"), told.lastIndexOf('`')))
+                .expect(0);
+
+        assertThat(cli.run(read).expect(0).out()).isEqualTo("second\n");
+        assertThat(cli.run("read --topic audit --key k --last").expect(0).out()).isEqualTo("second\n");
+    }
+
+    @Test
+    void aReadFromTheEndOfAGrowingLogStopsWhereItBegins() {
+        AtomicBoolean running = new AtomicBoolean(true);
+        CompletableFuture<Void> load = CompletableFuture.runAsync(
+                () -> {
+                    while (running.get()) {
+                        publish("busy", "k", "v");
+                    }
+                },
+                task -> new Thread(task).start());
+        try {
+            for (int i = 0; i < 100; i++) {
+                HttpHeaders headers = user.get("from=end").headers();
+                assertThat(headers.firstValue("Weft-End")).isPresent().isEqualTo(headers.firstValue("Weft-From"));
+            }
+        } finally {
+            running.set(false);
+            load.join();
+        }
+    }
+
+    private static long publish(String topic, String key, String value) {
+        return publisher
+                .publish(topic, key.getBytes(UTF_8), value == null ? null : value.getBytes(UTF_8))
+                .join();
+    }
+
+    private static void trim(long position) {
+        weft.admin().trim(position).join();
+        while (weft.log().bounds().start() < position) {
+            Drill.sleep(Duration.ofMillis(50));
+        }
+    }
+
+    private static List<JsonNode> get(String query) throws IOException {
+        return JSON.readerFor(JsonNode.class)
+                .<JsonNode>readValues(user.get(query).body())
+                .readAll();
+    }
+
+    private static List<String> keys(List<JsonNode> lines) {
+        return lines.stream().map(line -> line.path("key").asText()).toList();
+    }
+}
