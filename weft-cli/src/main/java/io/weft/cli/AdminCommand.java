@@ -161,6 +161,19 @@ final class AdminCommand {
         System.err.println("Revoked the key " + key.hex());
     }
 
+    @Command(description = "Ends a hold on the object store's files, such as that of a backup which you have deleted.")
+    void release(
+            @Mixin ServerOptions server,
+            @Parameters(paramLabel = "HOLD", description = "Its id, as `weft status` shows it.") String id) {
+        try (Weft weft = server.connectAsAdmin()) {
+            Status.Archive archive = weft.admin().status().join().archive();
+            if (archive == null || archive.holds().stream().noneMatch(hold -> hold.id().equals(id))) {
+                throw new IllegalStateException("there is no such hold: see `weft status`");
+            }
+            weft.admin().releaseHold(id).join();
+        }
+    }
+
     @Command(description = "Forgets a node that has been drained and stopped, and revokes its key.")
     void remove(
             @Mixin ServerOptions server, @Parameters(paramLabel = "NODE", description = "The node's id.") int node) {

@@ -1,5 +1,6 @@
 package io.weft.cli;
 
+import java.time.Instant;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.weft.cli.common.NodeCaller;
 import io.weft.cli.common.Output;
@@ -193,6 +194,9 @@ final class StatusCommand implements Callable<Integer> {
         System.out.printf(
                 "Archived up to %d, in %,d bytes, by nodes %s. The brokers' log begins at %d%n",
                 archive.end(), archive.bytes(), archive.archivers(), archive.localStart());
+        archive.holds()
+                .forEach(hold -> System.out.printf(
+                        "Hold %s keeps the files of %s for %s%n", hold.id(), Instant.ofEpochSecond(hold.sinceMs() / 1000), hold.purpose()));
         if (!archive.problem().isEmpty()) {
             System.out.println("THE ARCHIVE IS STUCK, so trims may wait: "
                     + archive.problem().replaceAll("\\p{Cc}", "?"));

@@ -1,5 +1,7 @@
 package io.weft.client;
 
+import io.weft.protocol.admin.BackupMessages;
+import java.util.HexFormat;
 import io.weft.client.context.Call;
 import io.weft.client.context.ClientContext;
 import io.weft.client.context.GuardedChange;
@@ -131,6 +133,11 @@ public final class Admin {
                                 && !String.valueOf(failure.getMessage()).startsWith(TRIM_LEFT_OPEN)
                         ? new WeftException(Failure.Code.UNREACHABLE, TRIM_LEFT_OPEN + failure.getMessage())
                         : thrown);
+    }
+
+    /** Ends a hold that {@link #status} lists. Files that only it has kept are deleted, so its backup can no longer be restored. */
+    public CompletableFuture<Done> releaseHold(String id) {
+        return ask(new BackupMessages.ReleaseHold(HexFormat.fromHexDigitsToLong(id), false), Times.REQUEST_NS);
     }
 
     public TopicAdmin topics() {

@@ -3,6 +3,7 @@ package io.weft.core.archive;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.protocol.admin.BackupMessages.BeginBackup;
 import io.weft.core.archive.JobMessages.AnnounceBackup;
 import io.weft.core.archive.JobMessages.AskJob;
 import io.weft.core.archive.JobMessages.CommitJob;
@@ -63,6 +64,7 @@ public final class ArchiveRegistry implements RootPart {
     final KeptTopics kept = new KeptTopics();
     final ManifestHead manifest;
     final Leases leases;
+    final Holds holds;
 
     /** With an object store, the whole log's files reach up to here. */
     private long logEnd;
@@ -88,7 +90,8 @@ public final class ArchiveRegistry implements RootPart {
         this.root = root;
         this.catalog = catalog;
         this.topics = topics;
-        this.manifest = new ManifestHead(root, catalog);
+        this.holds = new Holds(root, this::lastGeneration);
+        this.manifest = new ManifestHead(root, catalog, holds);
         this.leases = new Leases(root, catalog, manifest);
         topics.observe(this::onTopic);
         topics.locateKept(this::keptFrom);
@@ -99,12 +102,18 @@ public final class ArchiveRegistry implements RootPart {
         return hasWholeLog() ? logEnd : kept.end();
     }
 
-    /** On the leader: whether the object store will keep what a backup lists now. If not, it soon will. */
-    public boolean prepareBackup() {
-        if (!hasWholeLog() || manifest.isBackupAnnounced()) {
+    /** A part of its own, since format 4 does not have it. */
+    public RootPart holds() {
+        return holds;
+    }
+
+    /** On the leader, for a backup that has taken no hold: whether the object store will keep what it lists now. If not, it soon will. */
+    public boolean prepareBackup(long run) {
+        boolean hasHolds = root.view().hasFormat(5);
+        if (!hasWholeLog() || (hasHolds ? holds.find(run).isPresent() : manifest.isBackupAnnounced())) {
             return true;
         }
-        tellPlanner(JobPlanner::announceBackup);
+        tellPlanner(told -> told.announceBackup(hasHolds ? new BeginBackup(run) : new AnnounceBackup()));
         return false;
     }
 
@@ -127,7 +136,7 @@ public final class ArchiveRegistry implements RootPart {
         requests.command(Enlist.class, this::enlist);
         requests.command(GrantLease.class, leases::grant);
         requests.command(AnnounceBackup.class, command -> {
-            manifest.onBackup(leases.nextGeneration() - 1);
+            manifest.onBackup(lastGeneration());
             return new Done();
         });
         requests.command(KeepRecords.class, leases::keep);
@@ -144,6 +153,13 @@ public final class ArchiveRegistry implements RootPart {
         });
         requests.query(AskJob.class, ask -> inputOf(leases.running(ask.generation())));
         requests.query(Manifest.AskManifest.class, this::describe);
+    }
+
+    @Override
+    public void onFormatRaised(int format) {
+        if (format == 5) {
+            manifest.handOverHold();
+        }
     }
 
     @Override
@@ -175,7 +191,8 @@ public final class ArchiveRegistry implements RootPart {
                 Math.min(root.end(), trimLimit()),
                 bytes,
                 planner.archivers(),
-                planner.problem());
+                planner.problem(),
+ holds.describe());
     }
 
     @Override
@@ -202,6 +219,10 @@ public final class ArchiveRegistry implements RootPart {
         kept.load(saved.kept);
         manifest.load(saved.manifest);
         leases.load(saved.leases);
+    }
+
+    private long lastGeneration() {
+        return leases.nextGeneration() - 1;
     }
 
     boolean hasWholeLog() {
@@ -346,17 +367,18 @@ public final class ArchiveRegistry implements RootPart {
     }
 
     private void onExpired(Task task, Expired expired) {
-        remove(expired.removed(), manifest::free);
+        remove(expired.removed(), file -> manifest.free(file, task.series()));
         long firstEnd = expired.firstEnd() == 0 ? task.to() + 1 : expired.firstEnd();
         if (task.series() == FileEntry.WHOLE_LOG) {
             logBytes = expired.firstEnd() == 0 && logEnd <= task.to()
                     ? 0
                     : logBytes - FileEntry.bytesOf(expired.removed());
             logFirstEnd = firstEnd;
-        } else if (task.series() == FileEntry.HELD) {
+        } else if (task.series() == FileEntry.HELD && task.to() != Long.MAX_VALUE) {
             manifest.onHeldExpired(firstEnd);
         } else if (expired.firstEnd() == 0) {
             kept.dropped().remove(task.series());
+            holds.endedSeries().remove(task.series());
         }
     }
 

@@ -14,7 +14,7 @@ import java.util.List;
 public record FileEntry(long series, FileInfo info, StoredFile stored, long[] topics) {
     public static final long WHOLE_LOG = 0;
 
-    /** The series of replaced objects that a backup may refer to. Each one's end is the time of day at which it may go. */
+    /** This plus its number is the series of a {@link Hold}. Its files' ends only tell them apart. */
     static final long HELD = 1L << 62;
 
     /** The manifest's order. It goes by a file's end, so the first key after a position is of the file that holds it. */

@@ -13,6 +13,10 @@ final class FileNames {
                 + HexFormat.of().toHexDigits(generation, 12) + "-";
     }
 
+    static boolean isPrefix(String name) {
+        return name.endsWith("-");
+    }
+
     static long generationOf(String name) {
         return HexFormat.fromHexDigitsToLong(name, name.indexOf('/') + 1, name.indexOf('-'));
     }

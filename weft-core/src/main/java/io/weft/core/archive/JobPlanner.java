@@ -109,8 +109,8 @@ final class JobPlanner {
                 .toArray();
     }
 
-    void announceBackup() {
-        leadership.submit(new AnnounceBackup());
+    void announceBackup(Request<?> announcement) {
+        leadership.submit(announcement);
     }
 
     void onRenewed(Leases.Lease lease) {
@@ -267,13 +267,13 @@ final class JobPlanner {
                                 new Task(kind, FileEntry.WHOLE_LOG, 0, ArchiveBounds.logStart(archive.root.view()))),
                         Stream.concat(
                                 when(manifest.hasHeldDue(wallMs()), new Task(kind, FileEntry.HELD, 0, wallMs())),
-                                archive.kept.dropped().stream()
+                                Stream.concat(archive.kept.dropped().stream(), archive.holds.endedSeries().stream())
                                         .map(series -> new Task(kind, series, 0, Long.MAX_VALUE))));
             case FOLD ->
                 when(
                         manifest.edits() >= FOLDED_EDITS
                                 || mayMend
-                                || (manifest.edits() > 0 && archive.isEmpty())
+                                || (manifest.hasRemovals() && archive.isEmpty())
                                 || manifest.lostSegments().length > 0,
                         Task.of(kind));
             case SWEEP -> when(manifest.garbage().stream().anyMatch(file -> file.dueMs() <= wallMs()), Task.of(kind));

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * What the root holds of the manifest: the head of its tree, the edits that are not in the tree yet, and the files of the object
  * store that are to be deleted. The {@link JobPlanner} bounds both lists, so none of this grows with the archive.
  *
- * <p>A backup refers to the object store, and copies nothing from it. So what it lists is held for a week, even if it is replaced.
+ * <p>No object becomes one to delete while {@link Holds} need it. Format 4 had one hold, of replaced files for a week of the time of day.
  */
 final class ManifestHead {
     /** A fenced job's last upload may still be on its way for this long. */
@@ -34,6 +34,7 @@ final class ManifestHead {
 
     private final RootState root;
     private final Catalog catalog;
+    private final Holds holds;
     private final SortedMap<FileEntry.Key, ManifestTree.Edit> edits = new TreeMap<>();
     private final Set<Unlisted> garbage = new LinkedHashSet<>();
     private ManifestTree.@Nullable Link head;
@@ -46,7 +47,7 @@ final class ManifestHead {
 
     private long lastHeld;
 
-    /** The last backup was announced at this time of day, and lists nothing of a later generation. */
+    /** In format 4: the last backup was announced at this time of day, and lists nothing of a later generation. */
     @Sized
     record Hold(long wallMs, long generation) {}
 
@@ -60,7 +61,8 @@ final class ManifestHead {
             long firstHeld,
             long lastHeld) {}
 
-    ManifestHead(RootState root, Catalog catalog) {
+    ManifestHead(RootState root, Catalog catalog, Holds holds) {
+        this.holds = holds;
         this.root = root;
         this.catalog = catalog;
     }
@@ -96,6 +98,10 @@ final class ManifestHead {
         return edits.size();
     }
 
+    boolean hasRemovals() {
+        return edits.values().stream().anyMatch(edit -> edit.file() == null);
+    }
+
     Set<Unlisted> garbage() {
         return garbage;
     }
@@ -129,19 +135,25 @@ final class ManifestHead {
         hold = isBackupAnnounced() ? new Hold(hold.wallMs, generation) : hold;
     }
 
+    void handOverHold() {
+        if (hold.wallMs > 0) {
+            holds.inherit(hold.generation, hold.wallMs);
+        }
+    }
+
     /** For a file or a page whose contents live on in others. */
     void freeReplaced(StoredFile file) {
         long dueMs = hold.wallMs + HELD_MS;
-        if (file.runs().isEmpty() && root.wallMs() < dueMs && FileNames.generationOf(file.name()) <= hold.generation) {
-            lastHeld = Math.max(lastHeld + 1, dueMs);
-            add(new FileEntry(FileEntry.HELD, new FileInfo(0, lastHeld, 0, 0, 0), file, new long[0]));
+        if (!root.view().hasFormat(5) && file.runs().isEmpty() && root.wallMs() < dueMs && FileNames.generationOf(file.name()) <= hold.generation) {
+            lastHeld = Math.max(lastHeld, dueMs - 1);
+            hold(file, FileEntry.HELD);
         } else {
             free(file);
         }
     }
 
     boolean hasHeldDue(long wallMs) {
-        return firstHeld <= Math.min(lastHeld, wallMs);
+        return !root.view().hasFormat(5) && firstHeld <= Math.min(lastHeld, wallMs);
     }
 
     void onHeldExpired(long firstLeft) {
@@ -149,14 +161,26 @@ final class ManifestHead {
     }
 
     void free(StoredFile file) {
+        free(file, FileEntry.WHOLE_LOG);
+    }
+
+    void free(StoredFile file, long leftSeries) {
         file.segments().forEach(catalog::delete);
         if (file.runs().isEmpty()) {
-            garbage.add(new Unlisted(file.name(), false, 0));
+            boolean isPrefix = FileNames.isPrefix(file.name());
+            holds.seriesFor(FileNames.generationOf(file.name()), leftSeries)
+                    .ifPresentOrElse(
+                            series -> hold(file, series),
+                            () -> garbage.add(new Unlisted(file.name(), isPrefix, isPrefix ? root.wallMs() + LATE_UPLOAD_MS : 0)));
         }
     }
 
     void freeAll(String prefix) {
-        garbage.add(new Unlisted(prefix, true, root.wallMs() + LATE_UPLOAD_MS));
+        free(new StoredFile(prefix, List.of()));
+    }
+
+    private void hold(StoredFile file, long series) {
+        add(new FileEntry(series, new FileInfo(0, ++lastHeld, 0, 0, 0), file, new long[0]));
     }
 
     void onFolded(Folded folded) {

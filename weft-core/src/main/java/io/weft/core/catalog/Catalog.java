@@ -1,5 +1,6 @@
 package io.weft.core.catalog;
 
+import io.weft.core.view.SegmentHold;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.CatalogMessages.AskFates;
 import io.weft.core.catalog.CatalogMessages.Closed;
@@ -370,7 +371,8 @@ public final class Catalog implements RootPart {
                 unlisted.toLongArray(),
                 gone.toLongArray(),
                 retention.floors(),
-                deletions.since(request.known(), root.view().leaderTerm()));
+                deletions.since(request.known(), root.view().leaderTerm()),
+ root.view().fact(SegmentHold.class));
     }
 
     /** It gives no advice, since only the status asks the brokers whether the copies wait in their journals. */

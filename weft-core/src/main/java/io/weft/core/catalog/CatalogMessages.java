@@ -1,5 +1,6 @@
 package io.weft.core.catalog;
 
+import io.weft.core.view.SegmentHold;
 import io.weft.core.segment.SegmentInfo;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.segment.SegmentInfo.Replica;
@@ -67,13 +68,15 @@ public final class CatalogMessages {
      * @param unlisted closed, without it. Only {@link ShedCopies} may say that such a copy can go
      * @param gone trimmed, released or never referred to, which is final
      * @param floors by kind: every closed segment whose mark is lower is gone
+     * @param hold the root's, which the asker's view may not have yet
      */
     public record Fates(
             List<Closed> listed,
             long[] unlisted,
             long[] gone,
             long[] floors,
-            @Added @Nullable Deletions deletions) {}
+            @Added @Nullable Deletions deletions,
+ @Added @Nullable SegmentHold hold) {}
 
     /**
      * A change to a node's copies. The node numbers these within its incarnation, and the catalog refuses one that has

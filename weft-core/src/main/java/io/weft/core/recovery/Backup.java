@@ -1,5 +1,21 @@
 package io.weft.core.recovery;
 
+import io.weft.protocol.wire.Done;
+import java.util.LinkedHashMap;
+import io.weft.protocol.time.Times;
+import java.util.function.Consumer;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import io.weft.protocol.segment.Locate;
+import io.weft.protocol.wire.Request;
+import io.weft.protocol.front.Status;
+import java.util.function.Supplier;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import io.weft.protocol.admin.BackupMessages.BackupLease;
+import io.weft.protocol.admin.BackupMessages.BeginBackup;
+import io.weft.protocol.admin.BackupMessages.KeepBackup;
+import io.weft.protocol.admin.BackupMessages.ReleaseHold;
+import io.weft.protocol.admin.BackupMessages.RenewBackup;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.buffer.ByteBuf;
@@ -31,12 +47,14 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies a running cluster into a {@link BackupFolder}, as one of its clients. It takes the root's state at one moment,
- * and then the bytes that this refers to, which never change. So it holds nothing up, and copies only what the folder
- * lacks, or no longer has undamaged. If a segment is deleted before it has been copied, it goes round again with a later state.
+ * Copies a running cluster into a {@link BackupFolder}, as one of its clients. It has the cluster hold what it has, takes the root's
+ * state at one moment, and then the bytes that this refers to, which never change. It copies only what the folder lacks, or no
+ * longer has undamaged.
+ *
+ * <p>It never turns to a later state, which might have the very trim that it is to protect against. If a segment has gone all the
+ * same, it fails, and the folder's earlier backup stays.
  */
 public final class Backup {
-    private static final int MOST_ROUNDS = 20;
     private static final int SEGMENTS_AT_ONCE = 16;
     private static final int STEP_BYTES = 2 << 20;
     private static final long TIMEOUT_NS = 60_000_000_000L;
@@ -45,15 +63,17 @@ public final class Backup {
     private final ReadLoop cluster;
     private final Fetcher fetcher;
     private final BackupFolder folder;
-    private final Map<Long, Integer> copied = new HashMap<>();
-    private @Nullable Snapshot snapshot;
-    private int rounds;
-    private boolean overtaken;
+    private final long run;
+    private final Map<Long, SegmentCopy> inFolder = new HashMap<>();
+
+    /** In the snapshot's order. */
+    private final Map<Long, SegmentCopy> uncopied = new LinkedHashMap<>();
 
     private Backup(ClientContext client, BackupFolder folder) {
         this.loop = client.loop();
         this.cluster = ReadLoop.of(List.of(client)).get(0);
-        this.fetcher = new Fetcher(loop, cluster::askIndex);
+        this.fetcher = new Fetcher(loop, this::locate);
+        this.run = loop.random().nextLong(1, Long.MAX_VALUE);
         this.folder = folder;
     }
 
@@ -72,65 +92,109 @@ public final class Backup {
     }
 
     private CompletableFuture<Snapshot> run() {
-        snapshot = onDisk(() -> Optional.ofNullable(folder.manifest())).orElse(null);
-        if (snapshot != null) {
-            snapshot.segments().forEach(segment -> copied.put(segment.id(), folder.intactBytes(segment)));
-        }
-        return Steps.repeat(loop, this::round)
-                .thenApply(done -> onDisk(() -> {
-                    folder.finish(Objects.requireNonNull(snapshot));
-                    return Objects.requireNonNull(snapshot);
-                }));
+        Optional<Snapshot> earlier = onDisk(() -> Optional.ofNullable(folder.manifest()));
+        earlier.ifPresent(last -> last.segments().forEach(segment -> inFolder.put(segment.id(), segment)));
+        return begin().thenCompose(lease -> readSnapshot(lease.isPresent() ? run : 0)
+                        .thenCompose(taken -> {
+                            earlier.ifPresent(last -> requireSuccessor(last, taken));
+                            return lease.map(held -> copyUnder(held, taken))
+                                    .orElseGet(() -> copyAll(taken))
+                                    .thenApply(done -> taken);
+                        })
+                        .exceptionallyCompose(thrown -> release(run, false).thenCompose(done -> failedFuture(thrown))))
+                .thenCompose(taken -> {
+                    onDisk(() -> {
+                        folder.finish(taken);
+                        return taken;
+                    });
+                    return release(earlier.map(Snapshot::run).orElse(0L), true).thenApply(done -> taken);
+                });
     }
 
-    /** Returns whether another round is needed. */
-    private CompletableFuture<Boolean> round() {
-        if (++rounds > MOST_ROUNDS) {
-            throw stopped("retention deletes the log faster than it can be copied: use a faster disk or link");
-        }
-        overtaken = false;
-        return unlessOvertaken(readSnapshot().thenCompose(taken -> {
-                    if (snapshot != null && !snapshot.history().equals(taken.history())) {
-                        throw stopped("the folder has a backup of another history, " + snapshot.history()
-                                + ": use an empty one");
-                    } else if (snapshot != null && taken.end() < snapshot.end()) {
-                        throw stopped("the folder's backup ends at " + snapshot.end() + " and the log at " + taken.end()
-                                + ", so the cluster was rolled back. Keep that backup, and use an empty folder");
-                    }
-                    snapshot = taken;
-                    Iterator<SegmentCopy> left = taken.segments().iterator();
-                    return CompletableFuture.allOf(Stream.generate(
-                                    () -> Steps.forEach(loop, () -> left, segment -> unlessOvertaken(copy(segment))))
-                            .limit(SEGMENTS_AT_ONCE)
-                            .toArray(CompletableFuture<?>[]::new));
-                }))
-                .thenApply(done -> overtaken);
+    /** A cluster whose upgrade has not ended gives no lease. */
+    private CompletableFuture<Optional<BackupLease>> begin() {
+        return ask(new BeginBackup(run))
+                .thenApply(Optional::of)
+                .exceptionallyCompose(thrown ->
+                        Steps.cause(thrown).equals(Request.TOO_NEW) ? completedFuture(Optional.empty()) : failedFuture(thrown));
     }
 
-    private CompletableFuture<Void> unlessOvertaken(CompletableFuture<Void> work) {
-        return work.exceptionallyCompose(thrown -> {
-            if (Steps.cause(thrown).code() != Failure.Code.TRIMMED) {
-                return CompletableFuture.failedFuture(thrown);
+    /** If this fails, the cluster only keeps more than it must, and its status shows that. */
+    private CompletableFuture<Done> release(long released, boolean replaced) {
+        return ask(new ReleaseHold(released, replaced)).exceptionally(thrown -> new Done());
+    }
+
+    private static void requireSuccessor(Snapshot last, Snapshot taken) {
+        if (!last.history().equals(taken.history())) {
+            throw stopped("the folder has a backup of another history, " + last.history() + ": use an empty one");
+        } else if (taken.end() < last.end()) {
+            throw stopped("the folder's backup ends at " + last.end() + " and the log at " + taken.end()
+                    + ", so the cluster was rolled back. Keep that backup, and use an empty folder");
+        }
+    }
+
+    /** A new leader does not have the snapshot of the last. */
+    private CompletableFuture<Snapshot> readSnapshot(long heldRun) {
+        long ticket = loop.random().nextLong();
+        ByteBuf bytes = Unpooled.buffer();
+        return Steps.repeat(loop, () -> ask(new ReadSnapshot(ticket, bytes.writerIndex(), heldRun))
+                        .thenApply(next -> bytes.writeBytes(next.bytes()).writerIndex() < next.totalBytes()))
+                .thenApply(done -> Wire.read(bytes, Snapshot.class))
+                .exceptionallyCompose(thrown ->
+                        Steps.cause(thrown).code() == Failure.Code.TRIMMED ? readSnapshot(heldRun) : failedFuture(thrown));
+    }
+
+    private CompletableFuture<Done> copyUnder(BackupLease lease, Snapshot taken) {
+        long end = taken.segments().stream().mapToLong(SegmentCopy::id).max().orElse(0) + 1;
+        CompletableFuture<Done> copied = copyAll(taken);
+        Runnable renew = () -> ask(new RenewBackup(lease, uncopied.keySet().stream().findFirst().orElse(end), end));
+        renew.run();
+        Loop.Timer renewals = loop.every(Times.HOUSEKEEPING_NS, renew);
+        return copied.whenComplete((done, thrown) -> renewals.cancel()).thenCompose(done -> ask(new KeepBackup(lease)));
+    }
+
+    /** No segment is begun after one has failed. */
+    private CompletableFuture<Done> copyAll(Snapshot taken) {
+        taken.segments().forEach(segment -> uncopied.put(segment.id(), segment));
+        Queue<SegmentCopy> left = new ArrayDeque<>(taken.segments());
+        Supplier<CompletableFuture<Boolean>> next =
+                () -> left.isEmpty() ? completedFuture(false) : copyAndNote(left.remove());
+        return Steps.all(Stream.generate(() -> Steps.repeat(loop, next).whenComplete((done, thrown) -> left.clear()))
+                        .limit(SEGMENTS_AT_ONCE)
+                        .toList())
+                .thenApply(done -> new Done());
+    }
+
+    private CompletableFuture<Boolean> copyAndNote(SegmentCopy segment) {
+        return copy(segment).thenApply(done -> uncopied.remove(segment.id(), segment));
+    }
+
+    /** The root does not know where a segment is that it has let go. Its copies may have moved since the snapshot. */
+    private void locate(Locate request, Consumer<Locate.Replicas> onReply, Consumer<Failure> onFailure) {
+        cluster.askIndex(request, onReply, failure -> {
+            if (failure.code() == Failure.Code.TRIMMED) {
+                cluster.askFront(new Status(), report -> onReply.accept(brokersOf(report)), onFailure);
+            } else {
+                onFailure.accept(failure);
             }
-            overtaken = true;
-            return completedFuture(null);
         });
     }
 
-    private CompletableFuture<Snapshot> readSnapshot() {
-        long ticket = loop.random().nextLong();
-        ByteBuf bytes = Unpooled.buffer();
-        return Steps.repeat(loop, () -> {
-                    CompletableFuture<SnapshotPage> page = new CompletableFuture<>();
-                    cluster.askFront(
-                            new ReadSnapshot(ticket, bytes.writerIndex()), page::complete, Steps.failing(page));
-                    return page.thenApply(next -> bytes.writeBytes(next.bytes()).writerIndex() < next.totalBytes());
-                })
-                .thenApply(done -> Wire.read(bytes, Snapshot.class));
+    private static Locate.Replicas brokersOf(Status.Report report) {
+        return new Locate.Replicas(report.nodes().stream()
+                .filter(node -> node.up() && node.roles().contains("broker"))
+                .map(Status.Node::address)
+                .toList());
+    }
+
+    private <R> CompletableFuture<R> ask(Request<R> request) {
+        CompletableFuture<R> reply = new CompletableFuture<>();
+        cluster.askFront(request, reply::complete, Steps.failing(reply));
+        return reply;
     }
 
     private CompletableFuture<Void> copy(SegmentCopy segment) {
-        int[] offset = {copied.getOrDefault(segment.id(), 0)};
+        int[] offset = {Optional.ofNullable(inFolder.get(segment.id())).map(folder::intactBytes).orElse(0)};
         if (offset[0] > 0 && offset[0] >= segment.length()) {
             return completedFuture(null);
         }
@@ -145,11 +209,11 @@ public final class Backup {
                                             offset[0] += records.readableBytes();
                                             return true;
                                         })))
-                .thenAccept(done -> copied.put(segment.id(), onDisk(() -> {
+                .thenAccept(done -> onDisk(() -> {
                     file.sync();
                     folder.keepDraft(segment.id());
-                    return offset[0];
-                })))
+                    return file;
+                }))
                 .whenComplete((done, thrown) -> onDisk(() -> {
                     file.close();
                     return file;

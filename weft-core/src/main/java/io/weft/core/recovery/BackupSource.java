@@ -1,5 +1,11 @@
 package io.weft.core.recovery;
 
+import io.weft.core.front.FrontRoutes;
+import io.weft.protocol.admin.BackupMessages.BackupLease;
+import io.weft.protocol.admin.BackupMessages.BeginBackup;
+import io.weft.protocol.admin.BackupMessages.KeepBackup;
+import io.weft.protocol.admin.BackupMessages.ReleaseHold;
+import io.weft.protocol.admin.BackupMessages.RenewBackup;
 import io.weft.core.archive.ArchiveRegistry;
 import io.weft.core.catalog.Catalog;
 import io.weft.core.catalog.Losses;
@@ -44,6 +50,14 @@ public final class BackupSource {
         root.query(ReadSnapshot.class, new BackupSource(root, catalog, archive)::read);
     }
 
+    public static void addFrontRoutes(FrontRoutes front) {
+        front.onRequest(BeginBackup.class, FrontRoutes.asAdmin(request -> request));
+        front.onRequest(ReadSnapshot.class, FrontRoutes.asAdmin(request -> request));
+        front.onRequest(RenewBackup.class, FrontRoutes.asAdmin(request -> request));
+        front.onRequest(KeepBackup.class, FrontRoutes.asAdmin(request -> request));
+        front.onRequest(ReleaseHold.class, FrontRoutes.asAdmin(request -> request));
+    }
+
     private SnapshotPage read(ReadSnapshot request) {
         if (bytes.length == 0 || request.ticket() != ticket) {
             if (bytes.length > 0) {
@@ -52,7 +66,7 @@ public final class BackupSource {
             if (request.offset() != 0) {
                 throw new Refusal(Failure.Code.TRIMMED, "the root no longer has that snapshot");
             }
-            bytes = Wire.toBytes(Snapshot.class, take());
+            bytes = Wire.toBytes(Snapshot.class, take(request));
             ticket = request.ticket();
         }
         int from = Math.max(0, Math.min(request.offset(), bytes.length));
@@ -65,7 +79,7 @@ public final class BackupSource {
         return page;
     }
 
-    private Snapshot take() {
+    private Snapshot take(ReadSnapshot request) {
         RootState state = root.state();
         Lineage lineage = state.view().fact(Lineage.class);
         if (lineage == null) {
@@ -75,7 +89,7 @@ public final class BackupSource {
         if (rollback != null) {
             throw new Refusal(Failure.Code.INVALID, "the cluster waits for " + rollback.waitingFor());
         }
-        if (!archive.prepareBackup()) {
+        if (request.run() == 0 && !archive.prepareBackup(request.ticket())) {
             throw new Refusal(Failure.Code.UNAVAILABLE, "the archive has yet to hold its files for the backup");
         }
         List<Losses.Listed> listed = catalog.losses().list();
@@ -83,8 +97,9 @@ public final class BackupSource {
             throw new Refusal(
                     Failure.Code.INVALID, "some segments have no copy on a node that is up: see `weft status`");
         }
+        Kind first = request.run() == 0 ? Kind.CHECKPOINTS : Kind.BATCHES;
         List<SegmentCopy> segments = listed.stream()
-                .sorted(Comparator.comparing(each -> each.segment().kind() != Kind.CHECKPOINTS))
+                .sorted(Comparator.comparing(each -> each.segment().kind() != first))
                 .map(each -> new SegmentCopy(each.segment().id(), each.segment().length(), each.nodes()))
                 .toList();
         return new Snapshot(
@@ -95,6 +110,7 @@ public final class BackupSource {
                 state.end(),
                 root.voters(),
                 segments,
-                root.snapshot());
+                root.snapshot(),
+ request.run());
     }
 }

@@ -124,7 +124,6 @@ public final class Recovery implements RootPart {
 
     public static void addFrontRoutes(FrontRoutes front) {
         front.onRequest(PlanRecovery.class, FrontRoutes.asAdmin(request -> request));
-        front.onRequest(RecoveryMessages.ReadSnapshot.class, FrontRoutes.asAdmin(request -> request));
     }
 
     @Override

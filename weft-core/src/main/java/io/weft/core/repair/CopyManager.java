@@ -1,5 +1,6 @@
 package io.weft.core.repair;
 
+import io.weft.core.view.SegmentHold;
 import io.weft.core.catalog.CatalogMessages;
 import io.weft.core.catalog.CatalogMessages.AskCopies;
 import io.weft.core.catalog.CatalogMessages.AskFates;
@@ -40,7 +41,7 @@ import org.slf4j.LoggerFactory;
  * and is the only one to delete any.
  *
  * <p>A copy is deleted for one of two reasons. Its segment is gone, which is final, so it does not matter how old the
- * news is, though {@link KeptCheckpoints} may put that off. Or the catalog has answered this node's own command that enough others hold it, and no repair or offer of it has run here
+ * news is, though {@link KeptCheckpoints} and {@link SparedCopies} may put that off. Or the catalog has answered this node's own command that enough others hold it, and no repair or offer of it has run here
  * since that command was sent. The keeper does one step at a time, and every step can be done again.
  */
 public final class CopyManager {
@@ -55,6 +56,7 @@ public final class CopyManager {
     private final CopyChecker checker;
     private final DiskLoops disk;
     private final KeptCheckpoints kept;
+    private final SparedCopies forBackups;
     private final long retentionBytes;
     private final HeldSegments listed = new HeldSegments();
     /** Copies whose fate has not been asked, or was not decided. */
@@ -100,6 +102,7 @@ public final class CopyManager {
         this.checker = checker;
         this.disk = disk;
         this.kept = kept;
+        this.forBackups = new SparedCopies(cluster, store, disk);
         kept.onReleased(this::reconsider);
         this.retentionBytes = retentionBytes;
         this.nextFloorsNs = cluster.loop().nowNs();
@@ -180,8 +183,10 @@ public final class CopyManager {
         if (Rollback.in(cluster.view()) != null) {
             return;
         }
+        forBackups.checkRoom(listed.bytes() / RepairHeadroom.SHARE);
+        Arrays.stream(forBackups.takeReleased()).forEach(this::reconsider);
         if (!trimming) {
-            long[] trimmed = listed.takeBelow(Kind.BATCHES, cluster.view().start());
+            long[] trimmed = forBackups.onTrimmed(listed.takeBelow(Kind.BATCHES, cluster.view().start()));
             if (trimmed.length > 0) {
                 trimming = true;
                 disk.submit(() -> discard(trimmed), done -> trimming = false, failure -> trimming = false);
@@ -255,6 +260,10 @@ public final class CopyManager {
     }
 
     private void onFates(Fates fates) {
+        if (fates.hold() != null && fates.hold().end() > SegmentHold.in(cluster.view()).end()) {
+            busy = false;
+            return;
+        }
         floors = fates.floors();
         Optional.ofNullable(fates.deletions()).ifPresent(this::onDeletions);
         LongArrayList gone = new LongArrayList(fates.gone());
@@ -386,7 +395,8 @@ public final class CopyManager {
     private void delete(long[] segments, LongPredicate spared, Runnable next) {
         Arrays.stream(segments).forEach(listed::remove);
         unsettled.addAll(LongArrayList.wrap(segments));
-        onDisk(() -> discard(Arrays.stream(segments).filter(spared.negate()).toArray()), done -> {
+        long[] unheld = Arrays.stream(segments).filter(segment -> !forBackups.spares(segment)).toArray();
+        onDisk(() -> discard(Arrays.stream(unheld).filter(spared.negate()).toArray()), done -> {
             for (long segment : segments) {
                 unsettled.remove(segment);
                 unlisted.remove(segment);

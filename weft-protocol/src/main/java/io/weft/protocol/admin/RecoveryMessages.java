@@ -86,9 +86,9 @@ public final class RecoveryMessages {
     /** The best log's last term and entry, the next position by it, and the time of its last entry. */
     public record RootRemains(int term, long index, long end, long wallMs) {}
 
-    /** Asks for a part of the root's state. A new ticket takes a new snapshot, which is kept for some seconds. */
+    /** Asks for a part of the root's state. A new ticket takes a new snapshot, which is kept for some seconds. {@code run} is that of the backup's hold, or 0. */
     @Tag(0xC485F19A)
-    public record ReadSnapshot(long ticket, int offset) implements Request<SnapshotPage> {}
+    public record ReadSnapshot(long ticket, int offset, @Added long run) implements Request<SnapshotPage> {}
 
     /** Part of an encoded {@link Snapshot}. */
     public record SnapshotPage(int totalBytes, byte[] bytes) {}
@@ -96,7 +96,8 @@ public final class RecoveryMessages {
     /**
      * The root's state at one moment, and all the bytes that it refers to.
      *
-     * @param segments in the order in which they are likely to be deleted
+     * @param segments by id, but with those of batches first. Without a hold, those of checkpoints come first, since they go soonest
+     * @param run that of the hold under which it was taken, or 0
      */
     public record Snapshot(
             History history,
@@ -106,7 +107,8 @@ public final class RecoveryMessages {
             long end,
             List<Integer> voters,
             List<SegmentCopy> segments,
-            byte[] state) {}
+            byte[] state,
+ @Added long run) {}
 
     /** A segment, as far as it is referred to, and the nodes that hold it. */
     public record SegmentCopy(long id, int length, int[] nodes) {}

@@ -94,9 +94,14 @@ public record Status() implements Request<Status.Report> {
      * @param bytes the size of its files
      * @param archivers the nodes that get its jobs
      * @param problem why it has not got on for some seconds, or empty
+     * @param holds why files stay that the cluster itself may not need, the oldest first
      */
     @Sized
-    public record Archive(String url, long localStart, long end, long bytes, List<Integer> archivers, String problem) {}
+    public record Archive(String url, long localStart, long end, long bytes, List<Integer> archivers, String problem, @Added List<Hold> holds) {}
+
+    /** A reason to keep the files that the object store had at a time of day. {@code purpose} is for people. */
+    @Sized
+    public record Hold(String id, String purpose, long sinceMs) {}
 
     /**
      * A stage in which a node has been far slower than its peers for some seconds.

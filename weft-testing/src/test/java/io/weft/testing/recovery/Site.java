@@ -1,5 +1,6 @@
 package io.weft.testing.recovery;
 
+import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -114,10 +115,13 @@ final class Site {
     }
 
     Snapshot backUp(String name) {
+        return cluster.await(beginBackup(name));
+    }
+
+    CompletableFuture<Snapshot> beginBackup(String name) {
         List<String> seeds =
                 cluster.machines().stream().map(SimMachine::address).toList();
-        return cluster.await(
-                Backup.take(cluster.clientMachine("vault").newLoop(), seeds, History.FIRST_MET, vault(name)));
+        return Backup.take(cluster.clientMachine("vault").newLoop(), seeds, History.FIRST_MET, vault(name));
     }
 
     void restore(String name, int... nodes) {

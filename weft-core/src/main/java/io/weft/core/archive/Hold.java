@@ -1,0 +1,43 @@
+package io.weft.core.archive;
+
+import io.weft.protocol.wire.Sized;
+import io.weft.core.view.SegmentHold;
+import io.weft.protocol.front.Status;
+import java.util.HexFormat;
+/**
+ * A reason to keep the objects that were listed at one moment.
+ *
+ * @param id how operators name it. For a backup, that is its run
+ * @param number rises with each hold
+ * @param lastGeneration it needs no file of a later job
+ * @param wallMs when it began, only to be shown
+ * @param endHour if it is {@link Kind#ENDING}, when it ends by the clock of the {@link Holds}
+ */
+@Sized
+record Hold(long id, long number, Kind kind, long lastGeneration, SegmentHold segments, long wallMs, long endHour) {
+    /** The ordinal is stored. */
+    enum Kind {
+        COPYING("a backup that is being made"),
+        BACKUP("a backup"),
+        ENDING("earlier backups, for up to a week more");
+
+        final String purpose;
+
+        Kind(String purpose) {
+            this.purpose = purpose;
+        }
+    }
+
+    Hold narrowed(long generation, SegmentHold needed) {
+        return new Hold(
+                id, number, kind, Math.min(lastGeneration, generation), segments.intersection(needed), wallMs, endHour);
+    }
+
+    Hold as(Kind next, long generation, long nextEndHour) {
+        return new Hold(id, number, next, generation, SegmentHold.NONE, wallMs, nextEndHour);
+    }
+
+    Status.Hold describe() {
+        return new Status.Hold(HexFormat.of().toHexDigits(id), kind.purpose, wallMs);
+    }
+}
