@@ -74,6 +74,9 @@ final class AdminCommand {
                             .map(Status.Node::address)
                             .collect(Collectors.joining(",")));
             System.out.println("data.dir=node" + newId);
+            if (report.archive() != null && !report.archive().url().isEmpty()) {
+                System.out.println("archive.url=" + report.archive().url());
+            }
             if (server.credentials().tls() != null) {
                 String name = "node-" + newId;
                 System.out.printf("tls.ca=ca.pem%ntls.cert=%s.pem%ntls.key=%s.key%n", name, name);
@@ -167,7 +170,8 @@ final class AdminCommand {
             @Parameters(paramLabel = "HOLD", description = "Its id, as `weft status` shows it.") String id) {
         try (Weft weft = server.connectAsAdmin()) {
             Status.Archive archive = weft.admin().status().join().archive();
-            if (archive == null || archive.holds().stream().noneMatch(hold -> hold.id().equals(id))) {
+            if (archive == null
+                    || archive.holds().stream().noneMatch(hold -> hold.id().equals(id))) {
                 throw new IllegalStateException("there is no such hold: see `weft status`");
             }
             weft.admin().releaseHold(id).join();

@@ -49,7 +49,7 @@ final class BackupCommand implements Callable<Integer> {
             if (status.archive() != null && !status.archive().url().isEmpty()) {
                 System.err.println(
                         "The backup refers to the object store, and copies nothing from it. The cluster keeps those files until the backup is replaced."
- + " If you delete it, end its hold with `weft admin release`");
+                                + " If you delete it, end its hold with `weft admin release`");
             }
         }
         List<String> seeds =

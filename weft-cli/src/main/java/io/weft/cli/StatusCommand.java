@@ -1,6 +1,5 @@
 package io.weft.cli;
 
-import java.time.Instant;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.weft.cli.common.NodeCaller;
 import io.weft.cli.common.Output;
@@ -15,6 +14,7 @@ import io.weft.protocol.front.Status;
 import io.weft.protocol.front.Survival;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -196,7 +196,11 @@ final class StatusCommand implements Callable<Integer> {
                 archive.end(), archive.bytes(), archive.archivers(), archive.localStart());
         archive.holds()
                 .forEach(hold -> System.out.printf(
-                        "Hold %s keeps the files of %s for %s%n", hold.id(), Instant.ofEpochSecond(hold.sinceMs() / 1000), hold.purpose()));
+                        "Hold %s keeps the files of %s for %s%n",
+                        hold.id(), Instant.ofEpochSecond(hold.sinceMs() / 1000), hold.purpose()));
+        if (archive.adopting()) {
+            System.out.println("It is still copying the files of the cluster that it was restored from");
+        }
         if (!archive.problem().isEmpty()) {
             System.out.println("THE ARCHIVE IS STUCK, so trims may wait: "
                     + archive.problem().replaceAll("\\p{Cc}", "?"));

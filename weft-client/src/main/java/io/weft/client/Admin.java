@@ -1,7 +1,5 @@
 package io.weft.client;
 
-import io.weft.protocol.admin.BackupMessages;
-import java.util.HexFormat;
 import io.weft.client.context.Call;
 import io.weft.client.context.ClientContext;
 import io.weft.client.context.GuardedChange;
@@ -16,6 +14,7 @@ import io.weft.protocol.admin.AdminMessages.Reshard;
 import io.weft.protocol.admin.AdminMessages.StartWithout;
 import io.weft.protocol.admin.AdminMessages.Trim;
 import io.weft.protocol.admin.AdminMessages.Trimmed;
+import io.weft.protocol.admin.BackupMessages;
 import io.weft.protocol.admin.ChangeMessages.ChangeCluster;
 import io.weft.protocol.admin.ChangeMessages.Ticket;
 import io.weft.protocol.admin.QuotaMessages.ChangeQuota;
@@ -39,6 +38,7 @@ import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Wire;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

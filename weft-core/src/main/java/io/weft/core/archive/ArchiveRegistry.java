@@ -3,7 +3,7 @@ package io.weft.core.archive;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
-import io.weft.protocol.admin.BackupMessages.BeginBackup;
+import io.weft.core.archive.JobMessages.Adopted;
 import io.weft.core.archive.JobMessages.AnnounceBackup;
 import io.weft.core.archive.JobMessages.AskJob;
 import io.weft.core.archive.JobMessages.CommitJob;
@@ -20,6 +20,7 @@ import io.weft.core.archive.JobMessages.MoveLogStart;
 import io.weft.core.archive.JobMessages.RenewLease;
 import io.weft.core.archive.JobMessages.Replaced;
 import io.weft.core.archive.JobMessages.RevokeLease;
+import io.weft.core.archive.JobMessages.Surveyed;
 import io.weft.core.archive.JobMessages.Swept;
 import io.weft.core.catalog.Catalog;
 import io.weft.core.catalog.GivenUp;
@@ -32,6 +33,7 @@ import io.weft.core.topic.TopicRegistry;
 import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.Member;
 import io.weft.core.view.ViewChange;
+import io.weft.protocol.admin.BackupMessages.BeginBackup;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.wire.Done;
@@ -64,7 +66,9 @@ public final class ArchiveRegistry implements RootPart {
     final KeptTopics kept = new KeptTopics();
     final ManifestHead manifest;
     final Leases leases;
-    final Holds holds;
+    final HoldTable holds;
+    final Ownership ownership = new Ownership(this);
+    final Adoption adoption = new Adoption(this);
 
     /** With an object store, the whole log's files reach up to here. */
     private long logEnd;
@@ -90,7 +94,7 @@ public final class ArchiveRegistry implements RootPart {
         this.root = root;
         this.catalog = catalog;
         this.topics = topics;
-        this.holds = new Holds(root, this::lastGeneration);
+        this.holds = new HoldTable(root, this::lastGeneration);
         this.manifest = new ManifestHead(root, catalog, holds);
         this.leases = new Leases(root, catalog, manifest);
         topics.observe(this::onTopic);
@@ -102,9 +106,9 @@ public final class ArchiveRegistry implements RootPart {
         return hasWholeLog() ? logEnd : kept.end();
     }
 
-    /** A part of its own, since format 4 does not have it. */
-    public RootPart holds() {
-        return holds;
+    /** Parts of their own, since format 4 does not have them. */
+    public List<RootPart> laterParts() {
+        return List.of(holds, ownership, adoption);
     }
 
     /** On the leader, for a backup that has taken no hold: whether the object store will keep what it lists now. If not, it soon will. */
@@ -134,7 +138,7 @@ public final class ArchiveRegistry implements RootPart {
     @Override
     public void register(Requests requests) {
         requests.command(Enlist.class, this::enlist);
-        requests.command(GrantLease.class, leases::grant);
+        requests.command(GrantLease.class, command -> leases.grant(command, ownership::onLeased));
         requests.command(AnnounceBackup.class, command -> {
             manifest.onBackup(lastGeneration());
             return new Done();
@@ -192,7 +196,8 @@ public final class ArchiveRegistry implements RootPart {
                 bytes,
                 planner.archivers(),
                 planner.problem(),
- holds.describe());
+                holds.describe(),
+                adoption.isUnderWay());
     }
 
     @Override
@@ -223,6 +228,22 @@ public final class ArchiveRegistry implements RootPart {
 
     private long lastGeneration() {
         return leases.nextGeneration() - 1;
+    }
+
+    boolean hasObjects() {
+        return hasObjects;
+    }
+
+    /** Those whose files are all to be freed. */
+    Stream<Long> endedSeries() {
+        return Stream.concat(kept.dropped().stream(), holds.endedSeries().stream());
+    }
+
+    /** Objects by which a job can tell the cluster's store. Once nothing in it is needed any more, any store will do. */
+    List<String> samples() {
+        boolean isNeeded = logEnd > ArchiveBounds.logStart(root.view())
+                || kept.all().stream().anyMatch(topic -> topic.bytes() > 0);
+        return isNeeded ? manifest.samples() : List.of();
     }
 
     boolean hasWholeLog() {
@@ -325,6 +346,14 @@ public final class ArchiveRegistry implements RootPart {
         } else if (result instanceof Swept swept) {
             end(lease, List.of());
             swept.garbage().forEach(manifest.garbage()::remove);
+        } else if (result instanceof Surveyed surveyed) {
+            end(lease, List.of());
+            if (surveyed.foundOthers()) {
+                ownership.shareBelow(lease.generation());
+            }
+        } else if (result instanceof Adopted adopted) {
+            end(lease, adopted.copies().stream().map(FileEntry::stored).toList());
+            adoption.onAdopted(lease.task(), adopted);
         }
         return new Done();
     }
@@ -434,7 +463,9 @@ public final class ArchiveRegistry implements RootPart {
                 manifest.garbage().stream()
                         .filter(file -> kind == Task.Kind.SWEEP && file.dueMs() <= root.wallMs())
                         .limit(SWEPT_AT_ONCE)
-                        .toList());
+                        .toList(),
+                ownership.folders(),
+                kind == Task.Kind.EXPIRE ? List.of() : samples());
     }
 
     private Damage damage() {

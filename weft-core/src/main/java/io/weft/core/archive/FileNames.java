@@ -4,13 +4,21 @@ import io.weft.protocol.net.History;
 import io.weft.protocol.wire.Wire;
 import java.util.HexFormat;
 
-/** A file's name is {@code HISTORY/GENERATION-NUMBER}. So no two jobs write the same name, even in a cluster and its restored copy. */
+/**
+ * A file's name is {@code HISTORY/GENERATION-SALT-NUMBER}, and before format 5 it has no salt. That is drawn for each job, so no two
+ * write the same name, even if a root has been copied or rolled back.
+ */
 final class FileNames {
     private FileNames() {}
 
-    static String prefix(History history, long generation) {
-        return HexFormat.of().formatHex(Wire.toBytes(History.class, history)) + "/"
-                + HexFormat.of().toHexDigits(generation, 12) + "-";
+    static String prefix(History history, long generation, long salt) {
+        return start(HexFormat.of().formatHex(Wire.toBytes(History.class, history)) + "/", generation)
+                + (salt == 0 ? "" : HexFormat.of().toHexDigits(salt) + "-");
+    }
+
+    /** It sorts after the names of earlier generations in a history's folder, and before all others. */
+    static String start(String folder, long generation) {
+        return folder + HexFormat.of().toHexDigits(generation, 12) + "-";
     }
 
     static boolean isPrefix(String name) {
@@ -21,7 +29,7 @@ final class FileNames {
         return HexFormat.fromHexDigitsToLong(name, name.indexOf('/') + 1, name.indexOf('-'));
     }
 
-    static boolean haveSameHistory(String name, String other) {
-        return other.startsWith(name.substring(0, name.indexOf('/') + 1));
+    static String folderOf(String name) {
+        return name.substring(0, name.indexOf('/') + 1);
     }
 }

@@ -1,9 +1,10 @@
 package io.weft.core.archive;
 
-import io.weft.protocol.wire.Sized;
 import io.weft.core.view.SegmentHold;
 import io.weft.protocol.front.Status;
+import io.weft.protocol.wire.Sized;
 import java.util.HexFormat;
+
 /**
  * A reason to keep the objects that were listed at one moment.
  *
@@ -11,7 +12,7 @@ import java.util.HexFormat;
  * @param number rises with each hold
  * @param lastGeneration it needs no file of a later job
  * @param wallMs when it began, only to be shown
- * @param endHour if it is {@link Kind#ENDING}, when it ends by the clock of the {@link Holds}
+ * @param endHour if it is {@link Kind#ENDING}, when it ends by the clock of the {@link HoldTable}
  */
 @Sized
 record Hold(long id, long number, Kind kind, long lastGeneration, SegmentHold segments, long wallMs, long endHour) {
@@ -19,7 +20,8 @@ record Hold(long id, long number, Kind kind, long lastGeneration, SegmentHold se
     enum Kind {
         COPYING("a backup that is being made"),
         BACKUP("a backup"),
-        ENDING("earlier backups, for up to a week more");
+        ENDING("earlier backups, for up to a week more"),
+        SHARED("a copy of this cluster, or its state before a rollback or a recovery");
 
         final String purpose;
 

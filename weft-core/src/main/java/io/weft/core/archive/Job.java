@@ -1,7 +1,9 @@
 package io.weft.core.archive;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.netty.buffer.ByteBuf;
 import io.weft.core.archive.JobMessages.AskJob;
 import io.weft.core.archive.JobMessages.CommitJob;
 import io.weft.core.archive.JobMessages.JobInput;
@@ -9,9 +11,11 @@ import io.weft.core.archive.JobMessages.JobResult;
 import io.weft.core.archive.JobMessages.RenewLease;
 import io.weft.core.archive.JobMessages.RevokeLease;
 import io.weft.core.archive.file.ArchiveFile;
+import io.weft.core.host.FileStore;
 import io.weft.core.host.Steps;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.topic.TopicFollower;
+import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import java.util.ArrayList;
@@ -35,7 +39,12 @@ final class Job {
 
     private final Set<CompletableFuture<?>> awaited = new LinkedHashSet<>();
     private final List<Runnable> onEnd = new ArrayList<>();
+
+    /** An upload may land after its fenced job has been swept. So a job that ends without offering its result deletes what it stored. */
+    private final List<Runnable> undoUploads = new ArrayList<>();
+
     private int idleTicks;
+    private int uploads;
     private boolean ended;
 
     private Job(Archiver.Worker worker, long generation) {
@@ -96,6 +105,20 @@ final class Job {
         });
     }
 
+    /** Takes over the bytes. It counts as progress for as long as it lasts, since the store's client gives up when no bytes move. */
+    CompletableFuture<Done> upload(FileStore store, String name, ByteBuf bytes) {
+        uploads++;
+        return store.put(name, bytes).whenComplete((done, thrown) -> {
+            uploads--;
+            idleTicks = 0;
+            if (ended) {
+                store.delete(name);
+            } else {
+                undoUploads.add(() -> store.delete(name));
+            }
+        });
+    }
+
     void onEnd(Runnable task) {
         onEnd.add(task);
     }
@@ -113,20 +136,22 @@ final class Job {
 
     private void run() {
         everyTick(() -> {
-            if (++idleTicks > MOST_IDLE_TICKS) {
+            if (uploads == 0 && ++idleTicks > MOST_IDLE_TICKS) {
                 fail(STALLED);
             } else {
                 worker.cluster().askRoot(new RenewLease(generation), done -> {}, failure -> {});
             }
         });
         askRoot(new AskJob(generation))
-                .thenCompose(this::perform)
-                .thenCompose(result -> askRoot(new CommitJob(generation, result)))
+                .thenCompose(
+                        input -> worker.manifest().verifyStore(input.samples()).thenCompose(done -> perform(input)))
+                .thenCompose(this::commit)
                 .whenComplete(
                         (done, thrown) -> loop.execute(thrown == null ? this::end : () -> fail(Steps.cause(thrown))));
     }
 
     private CompletableFuture<JobResult> perform(JobInput input) {
+        noteProgress();
         JobFiles files = new JobFiles(this, input);
         return switch (input.task().kind()) {
             case COPY_LOG, COPY_LAZILY, COPY_EAGERLY -> new CopyJob(this, input, files).run();
@@ -134,7 +159,18 @@ final class Job {
             case EXPIRE -> new UpkeepJobs(this, input).expire();
             case FOLD -> new UpkeepJobs(this, input).fold(files);
             case SWEEP -> new UpkeepJobs(this, input).sweep();
+            case SURVEY -> new UpkeepJobs(this, input).survey();
+            case ADOPT -> new AdoptJob(this, input, files).run();
         };
+    }
+
+    /** If the lease still runs after the last upload, any later sweep finds them all. */
+    private CompletableFuture<Done> commit(JobResult result) {
+        return (undoUploads.isEmpty() ? completedFuture(new Done()) : askRoot(new RenewLease(generation)))
+                .thenCompose(running -> {
+                    undoUploads.clear();
+                    return askRoot(new CommitJob(generation, result));
+                });
     }
 
     private void end() {
@@ -142,6 +178,7 @@ final class Job {
             ended = true;
             List.copyOf(awaited).forEach(step -> Steps.failing(step).accept(ENDED));
             onEnd.forEach(Runnable::run);
+            undoUploads.forEach(Runnable::run);
         }
     }
 }

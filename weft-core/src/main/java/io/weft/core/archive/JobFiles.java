@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.Counter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.core.archive.JobMessages.JobInput;
+import io.weft.core.archive.file.FileInfo;
 import io.weft.core.archive.file.FileWriter;
 import io.weft.protocol.record.Records;
 import io.weft.protocol.segment.RecordRef;
@@ -34,8 +35,12 @@ final class JobFiles {
     CompletableFuture<FileEntry> store(long series, FileWriter.Written file) {
         long[] topics = TopicFilter.of(
                 series == FileEntry.WHOLE_LOG ? List.copyOf(file.after().keySet()) : List.of());
-        return put(file.bytes()).thenCompose(place -> {
-            FileEntry entry = new FileEntry(series, file.info(), place, topics);
+        return store(series, file.info(), topics, file.bytes());
+    }
+
+    CompletableFuture<FileEntry> store(long series, FileInfo info, long[] topics, ByteBuf bytes) {
+        return put(bytes).thenCompose(place -> {
+            FileEntry entry = new FileEntry(series, info, place, topics);
             return job.open(entry).check().thenApply(checked -> entry);
         });
     }
@@ -64,7 +69,7 @@ final class JobFiles {
             return job.worker
                     .manifest()
                     .objectStore()
-                    .thenCompose(store -> store.put(name, borrowed.retain()))
+                    .thenCompose(store -> job.upload(store, name, borrowed.retain()))
                     .thenApply(done -> List.of());
         }
         segments = segments == null ? new SegmentSink(job) : segments;

@@ -2,9 +2,11 @@ package io.weft.core.archive;
 
 import io.weft.core.view.Upgrade;
 import io.weft.protocol.segment.RecordRef;
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Since;
 import io.weft.protocol.wire.Sized;
 import io.weft.protocol.wire.Tag;
 import java.util.List;
@@ -32,7 +34,10 @@ final class JobMessages {
 
     /** The leader's command. It is void unless its generation is the next, so a task is leased in the order of its planning. */
     @Tag(0x41C4B012)
-    record GrantLease(Assignment assignment, Task task) implements Request<Done>, Upgrade.Format4 {}
+    record GrantLease(
+            Assignment assignment,
+            Task task,
+            @Added @Since(5) long salt) implements Request<Done>, Upgrade.Format4 {}
 
     /** Fences a generation, and frees what it has stored. */
     @Tag(0x41C4B013)
@@ -50,6 +55,8 @@ final class JobMessages {
      *
      * @param wallMs the root's time of day
      * @param prefix begins the names of its files
+     * @param ownFolders those of the histories whose objects it may delete, besides its own
+     * @param samples a few objects that the manifest lists. A store that has none of them is not the cluster's
      */
     record JobInput(
             Task task,
@@ -59,7 +66,14 @@ final class JobMessages {
             List<KeptTopic> topics,
             ManifestTree.Version manifest,
             Damage damage,
-            List<Unlisted> garbage) {}
+            List<Unlisted> garbage,
+            @Added List<String> ownFolders,
+            @Added List<String> samples) {
+        boolean owns(String name) {
+            String folder = FileNames.folderOf(name);
+            return prefix.startsWith(folder) || ownFolders.contains(folder);
+        }
+    }
 
     /**
      * What a fold needs to mend the tree.
@@ -118,4 +132,15 @@ final class JobMessages {
     @Sized
     @Tag(0x41C4B024)
     record Swept(List<Unlisted> garbage) implements JobResult {}
+
+    @Sized
+    @Since(5)
+    @Tag(0xBAC4B025)
+    record Surveyed(boolean foundOthers) implements JobResult {}
+
+    /** {@code to} is the end of the last file that it looked at, or 0 if the series has no more. */
+    @Sized
+    @Since(5)
+    @Tag(0xBAC4B026)
+    record Adopted(List<FileEntry> copies, long to) implements JobResult {}
 }

@@ -2,7 +2,6 @@ package io.weft.core.archive;
 
 import static java.util.Objects.requireNonNull;
 
-import io.weft.core.archive.JobMessages.AnnounceBackup;
 import io.weft.core.archive.JobMessages.Assignment;
 import io.weft.core.archive.JobMessages.Copied;
 import io.weft.core.archive.JobMessages.Enlist;
@@ -11,6 +10,7 @@ import io.weft.core.archive.JobMessages.JobResult;
 import io.weft.core.archive.JobMessages.MoveLogStart;
 import io.weft.core.archive.JobMessages.RevokeLease;
 import io.weft.core.root.Leadership;
+import io.weft.core.timeline.Rollback;
 import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.ClusterView;
 import io.weft.protocol.net.Backoff;
@@ -37,6 +37,9 @@ import org.slf4j.LoggerFactory;
 /**
  * The leader's work for the archive: it finds what is due, and leases it to an archiver with a free slot, one command at a time. A job
  * that fails or falls silent is revoked, and its task is simply due again.
+ *
+ * <p>The root may be a copy, or have been rolled back. So a leader's first job is a survey of the object store, and while a rollback is
+ * known there are no jobs.
  */
 final class JobPlanner {
     /** With so many edits in the root, they are folded into the tree. */
@@ -63,6 +66,11 @@ final class JobPlanner {
     private final Map<Task.Track, RangeCutter> cutters = new HashMap<>();
     private final Map<Long, Long> heardNs = new HashMap<>();
     private final Map<Task.Track, Trouble> troubles = new LinkedHashMap<>();
+
+    /** When archivers have lately shown that they have another store. */
+    private final Map<Integer, Long> otherStoreNs = new HashMap<>();
+
+    private boolean surveyed;
     private long tidiedSeries;
     private long staffedNs;
     private long dueTrim;
@@ -79,6 +87,7 @@ final class JobPlanner {
         this.leadership = leadership;
         this.loop = leadership.loop();
         this.archive = archive;
+        this.surveyed = !archive.hasObjects();
         this.staffedNs = loop.nowNs();
         this.dueTrimNs = staffedNs;
         leadership.every(Archiver.TICK_NS, this::review);
@@ -122,6 +131,7 @@ final class JobPlanner {
         if (!task.kind().copies() || task.from() <= archive.copiedEnd(task.track())) {
             troubles.remove(task.track());
         }
+        surveyed |= task.kind() == Task.Kind.SURVEY;
         mayMend &= task.kind() != Task.Kind.FOLD;
         if (result instanceof Copied copied) {
             cutter(task.track()).onCopied(copied.to() - task.from(), FileEntry.bytesOf(copied.files()));
@@ -132,6 +142,9 @@ final class JobPlanner {
     void onFailed(Leases.Lease lease, Failure cause) {
         if (cause.code() == Failure.Code.FENCED) {
             return;
+        }
+        if (cause.equals(Manifest.OTHER_STORE)) {
+            otherStoreNs.put(lease.assignment().node(), loop.nowNs());
         }
         Task task = lease.task();
         mayMend |= task.kind() == Task.Kind.EXPIRE && !cause.isPassing();
@@ -159,6 +172,7 @@ final class JobPlanner {
     }
 
     private void review() {
+        otherStoreNs.values().removeIf(shownNs -> loop.nowNs() - shownNs > Times.WARNING_PAUSE_NS);
         cutters.keySet().removeIf(track -> archive.copiedEnd(track) == Long.MAX_VALUE);
         if (archive.trimLimit() >= dueTrim) {
             dueTrim = archive.trimLimit() == Long.MAX_VALUE
@@ -175,7 +189,7 @@ final class JobPlanner {
         }
         List<Integer> nodes = archivers();
         staffedNs = nodes.isEmpty() ? staffedNs : loop.nowNs();
-        if (!waiting && leadership.isActive()) {
+        if (!waiting && leadership.isActive() && Rollback.in(archive.root.view()) == null) {
             revocation().or(this::logStart).or(() -> grant(nodes)).ifPresent(this::submit);
         }
     }
@@ -234,8 +248,10 @@ final class JobPlanner {
         Collections.rotate(kinds, loop.random().nextInt(kinds.size()));
         for (Task.Kind kind : kinds) {
             Optional<Request<Done>> grant = freeSlot(kind, nodes)
-                    .flatMap(slot ->
-                            due(kind).filter(this::mayBegin).findFirst().map(task -> new GrantLease(slot, task)));
+                    .flatMap(slot -> due(kind)
+                            .filter(this::mayBegin)
+                            .findFirst()
+                            .map(task -> new GrantLease(slot, task, salt())));
             if (grant.isPresent()) {
                 return grant;
             }
@@ -243,11 +259,19 @@ final class JobPlanner {
         return Optional.empty();
     }
 
+    private long salt() {
+        return archive.hasWholeLog() && archive.root.view().hasFormat(5)
+                ? loop.random().nextLong(1, Long.MAX_VALUE)
+                : 0;
+    }
+
     private Stream<Task> due(Task.Kind kind) {
         ManifestHead manifest = archive.manifest;
         boolean hasRoom =
                 manifest.garbage().size() < MOST_GARBAGE && (kind == Task.Kind.FOLD || manifest.edits() < MOST_EDITS);
-        if (!hasRoom && kind != Task.Kind.SWEEP) {
+        if (!surveyed && archive.root.view().hasFormat(5)) {
+            return when(kind == Task.Kind.SURVEY, archive.ownership.survey());
+        } else if ((!hasRoom && kind != Task.Kind.SWEEP) || (kind.stores() && isChoosingStore())) {
             return Stream.empty();
         }
         return switch (kind) {
@@ -267,17 +291,28 @@ final class JobPlanner {
                                 new Task(kind, FileEntry.WHOLE_LOG, 0, ArchiveBounds.logStart(archive.root.view()))),
                         Stream.concat(
                                 when(manifest.hasHeldDue(wallMs()), new Task(kind, FileEntry.HELD, 0, wallMs())),
-                                Stream.concat(archive.kept.dropped().stream(), archive.holds.endedSeries().stream())
-                                        .map(series -> new Task(kind, series, 0, Long.MAX_VALUE))));
+                                archive.endedSeries().map(series -> new Task(kind, series, 0, Long.MAX_VALUE))));
             case FOLD ->
                 when(
                         manifest.edits() >= FOLDED_EDITS
                                 || mayMend
+                                || archive.adoption.awaitsFold()
                                 || (manifest.hasRemovals() && archive.isEmpty())
                                 || manifest.lostSegments().length > 0,
                         Task.of(kind));
             case SWEEP -> when(manifest.garbage().stream().anyMatch(file -> file.dueMs() <= wallMs()), Task.of(kind));
+            case SURVEY -> Stream.empty();
+            case ADOPT -> archive.adoption.due();
         };
+    }
+
+    /** Until an object is listed, two archivers could not tell that their stores differ. */
+    private boolean isChoosingStore() {
+        return archive.hasWholeLog()
+                && archive.leases.all().stream()
+                        .anyMatch(lease ->
+                                lease.isRunning() && lease.task().kind().stores())
+                && archive.samples().isEmpty();
     }
 
     /** What the root's clock will show once a lease is granted. */
@@ -309,8 +344,8 @@ final class JobPlanner {
     private boolean mayBegin(Task task) {
         Trouble trouble = troubles.get(task.track());
         return (trouble == null || loop.nowNs() - trouble.retryNs >= 0)
-                && archive.leases.of(task.track()).stream()
-                        .noneMatch(lease -> lease.task().overlaps(task) || (trouble != null && lease.isRunning()));
+                && archive.leases.all().stream().noneMatch(lease -> lease.task().overlaps(task))
+                && (trouble == null || archive.leases.of(task.track()).stream().noneMatch(Leases.Lease::isRunning));
     }
 
     List<Integer> archivers() {
@@ -320,11 +355,15 @@ final class JobPlanner {
                 .filter(archiver -> archiver.url().equals(url)
                         && !requireNonNull(view.members().get(archiver.node())).draining())
                 .toList();
-        boolean anyHasRole = fit.stream().anyMatch(Enlist::hasRole);
+        int best = fit.stream().mapToInt(this::rank).max().orElse(0);
         return fit.stream()
-                .filter(archiver -> archiver.hasRole() == anyHasRole)
+                .filter(archiver -> rank(archiver) == best)
                 .map(Enlist::node)
                 .toList();
+    }
+
+    private int rank(Enlist archiver) {
+        return otherStoreNs.containsKey(archiver.node()) ? 0 : archiver.hasRole() ? 2 : 1;
     }
 
     private Optional<Assignment> freeSlot(Task.Kind kind, List<Integer> nodes) {

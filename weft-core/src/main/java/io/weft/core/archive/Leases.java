@@ -25,6 +25,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -124,14 +125,14 @@ final class Leases {
         fence(lease -> lease.isRunning() && lease.assignment.node() == node);
     }
 
-    Done grant(GrantLease command) {
+    Done grant(GrantLease command, Consumer<Lease> onLeased) {
         Assignment assignment = command.assignment();
         if (assignment.generation() == nextGeneration
                 && archivers.containsKey(assignment.node())
                 && leases.values().stream().noneMatch(lease -> lease.task.overlaps(command.task()))) {
             manifest.onLeased(nextGeneration);
             String prefix = FileNames.prefix(
-                    requireNonNull(root.view().fact(Lineage.class)).history(), nextGeneration++);
+                    requireNonNull(root.view().fact(Lineage.class)).history(), nextGeneration++, command.salt());
             put(new Lease(
                     assignment,
                     command.task(),
@@ -140,6 +141,7 @@ final class Leases {
                     new long[0],
                     null));
             announce();
+            onLeased.accept(running(assignment.generation()));
         }
         return new Done();
     }
@@ -175,8 +177,7 @@ final class Leases {
     void fence(Predicate<Lease> doomed) {
         for (Lease lease : leases.values().stream().filter(doomed).toList()) {
             Arrays.stream(lease.segments).forEach(catalog::delete);
-            boolean stores = lease.task.kind() != Task.Kind.SWEEP && lease.task.kind() != Task.Kind.EXPIRE;
-            if (lease.usesObjectStore && stores) {
+            if (lease.usesObjectStore && lease.task.kind().stores()) {
                 manifest.freeAll(lease.prefix);
             }
             remove(lease);

@@ -9,9 +9,12 @@ import io.weft.core.cluster.Cluster;
 import io.weft.core.host.FileStore;
 import io.weft.core.host.Host;
 import io.weft.core.host.Steps;
+import io.weft.core.segment.StoreSettings;
+import io.weft.core.view.ArchiveBounds;
 import io.weft.protocol.memory.BoundedMap;
 import io.weft.protocol.record.Records;
 import io.weft.protocol.segment.Fetcher;
+import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
@@ -26,8 +29,10 @@ import org.jspecify.annotations.Nullable;
 public final class Manifest {
     private static final int CACHED_PAGES = 32;
     private static final int TRIES = 3;
-    private static final Failure NO_STORE =
-            new Failure(Failure.Code.UNAVAILABLE, "this node has no archive.url: set it alike on all nodes");
+
+    static final Failure OTHER_STORE = new Failure(
+            Failure.Code.UNAVAILABLE,
+            "it cannot read the archive's manifest or latest files, which its store lacks: check its archive.endpoint, or put them back");
 
     final ManifestTree tree = new ManifestTree(this::page);
 
@@ -36,6 +41,7 @@ public final class Manifest {
     private final Fetcher fetcher;
     private final Map<String, CompletableFuture<ManifestTree.Page>> pages = new BoundedMap<>(CACHED_PAGES);
     private @Nullable FileStore objectStore;
+    private boolean isVerified;
 
     /** Asks for the records of some topics, and the edits of their series and the whole log's. */
     @Tag(0x41C4B002)
@@ -135,7 +141,35 @@ public final class Manifest {
         if (objectStore == null) {
             objectStore = host.objectStore(cluster.loop());
         }
-        return objectStore == null ? failedFuture(new Steps.Stopped(NO_STORE)) : completedFuture(objectStore);
+        String url = ArchiveBounds.in(cluster.view()).url();
+        return objectStore != null && url.equals(host.settings().get(StoreSettings.ARCHIVE_URL))
+                ? completedFuture(objectStore)
+                : failedFuture(new Steps.Stopped(new Failure(
+                        Failure.Code.UNAVAILABLE,
+                        "node " + cluster.self().id() + " does not have archive.url=" + url
+                                + ": set it alike on all nodes")));
+    }
+
+    /** Fails as {@link #OTHER_STORE} if the store has none of some objects, and has never had one that was looked for. */
+    CompletableFuture<Done> verifyStore(List<String> samples) {
+        if (isVerified || samples.isEmpty()) {
+            return completedFuture(new Done());
+        }
+        return objectStore()
+                .thenCompose(store -> store.get(samples.get(0), 0, 1))
+                .thenApply(bytes -> {
+                    bytes.release();
+                    isVerified = true;
+                    return new Done();
+                })
+                .exceptionallyCompose(thrown -> {
+                    if (Steps.cause(thrown).isPassing()) {
+                        return failedFuture(thrown);
+                    }
+                    return samples.size() > 1
+                            ? verifyStore(samples.subList(1, samples.size()))
+                            : failedFuture(new Steps.Stopped(OTHER_STORE));
+                });
     }
 
     CompletableFuture<ManifestTree.Page> page(ManifestTree.Link link) {

@@ -15,13 +15,14 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What the root holds of the manifest: the head of its tree, the edits that are not in the tree yet, and the files of the object
  * store that are to be deleted. The {@link JobPlanner} bounds both lists, so none of this grows with the archive.
  *
- * <p>No object becomes one to delete while {@link Holds} need it. Format 4 had one hold, of replaced files for a week of the time of day.
+ * <p>No object becomes one to delete while a {@link Hold} needs it. Format 4 had one hold, of replaced files for a week of the time of day.
  */
 final class ManifestHead {
     /** A fenced job's last upload may still be on its way for this long. */
@@ -32,9 +33,11 @@ final class ManifestHead {
     /** A backup takes the root's state within this long of announcing itself. */
     private static final long BACKUP_MS = 60_000;
 
+    private static final int SAMPLES = 8;
+
     private final RootState root;
     private final Catalog catalog;
-    private final Holds holds;
+    private final HoldTable holds;
     private final SortedMap<FileEntry.Key, ManifestTree.Edit> edits = new TreeMap<>();
     private final Set<Unlisted> garbage = new LinkedHashSet<>();
     private ManifestTree.@Nullable Link head;
@@ -61,7 +64,7 @@ final class ManifestHead {
             long firstHeld,
             long lastHeld) {}
 
-    ManifestHead(RootState root, Catalog catalog, Holds holds) {
+    ManifestHead(RootState root, Catalog catalog, HoldTable holds) {
         this.holds = holds;
         this.root = root;
         this.catalog = catalog;
@@ -96,6 +99,34 @@ final class ManifestHead {
 
     int edits() {
         return edits.size();
+    }
+
+    long lastEdit() {
+        return lastEdit;
+    }
+
+    /** Whether there is a tree, and it lacks an edit up to this one. */
+    boolean lacksInTree(long number) {
+        return head != null && edits.values().stream().anyMatch(edit -> edit.number() <= number);
+    }
+
+    /** The names of a few listed objects. */
+    List<String> samples() {
+        Stream<StoredFile> files = edits.headMap(new FileEntry.Key(FileEntry.HELD, 0)).values().stream()
+                .flatMap(edit -> Stream.ofNullable(edit.file()))
+                .map(FileEntry::stored);
+        return Stream.concat(Stream.ofNullable(head).map(ManifestTree.Link::stored), files)
+                .filter(file -> file.runs().isEmpty())
+                .map(StoredFile::name)
+                .limit(SAMPLES)
+                .toList();
+    }
+
+    /** After a new hold, which may need what was to be deleted. */
+    void reconsiderGarbage() {
+        List<Unlisted> all = List.copyOf(garbage);
+        garbage.clear();
+        all.forEach(file -> free(new StoredFile(file.name(), List.of())));
     }
 
     boolean hasRemovals() {
@@ -144,7 +175,10 @@ final class ManifestHead {
     /** For a file or a page whose contents live on in others. */
     void freeReplaced(StoredFile file) {
         long dueMs = hold.wallMs + HELD_MS;
-        if (!root.view().hasFormat(5) && file.runs().isEmpty() && root.wallMs() < dueMs && FileNames.generationOf(file.name()) <= hold.generation) {
+        if (!root.view().hasFormat(5)
+                && file.runs().isEmpty()
+                && root.wallMs() < dueMs
+                && FileNames.generationOf(file.name()) <= hold.generation) {
             lastHeld = Math.max(lastHeld, dueMs - 1);
             hold(file, FileEntry.HELD);
         } else {
@@ -171,7 +205,8 @@ final class ManifestHead {
             holds.seriesFor(FileNames.generationOf(file.name()), leftSeries)
                     .ifPresentOrElse(
                             series -> hold(file, series),
-                            () -> garbage.add(new Unlisted(file.name(), isPrefix, isPrefix ? root.wallMs() + LATE_UPLOAD_MS : 0)));
+                            () -> garbage.add(new Unlisted(
+                                    file.name(), isPrefix, isPrefix ? root.wallMs() + LATE_UPLOAD_MS : 0)));
         }
     }
 

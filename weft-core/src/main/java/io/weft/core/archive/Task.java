@@ -1,5 +1,6 @@
 package io.weft.core.archive;
 
+import io.weft.protocol.wire.Since;
 import io.weft.protocol.wire.Sized;
 
 /**
@@ -23,7 +24,13 @@ record Task(Kind kind, long series, long from, long to) {
         /** Moves the root's edits into the manifest's tree. */
         FOLD(5, 6),
         /** Deletes from the object store what nothing refers to. */
-        SWEEP(5, 6);
+        SWEEP(5, 6),
+        /** Looks for objects of jobs that this root has not leased, from the generation {@code from} on. */
+        @Since(5)
+        SURVEY(5, 6),
+        /** Copies objects of the cluster that this one was restored from. */
+        @Since(5)
+        ADOPT(4, 5);
 
         final int firstSlot;
         final int endSlot;
@@ -31,6 +38,10 @@ record Task(Kind kind, long series, long from, long to) {
         Kind(int firstSlot, int endSlot) {
             this.firstSlot = firstSlot;
             this.endSlot = endSlot;
+        }
+
+        boolean stores() {
+            return this != EXPIRE && this != SWEEP && this != SURVEY;
         }
 
         boolean copies() {
@@ -53,6 +64,12 @@ record Task(Kind kind, long series, long from, long to) {
 
     /** Whether the two must not be leased at once. */
     boolean overlaps(Task other) {
-        return track().equals(other.track()) && (!kind.copies() || (from < other.to && other.from < to));
+        return (track().equals(other.track()) && (!kind.copies() || (from < other.to && other.from < to)))
+                || adoptsFilesOf(other)
+                || other.adoptsFilesOf(this);
+    }
+
+    private boolean adoptsFilesOf(Task other) {
+        return kind == Kind.ADOPT && series == other.series && (other.kind == Kind.TIDY || other.kind == Kind.EXPIRE);
     }
 }

@@ -84,11 +84,20 @@ record UpkeepJobs(Job job, JobInput input) {
                                 && series <= loss.last().series());
     }
 
-    /** Another history's files stay, since the cluster that this one was restored from may still list them. */
+    CompletableFuture<JobResult> survey() {
+        String folder = FileNames.folderOf(input.prefix());
+        return job.worker
+                .manifest()
+                .objectStore()
+                .thenCompose(store ->
+                        store.list(folder, FileNames.start(folder, input.task().from())))
+                .thenApply(names -> new JobMessages.Surveyed(!names.isEmpty()));
+    }
+
+    /** The files of a cluster that this one was restored from stay. */
     CompletableFuture<JobResult> sweep() {
-        Iterator<Unlisted> own = input.garbage().stream()
-                .filter(file -> FileNames.haveSameHistory(input.prefix(), file.name()))
-                .iterator();
+        Iterator<Unlisted> own =
+                input.garbage().stream().filter(file -> input.owns(file.name())).iterator();
         return job.worker
                 .manifest()
                 .objectStore()

@@ -1,6 +1,5 @@
 package io.weft.core.catalog;
 
-import io.weft.core.view.SegmentHold;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.CatalogMessages.AskFates;
 import io.weft.core.catalog.CatalogMessages.Closed;
@@ -21,6 +20,7 @@ import io.weft.core.segment.SegmentInfo;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.segment.SegmentInfo.Replica;
 import io.weft.core.view.Member;
+import io.weft.core.view.SegmentHold;
 import io.weft.core.view.ShardInfo;
 import io.weft.core.view.Shortage;
 import io.weft.core.view.ViewChange;
@@ -372,7 +372,7 @@ public final class Catalog implements RootPart {
                 gone.toLongArray(),
                 retention.floors(),
                 deletions.since(request.known(), root.view().leaderTerm()),
- root.view().fact(SegmentHold.class));
+                root.view().fact(SegmentHold.class));
     }
 
     /** It gives no advice, since only the status asks the brokers whether the copies wait in their journals. */

@@ -1,9 +1,9 @@
 package io.weft.core.catalog;
 
-import io.weft.core.view.SegmentHold;
 import io.weft.core.segment.SegmentInfo;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.segment.SegmentInfo.Replica;
+import io.weft.core.view.SegmentHold;
 import io.weft.core.view.Upgrade;
 import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Done;
@@ -76,7 +76,7 @@ public final class CatalogMessages {
             long[] gone,
             long[] floors,
             @Added @Nullable Deletions deletions,
- @Added @Nullable SegmentHold hold) {}
+            @Added @Nullable SegmentHold hold) {}
 
     /**
      * A change to a node's copies. The node numbers these within its incarnation, and the catalog refuses one that has

@@ -1,22 +1,7 @@
 package io.weft.core.recovery;
 
-import io.weft.protocol.wire.Done;
-import java.util.LinkedHashMap;
-import io.weft.protocol.time.Times;
-import java.util.function.Consumer;
-import java.util.ArrayDeque;
-import java.util.Queue;
-import io.weft.protocol.segment.Locate;
-import io.weft.protocol.wire.Request;
-import io.weft.protocol.front.Status;
-import java.util.function.Supplier;
-import static java.util.concurrent.CompletableFuture.failedFuture;
-import io.weft.protocol.admin.BackupMessages.BackupLease;
-import io.weft.protocol.admin.BackupMessages.BeginBackup;
-import io.weft.protocol.admin.BackupMessages.KeepBackup;
-import io.weft.protocol.admin.BackupMessages.ReleaseHold;
-import io.weft.protocol.admin.BackupMessages.RenewBackup;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -25,26 +10,37 @@ import io.weft.client.context.ClientContext;
 import io.weft.client.read.ReadLoop;
 import io.weft.core.host.Disk;
 import io.weft.core.host.Steps;
+import io.weft.protocol.admin.BackupMessages.BackupLease;
+import io.weft.protocol.admin.BackupMessages.BeginBackup;
+import io.weft.protocol.admin.BackupMessages.KeepBackup;
+import io.weft.protocol.admin.BackupMessages.ReleaseHold;
+import io.weft.protocol.admin.BackupMessages.RenewBackup;
 import io.weft.protocol.admin.RecoveryMessages.ReadSnapshot;
 import io.weft.protocol.admin.RecoveryMessages.SegmentCopy;
 import io.weft.protocol.admin.RecoveryMessages.Snapshot;
-import io.weft.protocol.admin.RecoveryMessages.SnapshotPage;
+import io.weft.protocol.front.Status;
 import io.weft.protocol.net.History;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.segment.Fetcher;
+import io.weft.protocol.segment.Locate;
 import io.weft.protocol.segment.RecordRef;
+import io.weft.protocol.time.Times;
+import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Wire;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Copies a running cluster into a {@link BackupFolder}, as one of its clients. It has the cluster hold what it has, takes the root's
@@ -115,8 +111,9 @@ public final class Backup {
     private CompletableFuture<Optional<BackupLease>> begin() {
         return ask(new BeginBackup(run))
                 .thenApply(Optional::of)
-                .exceptionallyCompose(thrown ->
-                        Steps.cause(thrown).equals(Request.TOO_NEW) ? completedFuture(Optional.empty()) : failedFuture(thrown));
+                .exceptionallyCompose(thrown -> Steps.cause(thrown).equals(Request.TOO_NEW)
+                        ? completedFuture(Optional.empty())
+                        : failedFuture(thrown));
     }
 
     /** If this fails, the cluster only keeps more than it must, and its status shows that. */
@@ -137,17 +134,22 @@ public final class Backup {
     private CompletableFuture<Snapshot> readSnapshot(long heldRun) {
         long ticket = loop.random().nextLong();
         ByteBuf bytes = Unpooled.buffer();
-        return Steps.repeat(loop, () -> ask(new ReadSnapshot(ticket, bytes.writerIndex(), heldRun))
-                        .thenApply(next -> bytes.writeBytes(next.bytes()).writerIndex() < next.totalBytes()))
+        return Steps.repeat(
+                        loop,
+                        () -> ask(new ReadSnapshot(ticket, bytes.writerIndex(), heldRun))
+                                .thenApply(
+                                        next -> bytes.writeBytes(next.bytes()).writerIndex() < next.totalBytes()))
                 .thenApply(done -> Wire.read(bytes, Snapshot.class))
-                .exceptionallyCompose(thrown ->
-                        Steps.cause(thrown).code() == Failure.Code.TRIMMED ? readSnapshot(heldRun) : failedFuture(thrown));
+                .exceptionallyCompose(thrown -> Steps.cause(thrown).code() == Failure.Code.TRIMMED
+                        ? readSnapshot(heldRun)
+                        : failedFuture(thrown));
     }
 
     private CompletableFuture<Done> copyUnder(BackupLease lease, Snapshot taken) {
         long end = taken.segments().stream().mapToLong(SegmentCopy::id).max().orElse(0) + 1;
         CompletableFuture<Done> copied = copyAll(taken);
-        Runnable renew = () -> ask(new RenewBackup(lease, uncopied.keySet().stream().findFirst().orElse(end), end));
+        Runnable renew = () -> ask(
+                new RenewBackup(lease, uncopied.keySet().stream().findFirst().orElse(end), end));
         renew.run();
         Loop.Timer renewals = loop.every(Times.HOUSEKEEPING_NS, renew);
         return copied.whenComplete((done, thrown) -> renewals.cancel()).thenCompose(done -> ask(new KeepBackup(lease)));
@@ -194,7 +196,11 @@ public final class Backup {
     }
 
     private CompletableFuture<Void> copy(SegmentCopy segment) {
-        int[] offset = {Optional.ofNullable(inFolder.get(segment.id())).map(folder::intactBytes).orElse(0)};
+        int[] offset = {
+            Optional.ofNullable(inFolder.get(segment.id()))
+                    .map(folder::intactBytes)
+                    .orElse(0)
+        };
         if (offset[0] > 0 && offset[0] >= segment.length()) {
             return completedFuture(null);
         }

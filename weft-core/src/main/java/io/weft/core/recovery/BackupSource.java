@@ -1,14 +1,9 @@
 package io.weft.core.recovery;
 
-import io.weft.core.front.FrontRoutes;
-import io.weft.protocol.admin.BackupMessages.BackupLease;
-import io.weft.protocol.admin.BackupMessages.BeginBackup;
-import io.weft.protocol.admin.BackupMessages.KeepBackup;
-import io.weft.protocol.admin.BackupMessages.ReleaseHold;
-import io.weft.protocol.admin.BackupMessages.RenewBackup;
 import io.weft.core.archive.ArchiveRegistry;
 import io.weft.core.catalog.Catalog;
 import io.weft.core.catalog.Losses;
+import io.weft.core.front.FrontRoutes;
 import io.weft.core.root.Refusal;
 import io.weft.core.root.Root;
 import io.weft.core.root.RootState;
@@ -16,6 +11,10 @@ import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.timeline.Lineage;
 import io.weft.core.timeline.Rollback;
 import io.weft.core.view.Upgrade;
+import io.weft.protocol.admin.BackupMessages.BeginBackup;
+import io.weft.protocol.admin.BackupMessages.KeepBackup;
+import io.weft.protocol.admin.BackupMessages.ReleaseHold;
+import io.weft.protocol.admin.BackupMessages.RenewBackup;
 import io.weft.protocol.admin.RecoveryMessages.ReadSnapshot;
 import io.weft.protocol.admin.RecoveryMessages.SegmentCopy;
 import io.weft.protocol.admin.RecoveryMessages.Snapshot;
@@ -111,6 +110,6 @@ public final class BackupSource {
                 root.voters(),
                 segments,
                 root.snapshot(),
- request.run());
+                request.run());
     }
 }

@@ -28,7 +28,6 @@ import io.weft.core.view.ClusterView;
 import io.weft.core.view.Member;
 import io.weft.core.view.Upgrade;
 import io.weft.core.view.ViewChange;
-import io.weft.protocol.admin.RecoveryMessages;
 import io.weft.protocol.admin.RecoveryMessages.Consent;
 import io.weft.protocol.admin.RecoveryMessages.PlanRecovery;
 import io.weft.protocol.admin.RecoveryMessages.RecoveryPlan;

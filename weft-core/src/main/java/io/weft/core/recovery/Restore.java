@@ -67,7 +67,9 @@ public final class Restore {
     }
 
     private static long runOf(Snapshot snapshot) {
-        return snapshot.run() != 0 ? snapshot.run() : UUID.nameUUIDFromBytes(Wire.toBytes(Snapshot.class, snapshot)).getLeastSignificantBits();
+        return snapshot.run() != 0
+                ? snapshot.run()
+                : UUID.nameUUIDFromBytes(Wire.toBytes(Snapshot.class, snapshot)).getLeastSignificantBits();
     }
 
     /** Refuses a node that the backup does not have. It needs no folder of that node, which would be marked with the wrong id. */

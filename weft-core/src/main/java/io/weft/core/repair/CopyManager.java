@@ -1,6 +1,5 @@
 package io.weft.core.repair;
 
-import io.weft.core.view.SegmentHold;
 import io.weft.core.catalog.CatalogMessages;
 import io.weft.core.catalog.CatalogMessages.AskCopies;
 import io.weft.core.catalog.CatalogMessages.AskFates;
@@ -19,6 +18,7 @@ import io.weft.core.store.DiskLoops;
 import io.weft.core.store.DiskSet;
 import io.weft.core.timeline.Rollback;
 import io.weft.core.view.ClusterView;
+import io.weft.core.view.SegmentHold;
 import io.weft.core.view.Tree;
 import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Done;
@@ -186,7 +186,8 @@ public final class CopyManager {
         forBackups.checkRoom(listed.bytes() / RepairHeadroom.SHARE);
         Arrays.stream(forBackups.takeReleased()).forEach(this::reconsider);
         if (!trimming) {
-            long[] trimmed = forBackups.onTrimmed(listed.takeBelow(Kind.BATCHES, cluster.view().start()));
+            long[] trimmed = forBackups.onTrimmed(
+                    listed.takeBelow(Kind.BATCHES, cluster.view().start()));
             if (trimmed.length > 0) {
                 trimming = true;
                 disk.submit(() -> discard(trimmed), done -> trimming = false, failure -> trimming = false);
@@ -260,7 +261,8 @@ public final class CopyManager {
     }
 
     private void onFates(Fates fates) {
-        if (fates.hold() != null && fates.hold().end() > SegmentHold.in(cluster.view()).end()) {
+        if (fates.hold() != null
+                && fates.hold().end() > SegmentHold.in(cluster.view()).end()) {
             busy = false;
             return;
         }
@@ -395,7 +397,9 @@ public final class CopyManager {
     private void delete(long[] segments, LongPredicate spared, Runnable next) {
         Arrays.stream(segments).forEach(listed::remove);
         unsettled.addAll(LongArrayList.wrap(segments));
-        long[] unheld = Arrays.stream(segments).filter(segment -> !forBackups.spares(segment)).toArray();
+        long[] unheld = Arrays.stream(segments)
+                .filter(segment -> !forBackups.spares(segment))
+                .toArray();
         onDisk(() -> discard(Arrays.stream(unheld).filter(spared.negate()).toArray()), done -> {
             for (long segment : segments) {
                 unsettled.remove(segment);

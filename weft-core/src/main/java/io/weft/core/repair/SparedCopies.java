@@ -1,14 +1,14 @@
 package io.weft.core.repair;
 
 import io.weft.core.cluster.Cluster;
-import io.weft.core.view.SegmentHold;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import io.weft.core.store.DiskLoops;
+import io.weft.core.store.SegmentStore;
+import io.weft.core.view.SegmentHold;
+import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.Arrays;
 import java.util.stream.LongStream;
-import io.weft.core.store.SegmentStore;
-import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
-import it.unimi.dsi.fastutil.longs.LongSortedSet;
 
 /**
  * A broker's copies of segments that are gone, but that a {@link SegmentHold} keeps for a backup. The catalog has forgotten them, so
@@ -70,7 +70,8 @@ final class SparedCopies {
 
     private static long[] takeOutside(LongSortedSet segments, long first, long end) {
         long[] outside = LongStream.concat(
-                        segments.headSet(Math.min(first, end)).longStream(), segments.tailSet(end).longStream())
+                        segments.headSet(Math.min(first, end)).longStream(),
+                        segments.tailSet(end).longStream())
                 .toArray();
         Arrays.stream(outside).forEach(segments::remove);
         return outside;

@@ -1,8 +1,9 @@
 package io.weft.core.view;
 
-import java.util.Objects;
 import io.weft.protocol.wire.Sized;
 import io.weft.protocol.wire.Tag;
+import java.util.Objects;
+
 /**
  * The view's fact about the segments that backups have yet to copy. Brokers keep their copies of those, even if they are gone.
  *

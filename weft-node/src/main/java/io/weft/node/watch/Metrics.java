@@ -103,8 +103,8 @@ public final class Metrics {
                 constant(registry, "weft.cluster.slow.stage.seconds", tags, slow.delayMs() / 1e3);
             }
             constant(registry, "weft.log.local.start", Tags.empty(), report.localStart());
-            Status.Archive archive =
-                    Objects.requireNonNullElse(report.archive(), new Status.Archive("", 0, 0, 0, List.of(), "", List.of()));
+            Status.Archive archive = Objects.requireNonNullElse(
+                    report.archive(), new Status.Archive("", 0, 0, 0, List.of(), "", List.of(), false));
             constant(registry, "weft.archive.end", Tags.empty(), archive.end());
             constant(registry, "weft.archive.bytes", Tags.empty(), archive.bytes());
             constant(

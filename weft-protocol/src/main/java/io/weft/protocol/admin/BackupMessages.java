@@ -1,9 +1,10 @@
 package io.weft.protocol.admin;
 
 import io.weft.protocol.wire.Done;
-import io.weft.protocol.wire.Sized;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Sized;
 import io.weft.protocol.wire.Tag;
+
 /**
  * How a backup has the cluster hold what it needs. A <em>run</em> is a random number that names one backup. All need the admin right.
  * A late copy can only make the cluster keep more for a while.

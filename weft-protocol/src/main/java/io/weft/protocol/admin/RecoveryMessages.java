@@ -88,7 +88,8 @@ public final class RecoveryMessages {
 
     /** Asks for a part of the root's state. A new ticket takes a new snapshot, which is kept for some seconds. {@code run} is that of the backup's hold, or 0. */
     @Tag(0xC485F19A)
-    public record ReadSnapshot(long ticket, int offset, @Added long run) implements Request<SnapshotPage> {}
+    public record ReadSnapshot(
+            long ticket, int offset, @Added long run) implements Request<SnapshotPage> {}
 
     /** Part of an encoded {@link Snapshot}. */
     public record SnapshotPage(int totalBytes, byte[] bytes) {}
@@ -108,7 +109,7 @@ public final class RecoveryMessages {
             List<Integer> voters,
             List<SegmentCopy> segments,
             byte[] state,
- @Added long run) {}
+            @Added long run) {}
 
     /** A segment, as far as it is referred to, and the nodes that hold it. */
     public record SegmentCopy(long id, int length, int[] nodes) {}

@@ -95,9 +95,18 @@ public record Status() implements Request<Status.Report> {
      * @param archivers the nodes that get its jobs
      * @param problem why it has not got on for some seconds, or empty
      * @param holds why files stay that the cluster itself may not need, the oldest first
+     * @param adopting whether it still needs files of the cluster that it was restored from
      */
     @Sized
-    public record Archive(String url, long localStart, long end, long bytes, List<Integer> archivers, String problem, @Added List<Hold> holds) {}
+    public record Archive(
+            String url,
+            long localStart,
+            long end,
+            long bytes,
+            List<Integer> archivers,
+            String problem,
+            @Added List<Hold> holds,
+            @Added boolean adopting) {}
 
     /** A reason to keep the files that the object store had at a time of day. {@code purpose} is for people. */
     @Sized

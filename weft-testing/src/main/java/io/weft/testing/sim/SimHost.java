@@ -109,7 +109,10 @@ public final class SimHost implements Host {
     public @Nullable FileStore objectStore(Loop loop) {
         return settings().get(StoreSettings.ARCHIVE_URL).isEmpty()
                 ? null
-                : new RetryingStore(loop, world.objectStore().on(loop));
+                : new RetryingStore(
+                        loop,
+                        world.objectStore(settings().get(StoreSettings.ARCHIVE_ENDPOINT))
+                                .on(loop));
     }
 
     @Override

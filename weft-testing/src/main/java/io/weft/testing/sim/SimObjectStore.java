@@ -25,6 +25,7 @@ public final class SimObjectStore {
     private final SimWorld world;
     private final TreeMap<String, byte[]> files = new TreeMap<>();
     private Duration delay = Duration.ofMillis(20);
+    private Duration uploadTime = Duration.ZERO;
     private double faultShare;
     private @Nullable Failure refusal;
     private long requests;
@@ -37,6 +38,11 @@ public final class SimObjectStore {
     /** The usual time for a request. */
     public void setDelay(Duration usual) {
         delay = usual;
+    }
+
+    /** What each upload from now on takes besides. */
+    public void setUploadTime(Duration time) {
+        uploadTime = time;
     }
 
     /** This share of requests fail: some are throttled, some time out after taking effect, and some before. */
@@ -81,7 +87,7 @@ public final class SimObjectStore {
         public CompletableFuture<Done> put(String name, ByteBuf bytes) {
             byte[] file = ByteBufUtil.getBytes(bytes);
             bytes.release();
-            return change(() -> files.put(name, file));
+            return change(uploadTime, () -> files.put(name, file));
         }
 
         @Override
@@ -101,7 +107,7 @@ public final class SimObjectStore {
 
         @Override
         public CompletableFuture<Done> delete(String name) {
-            return change(() -> files.remove(name));
+            return change(Duration.ZERO, () -> files.remove(name));
         }
 
         @Override
@@ -112,21 +118,25 @@ public final class SimObjectStore {
                     .toList());
         }
 
-        private CompletableFuture<Done> change(Runnable effect) {
-            return request(() -> {
+        private CompletableFuture<Done> change(Duration sending, Runnable effect) {
+            return request(sending, () -> {
                 effect.run();
                 return new Done();
             });
         }
 
         private <T> CompletableFuture<T> request(Supplier<T> effect) {
+            return request(Duration.ZERO, effect);
+        }
+
+        private <T> CompletableFuture<T> request(Duration sending, Supplier<T> effect) {
             requests++;
             Duration half = Duration.ofNanos(world.vary(delay.toNanos()) / 2);
             CompletableFuture<T> outcome;
             if (refusal != null) {
                 outcome = failedFuture(new Steps.Stopped(refusal));
             } else if (world.random().nextDouble() >= faultShare) {
-                outcome = CompletableFuture.supplyAsync(effect, task -> world.after(half, task));
+                outcome = CompletableFuture.supplyAsync(effect, task -> world.after(half.plus(sending), task));
             } else if (world.random().nextBoolean()) {
                 outcome = failedFuture(new Steps.Stopped(new Failure(Failure.Code.UNAVAILABLE, "slow down")));
             } else {
@@ -136,7 +146,8 @@ public final class SimObjectStore {
                 outcome = failedFuture(new Steps.Stopped(new Failure(Failure.Code.UNREACHABLE, "timed out")));
             }
             return CompletableFuture.supplyAsync(
-                            () -> outcome, task -> world.after(half.multipliedBy(2), () -> loop.execute(task)))
+                            () -> outcome,
+                            task -> world.after(half.multipliedBy(2).plus(sending), () -> loop.execute(task)))
                     .thenCompose(ended -> ended);
         }
     }

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +21,7 @@ public final class SimWorld {
     private final Map<String, SimMachine> machines = new LinkedHashMap<>();
     private final Map<String, String> names = new HashMap<>();
     private final SimNetwork network = new SimNetwork(this);
-    private final SimObjectStore objectStore = new SimObjectStore(this);
+    private final Map<String, SimObjectStore> objectStores = new TreeMap<>();
     private long nowNs;
     private long eventCount;
     private @Nullable SimLoop running;
@@ -43,7 +44,12 @@ public final class SimWorld {
     }
 
     public SimObjectStore objectStore() {
-        return objectStore;
+        return objectStore("");
+    }
+
+    /** The one that nodes with this {@code archive.endpoint} reach. */
+    public SimObjectStore objectStore(String endpoint) {
+        return objectStores.computeIfAbsent(endpoint, key -> new SimObjectStore(this));
     }
 
     public SimNetwork network() {

@@ -36,17 +36,6 @@ class ArchiveRecoveryTest {
     }
 
     @Test
-    void theObjectsThatABackupHoldsGoAfterAWeek() {
-        KeptLog log = new KeptLog(KeptLog.clusterOf(1, true));
-        backUpAndOverwrite(log);
-        assertThat(log.world.objectStore().files()).hasSize(2);
-
-        log.cluster.machines().forEach(machine -> machine.stepClock(Duration.ofDays(7)));
-        log.world.run(Duration.ofSeconds(5));
-        assertThat(log.world.objectStore().files()).hasSize(1);
-    }
-
-    @Test
     void aRecoveryNamesTheLostFilesAndTheRestIsReadAndCompactedOn() {
         KeptLog log = new KeptLog(LossRecoveryTest.cluster(1).set("segment.bytes", "1MiB"));
         log.create("table", Map.of("compact", "true"));

@@ -1,18 +1,24 @@
 package io.weft.testing.recovery;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.core.archive.HoldClock;
+import io.weft.protocol.admin.RecoveryMessages.Snapshot;
+import io.weft.protocol.front.Status;
+import io.weft.testing.archive.KeptLog;
 import io.weft.testing.sim.SimMachine;
 import java.time.Duration;
-import io.weft.protocol.admin.RecoveryMessages.Snapshot;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.junit.jupiter.params.provider.ValueSource;
+import java.util.List;
 import java.util.Map;
-import io.weft.testing.archive.KeptLog;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.time.Duration.ofSeconds;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** What a cluster keeps for its backups, while they are made and afterwards. */
 class BackupHoldsTest {
     private static final Map<String, String> COMPACTED = Map.of("compact", "true");
@@ -81,7 +87,6 @@ class BackupHoldsTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/bucket-restored-cluster-loses-files-after-a-week.md")
     void aRestoredClusterComesToNeedNoneOfTheOriginalsObjects() {
         KeptLog log = backedUpTable();
         Set<String> originals = objects(log);
@@ -91,6 +96,106 @@ class BackupHoldsTest {
         log.world.objectStore().files().keySet().removeAll(originals);
 
         assertThat(log.read("table")).isEqualTo(log.sent("table"));
+    }
+
+    @Test
+    void aRestoredClusterCopiesTheManifestsPagesToo() {
+        KeptLog log = new KeptLog(KeptLog.clusterOf(1, true));
+        String[] topics = IntStream.range(0, 300).mapToObj(i -> "kept-" + i).toArray(String[]::new);
+        Stream.of(topics).forEach(topic -> log.create(topic, KeptLog.FOR_EVER));
+        Stream.of(topics).forEach(topic -> log.publish(topic, 1));
+        log.trimAll();
+        log.world.run(ofSeconds(5));
+        new Site(log.cluster).backUp("backup");
+        Set<String> originals = objects(log);
+        restore(log, "backup");
+        assertThat(log.awaitArchive("it has its own files", archive -> !archive.adopting())
+                        .holds())
+                .isEmpty();
+
+        log.world.objectStore().files().keySet().removeAll(originals);
+        new Site(log.cluster).restartAll();
+
+        assertThat(log.read(topics)).isEqualTo(log.sent());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void releasingOneBackupLeavesAllThatAnotherNeeds(int released) {
+        KeptLog log = backedUpTable();
+        new Site(log.cluster).backUp("second");
+        overwrite(log);
+
+        release(log, holds(log).get(released));
+
+        restore(log, released == 0 ? "second" : "backup");
+        assertThat(log.read("table")).isEqualTo(log.sent("table").subList(0, 200));
+    }
+
+    @Test
+    void objectsGoWithTheirLastHold() {
+        KeptLog log = backedUpTable();
+        new Site(log.cluster).backUp("second");
+        log.cluster.await(log.weft.admin().topics().delete("table"));
+        log.world.run(ofSeconds(5));
+        assertThat(objects(log)).isNotEmpty();
+
+        release(log, holds(log).get(1));
+        release(log, holds(log).get(0));
+
+        assertThat(objects(log)).isEmpty();
+    }
+
+    @Test
+    void theObjectsOfReplacedBackupsGoAfterAWeekOfRunning() {
+        KeptLog log = backedUpTable();
+        Set<String> first = objects(log);
+        for (int round = 0; round < 3; round++) {
+            overwrite(log);
+            new Site(log.cluster).backUp("backup");
+        }
+        assertThat(holds(log)).hasSize(2);
+
+        HoldClock.advance(log.cluster, Duration.ofDays(7));
+        assertThat(objects(log)).containsAll(first);
+        HoldClock.advance(log.cluster, Duration.ofDays(8));
+        assertThat(objects(log)).doesNotContainAnyElementsOf(first);
+        assertThat(holds(log)).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theSegmentsOfABackupThatHasDiedGoInTimeOrWhenDisksFill(boolean disksFill) {
+        KeptLog log = new KeptLog(KeptLog.clusterOf(1, false));
+        log.publish("plain", 10_000);
+        double copies = log.cluster.metric("weft.store.segments");
+        SimMachine vault = log.cluster.clientMachine("vault");
+        assertThat(new Site(log.cluster).beginBackup("backup")).isNotDone();
+        log.world.runUntil(
+                "it copies", ofSeconds(10), () -> !vault.disk().paths().isEmpty());
+        vault.kill();
+        log.trimAll();
+        log.world.run(ofSeconds(5));
+        assertThat(log.cluster.metric("weft.store.segments")).isGreaterThanOrEqualTo(copies);
+
+        if (disksFill) {
+            log.cluster
+                    .machines()
+                    .forEach(
+                            machine -> machine.disk().setCapacity(machine.disk().usedBytes()));
+        }
+        log.world.run(ofSeconds(disksFill ? 5 : 305));
+
+        assertThat(log.cluster.metric("weft.store.segments")).isLessThan(copies / 2);
+    }
+
+    private static List<Status.Hold> holds(KeptLog log) {
+        return log.awaitArchive("it is there", archive -> true).holds();
+    }
+
+    private static void release(KeptLog log, Status.Hold hold) {
+        log.cluster.await(log.weft.admin().releaseHold(hold.id()));
+        log.world.run(ofSeconds(5));
     }
 
     private static KeptLog backedUpTable() {
@@ -107,7 +212,8 @@ class BackupHoldsTest {
     private static Snapshot backUpAround(KeptLog log, Runnable meanwhile) {
         SimMachine vault = log.cluster.clientMachine("vault");
         CompletableFuture<Snapshot> backup = new Site(log.cluster).beginBackup("backup");
-        log.world.runUntil("it copies", ofSeconds(10), () -> !vault.disk().paths().isEmpty());
+        log.world.runUntil(
+                "it copies", ofSeconds(10), () -> !vault.disk().paths().isEmpty());
         vault.pause();
         assertThat(backup).isNotDone();
         meanwhile.run();

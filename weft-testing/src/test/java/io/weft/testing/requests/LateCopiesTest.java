@@ -100,10 +100,19 @@ class LateCopiesTest {
 
     /**
      * The first only wraps others. A recovery ends the history, and with it every client: see {@code LossRecoveryTest}. Consent to a
-     * cold start is in {@link LateConsentTest}. {@code UseTopics} does what a late message would.
+     * cold start is in {@link LateConsentTest}. {@code UseTopics} does what a late message would. A backup's
+     * requests name its own random run, so they cannot end a later one's hold.
      */
-    private static final Set<String> WITHOUT_A_CASE =
-            Set.of("ChangeCluster", "UseTopics", "PlanRecovery", "RecoverAt", "StartWithout");
+    private static final Set<String> WITHOUT_A_CASE = Set.of(
+            "ChangeCluster",
+            "UseTopics",
+            "PlanRecovery",
+            "RecoverAt",
+            "StartWithout",
+            "BeginBackup",
+            "RenewBackup",
+            "KeepBackup",
+            "ReleaseHold");
 
     /** {@code call} sends the requests, and {@code later} does what they must not undo. */
     record Case(String name, List<Class<?>> requests, Consumer<Operator> call, Consumer<Operator> later) {

@@ -1,40 +1,40 @@
 package io.weft.core.archive;
 
-import io.weft.protocol.wire.Done;
-import io.weft.protocol.time.Times;
-import io.weft.core.root.Refusal;
-import java.util.List;
-import io.weft.protocol.wire.Failure;
-import java.util.OptionalLong;
-import java.util.concurrent.TimeUnit;
-import java.util.TreeMap;
-import io.weft.core.view.SegmentHold;
-import io.weft.core.view.ViewChange;
-import io.weft.core.root.RootState;
-import io.weft.protocol.wire.Request;
-import io.weft.protocol.front.Status;
-import java.util.HashMap;
-import io.weft.core.root.RootPart;
-import java.util.NavigableMap;
-import java.util.TreeSet;
-import io.weft.protocol.wire.Tag;
-import io.weft.core.root.Requests;
-import io.weft.core.view.Upgrade;
-import java.util.Optional;
-import io.weft.protocol.wire.Sized;
-import io.weft.protocol.wire.Wire;
-import java.util.function.LongSupplier;
-import java.util.Map;
-import java.util.SortedSet;
-import java.util.function.Predicate;
 import io.netty.buffer.ByteBuf;
-import io.weft.core.view.ArchiveBounds;
 import io.weft.core.root.Leadership;
+import io.weft.core.root.Refusal;
+import io.weft.core.root.Requests;
+import io.weft.core.root.RootPart;
+import io.weft.core.root.RootState;
+import io.weft.core.view.ArchiveBounds;
+import io.weft.core.view.SegmentHold;
+import io.weft.core.view.Upgrade;
+import io.weft.core.view.ViewChange;
 import io.weft.protocol.admin.BackupMessages.BackupLease;
 import io.weft.protocol.admin.BackupMessages.BeginBackup;
 import io.weft.protocol.admin.BackupMessages.KeepBackup;
 import io.weft.protocol.admin.BackupMessages.ReleaseHold;
 import io.weft.protocol.admin.BackupMessages.RenewBackup;
+import io.weft.protocol.front.Status;
+import io.weft.protocol.time.Times;
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Sized;
+import io.weft.protocol.wire.Tag;
+import io.weft.protocol.wire.Wire;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /**
  * The root's {@link Hold}s. A backup holds segments while it copies them, and objects for as long as it may be restored.
@@ -44,7 +44,7 @@ import io.weft.protocol.admin.BackupMessages.RenewBackup;
  *
  * <p>Holds age by the time for which leaders have run, and never by the time of day.
  */
-public final class Holds implements RootPart {
+final class HoldTable implements RootPart {
     private static final int MOST = 1024;
     private static final long HOURS_A_DAY = 24;
 
@@ -72,7 +72,7 @@ public final class Holds implements RootPart {
     @Sized
     record SavedHolds(List<Hold> holds, List<Long> endedSeries, long lastNumber, long hour) {}
 
-    Holds(RootState root, LongSupplier lastGeneration) {
+    HoldTable(RootState root, LongSupplier lastGeneration) {
         this.root = root;
         this.lastGeneration = lastGeneration;
     }
@@ -92,12 +92,14 @@ public final class Holds implements RootPart {
             return new Done();
         });
         requests.command(EndCopying.class, command -> {
-            those(hold -> hold.number() == command.number && hold.kind() == Hold.Kind.COPYING).forEach(this::endLater);
+            those(hold -> hold.number() == command.number && hold.kind() == Hold.Kind.COPYING)
+                    .forEach(this::endLater);
             return new Done();
         });
         requests.command(AgeHolds.class, command -> {
             hour = Math.max(hour, command.hour);
-            those(hold -> hold.kind() == Hold.Kind.ENDING && hold.endHour() <= hour).forEach(this::end);
+            those(hold -> hold.kind() == Hold.Kind.ENDING && hold.endHour() <= hour)
+                    .forEach(this::end);
             return new Done();
         });
     }
@@ -128,7 +130,8 @@ public final class Holds implements RootPart {
 
     @Override
     public void save(ByteBuf out) {
-        Wire.write(out, SavedHolds.class, new SavedHolds(those(hold -> true), List.copyOf(endedSeries), lastNumber, hour));
+        Wire.write(
+                out, SavedHolds.class, new SavedHolds(those(hold -> true), List.copyOf(endedSeries), lastNumber, hour));
     }
 
     @Override
@@ -169,14 +172,27 @@ public final class Holds implements RootPart {
         put(new Hold(wallMs, 0, Hold.Kind.ENDING, generation, SegmentHold.NONE, wallMs, endOfWeek()));
     }
 
+    /** Holds all files up to a generation, for whoever else may list them. One hold serves all such. */
+    void share(long generation) {
+        Hold shared = those(hold -> hold.kind() == Hold.Kind.SHARED).stream()
+                .findAny()
+                .orElseGet(() -> next(lastNumber + 1));
+        put(shared.as(Hold.Kind.SHARED, generation, 0));
+    }
+
+    private Hold next(long id) {
+        return new Hold(id, ++lastNumber, Hold.Kind.COPYING, Long.MAX_VALUE, SegmentHold.ALL, root.wallMs(), 0);
+    }
+
     private BackupLease begin(BeginBackup command) {
         if (find(command.run()).isEmpty()) {
             if (byNumber.size() >= MOST) {
                 throw new Refusal(
                         Failure.Code.INVALID,
-                        "the object store is held for " + MOST + " backups already: release those that you have deleted, with `weft admin release`");
+                        "the object store is held for " + MOST
+                                + " backups already: release those that you have deleted, with `weft admin release`");
             }
-            put(new Hold(command.run(), ++lastNumber, Hold.Kind.COPYING, Long.MAX_VALUE, SegmentHold.ALL, root.wallMs(), 0));
+            put(next(command.run()));
         }
         return new BackupLease(command.run(), find(command.run()).orElseThrow().number());
     }
@@ -202,7 +218,8 @@ public final class Holds implements RootPart {
         return find(lease.run())
                 .filter(hold -> hold.number() == lease.number() && hold.kind() != Hold.Kind.ENDING)
                 .orElseThrow(() -> new Refusal(
-                        Failure.Code.NOT_FOUND, "the backup was silent for five minutes, or its hold was released: run it again"));
+                        Failure.Code.NOT_FOUND,
+                        "the backup was silent for five minutes, or its hold was released: run it again"));
     }
 
     /** Those that end on the same day become one, so that frequent backups leave few. */
@@ -211,7 +228,8 @@ public final class Holds implements RootPart {
             end(hold);
         } else if (hold.kind() != Hold.Kind.ENDING) {
             List<Hold> joined = those(each -> each.equals(hold) || each.endHour() == endOfWeek());
-            long generation = joined.stream().mapToLong(this::lastNeededBy).max().orElseThrow();
+            long generation =
+                    joined.stream().mapToLong(this::lastNeededBy).max().orElseThrow();
             put(joined.get(0).as(Hold.Kind.ENDING, generation, endOfWeek()));
             joined.stream().skip(1).forEach(this::end);
         }

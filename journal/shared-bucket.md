@@ -1,0 +1,27 @@
+# A bucket that two roots share
+
+## The problem
+
+[Rolled-back voters](bugs/crash-rolled-back-voters-overwrite-objects.md) and [copied folders](bugs/bucket-copied-folders-overwrite-objects.md) have the cluster's history and counters.
+They wrote the same names again, and deleted objects that the other still listed. The options below were weighed by reading the code. Only the chosen ones were built.
+
+## Overwriting
+
+Each job's names have 63 random bits. A conditional put would add nothing to that. It would also need a rule for a repeated put that meets its own object.
+
+## Deleting
+
+| Option | Verdict |
+| --- | --- |
+| A mark of the cluster in the bucket | A copy has the same mark |
+| Each leader claims the next number in the bucket, and stops at another's claim | Snapshots of running voters claim first, and the latest disks are then the ones to stop. A stopped archive fills the disks |
+| Marks that are replaced every few seconds | Both sides notice. It costs steady requests, and the bucket is never empty |
+| **Each leader lists the objects of generations that it has not leased** | Chosen. It is one request, and needs no new object |
+
+A root that finds some goes on, but gives all that it lists [a hold](backup-holds.md). So does a recovered one. A false alarm costs only space, and an operator ends it with one command.
+
+What it does not see:
+
+- The side that is ahead finds nothing, so a copy that is started beside a running cluster loses the shared files as that one deletes them.
+- If the other side has stored nothing since, a copy looks like a cluster that has moved. No design can tell those apart.
+- If it has only finished jobs that were running in the snapshot, the old root fences those, and sweeps their objects after two minutes unless the rollback is found by then.

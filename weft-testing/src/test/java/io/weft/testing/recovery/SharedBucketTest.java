@@ -1,0 +1,119 @@
+package io.weft.testing.recovery;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.protocol.wire.Failure;
+import io.weft.testing.archive.KeptLog;
+import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.sim.SimDisk;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Two roots with one past use the same bucket: old copies of the disks run for a while, and then the latest come back. */
+class SharedBucketTest {
+    private static final List<Integer> VOTERS = List.of(1, 2, 3);
+
+    private final SimCluster cluster = KeptLog.clusterOf(1, true).set("retention.bytes", "1MiB");
+    private final Site site = new Site(cluster);
+
+    @Test
+    void aCopyOfTheClusterNeitherOverwritesNorDeletesItsObjects() {
+        KeptLog log = new KeptLog(cluster);
+        log.create("table", Map.of("compact", "true"));
+        publishAndArchive(log, "table", 200);
+        site.killAll();
+        List<SimDisk.Backup> old = copyVoters();
+        site.restartAll();
+        publishAndArchive(log, "plain", 8000);
+        List<KeptLog.Sent> sent = log.sent();
+
+        List<SimDisk.Backup> latest = startVotersOn(old);
+        cluster.awaitHealthy();
+        log.reconnect();
+        publishAndArchive(log, "table", 200);
+        log.trimAll();
+        log.world.run(ofSeconds(20));
+        startVotersOn(latest);
+        cluster.awaitHealthy();
+        log.reconnect();
+
+        assertThat(log.read()).isEqualTo(sent);
+        assertThat(log.read("table")).isEqualTo(sent.subList(0, 200));
+    }
+
+    @Test
+    void aRootThatIsKnownToBeRolledBackLeavesTheBucketAlone() {
+        int witness = cluster.addNode("broker");
+        KeptLog log = new KeptLog(cluster);
+        publishAndArchive(log, "plain", 10);
+        cluster.stop(witness);
+        log.publish("plain", 10);
+        log.world.run(ofMillis(500));
+        List<SimDisk.Backup> old = copyVoters();
+        cluster.start(witness);
+        cluster.awaitHealthy();
+        publishAndArchive(log, "plain", 8000);
+        Map<String, byte[]> objects = Map.copyOf(log.world.objectStore().files());
+
+        cluster.machine(witness).kill();
+        log.world.objectStore().refuse(new Failure(Failure.Code.UNREACHABLE, "it is away"));
+        startVotersOn(old);
+        cluster.machine(witness).expectHalt();
+        cluster.start(witness);
+        cluster.awaitStatus("it is known", report -> report.waitingFor().contains("rolled back"));
+        log.world.run(ofSeconds(5));
+        log.world.objectStore().refuse(null);
+        log.world.run(ofSeconds(30));
+
+        assertThat(log.world.objectStore().files().equals(objects))
+                .as("no object has been written or deleted")
+                .isTrue();
+    }
+
+    @Test
+    void objectsFromBeforeARecoveryGoOnceAnOperatorHasReleasedThem() {
+        KeptLog log = new KeptLog(cluster);
+        publishAndArchive(log, "plain", 100);
+        site.killAll();
+        List.of(1, 2).forEach(cluster::start);
+        log.world.run(ofSeconds(5));
+        cluster.await(site.client().admin().recover());
+        cluster.awaitStatus("it goes on", report -> report.rootLeader() != 0);
+        cluster.start(3);
+        cluster.awaitHealthy();
+        log.reconnect();
+        log.trimAll();
+        log.world.run(ofSeconds(5));
+        assertThat(log.world.objectStore().files()).isNotEmpty();
+
+        log.awaitArchive("it is empty", archive -> archive.bytes() == 0)
+                .holds()
+                .forEach(hold -> cluster.await(log.weft.admin().releaseHold(hold.id())));
+        log.world.run(ofSeconds(5));
+
+        assertThat(log.world.objectStore().files()).isEmpty();
+    }
+
+    private static void publishAndArchive(KeptLog log, String topic, int keys) {
+        log.publish(topic, keys);
+        long end = log.cluster.status().end();
+        log.awaitArchive("all is archived", archive -> archive.end() == end);
+        log.world.run(ofSeconds(5));
+    }
+
+    private List<SimDisk.Backup> copyVoters() {
+        return VOTERS.stream().map(node -> site.disk(node).backUp()).toList();
+    }
+
+    /** Returns the disks that they had. */
+    private List<SimDisk.Backup> startVotersOn(List<SimDisk.Backup> disks) {
+        VOTERS.forEach(node -> cluster.machine(node).kill());
+        List<SimDisk.Backup> had = copyVoters();
+        VOTERS.forEach(node -> site.disk(node).restore(disks.get(node - 1)));
+        VOTERS.forEach(cluster::start);
+        return had;
+    }
+}
