@@ -8,12 +8,10 @@ import io.weft.core.archive.JobMessages.AnnounceBackup;
 import io.weft.core.archive.JobMessages.AskJob;
 import io.weft.core.archive.JobMessages.CommitJob;
 import io.weft.core.archive.JobMessages.Copied;
-import io.weft.core.archive.JobMessages.Damage;
 import io.weft.core.archive.JobMessages.Enlist;
 import io.weft.core.archive.JobMessages.Expired;
 import io.weft.core.archive.JobMessages.Folded;
 import io.weft.core.archive.JobMessages.GrantLease;
-import io.weft.core.archive.JobMessages.JobInput;
 import io.weft.core.archive.JobMessages.JobResult;
 import io.weft.core.archive.JobMessages.KeepRecords;
 import io.weft.core.archive.JobMessages.MoveLogStart;
@@ -40,8 +38,6 @@ import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Sized;
 import io.weft.protocol.wire.Wire;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -58,8 +54,6 @@ import org.jspecify.annotations.Nullable;
  * offsets.
  */
 public final class ArchiveRegistry implements RootPart {
-    private static final int SWEPT_AT_ONCE = 1024;
-
     final RootState root;
     final Catalog catalog;
     final TopicRegistry topics;
@@ -155,8 +149,9 @@ public final class ArchiveRegistry implements RootPart {
             tellPlanner(told -> told.onRenewed(lease));
             return new Done();
         });
-        requests.query(AskJob.class, ask -> inputOf(leases.running(ask.generation())));
-        requests.query(Manifest.AskManifest.class, this::describe);
+        ArchiveQueries queries = new ArchiveQueries(this);
+        requests.query(AskJob.class, ask -> queries.inputOf(leases.running(ask.generation())));
+        requests.query(Manifest.AskManifest.class, queries::describe);
     }
 
     @Override
@@ -228,6 +223,10 @@ public final class ArchiveRegistry implements RootPart {
 
     private long lastGeneration() {
         return leases.nextGeneration() - 1;
+    }
+
+    long logEnd() {
+        return logEnd;
     }
 
     boolean hasObjects() {
@@ -439,62 +438,8 @@ public final class ArchiveRegistry implements RootPart {
         root.change(ViewChange.FactSet.of(change.apply(ArchiveBounds.in(root.view()))));
     }
 
-    /** A task may have been overtaken between its planning and its lease. */
-    private JobInput inputOf(Leases.Lease lease) {
-        Task task = lease.task();
-        Task.Kind kind = task.kind();
-        KeptTopic own = kind == Task.Kind.TIDY ? kept.find(task.series()) : null;
-        if ((kind == Task.Kind.TIDY && own == null)
-                || (kind == Task.Kind.COPY_LOG && task.from() < copiedEnd(task.track()))) {
-            throw new Refusal(Failure.Code.FENCED, "the archiver's task is out of date");
-        }
-        return new JobInput(
-                task,
-                root.wallMs(),
-                lease.prefix(),
-                lease.usesObjectStore(),
-                own != null
-                        ? List.of(own)
-                        : kept.copiedBy(task.track())
-                                .filter(topic -> topic.end() < task.to())
-                                .toList(),
-                manifest.version(series -> kind == Task.Kind.FOLD || (!kind.copies() && series == task.series())),
-                kind == Task.Kind.FOLD ? damage() : Damage.UNASKED,
-                manifest.garbage().stream()
-                        .filter(file -> kind == Task.Kind.SWEEP && file.dueMs() <= root.wallMs())
-                        .limit(SWEPT_AT_ONCE)
-                        .toList(),
-                ownership.folders(),
-                kind == Task.Kind.EXPIRE ? List.of() : samples());
-    }
-
-    private Damage damage() {
-        return new Damage(
-                manifest.lostSegments(),
-                planner == null ? new long[0] : planner.stuckSeries(),
-                kept.all().stream()
-                        .filter(topic -> topic.copiedFiles() > 0)
-                        .mapToLong(KeptTopic::series)
-                        .toArray(),
-                manifest.version(series -> series == FileEntry.WHOLE_LOG).edits().stream()
-                        .flatMap(edit -> Stream.ofNullable(edit.file()))
-                        .mapToLong(file -> file.info().from())
-                        .reduce(logEnd, Math::min));
-    }
-
-    private Manifest.State describe(Manifest.AskManifest ask) {
-        List<KeptTopic> named = ask.topics().stream()
-                .distinct()
-                .flatMap(name -> Stream.ofNullable(kept.find(name)))
-                .toList();
-        LongSet series = LongOpenHashSet.toSet(named.stream().mapToLong(KeptTopic::series));
-        series.add(FileEntry.WHOLE_LOG);
-        return new Manifest.State(
-                manifest.version(series::contains),
-                ArchiveBounds.logStart(root.view()),
-                hasWholeLog() ? logEnd : 0,
-                root.view().start(),
-                named);
+    long[] stuckSeries() {
+        return planner == null ? new long[0] : planner.stuckSeries();
     }
 
     /** What the planner learns is no part of the replicated state. */
