@@ -74,9 +74,6 @@ final class AdminCommand {
                             .map(Status.Node::address)
                             .collect(Collectors.joining(",")));
             System.out.println("data.dir=node" + newId);
-            if (report.archive() != null && !report.archive().url().isEmpty()) {
-                System.out.println("archive.url=" + report.archive().url());
-            }
             if (server.credentials().tls() != null) {
                 String name = "node-" + newId;
                 System.out.printf("tls.ca=ca.pem%ntls.cert=%s.pem%ntls.key=%s.key%n", name, name);
