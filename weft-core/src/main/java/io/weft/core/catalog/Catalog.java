@@ -268,6 +268,11 @@ public final class Catalog implements RootPart {
         return Shortage.in(root.view()).waitingFor();
     }
 
+    /** For one leader's term. */
+    public ExcessWatch watchExcess() {
+        return new ExcessWatch(root, closed, retention, freeSpace);
+    }
+
     @Override
     public void lead(Leadership leadership) {
         leadership.onEnd(() -> memory.count(0));

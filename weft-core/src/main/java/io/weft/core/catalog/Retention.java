@@ -20,6 +20,7 @@ import io.weft.protocol.wire.Tag;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayDeque;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
@@ -78,17 +79,24 @@ public final class Retention {
 
     /** Where the log should begin. It is above the start only if a limit has been passed, or an admin has asked for that. */
     public long due() {
-        return Math.max(dueWithoutSize(), dueBySize(limit -> 0));
+        return due(Set.of());
+    }
+
+    /** The same without the limits of some brokers, whose excess is being moved. */
+    public long due(Set<Integer> spared) {
+        return Math.max(dueWithoutSize(), dueBySize(spared, limit -> 0));
     }
 
     /**
      * The part of what is {@link #due} that cannot wait. One broker's small excess can, while the others have room: it may hold none of the
      * oldest segments, so trimming for it would take far more from the others.
      */
-    public long urgent() {
+    public long urgent(Set<Integer> spared) {
         return Math.max(
                 dueWithoutSize(),
-                Math.max(dueByTotal(), dueBySize(limit -> limit == Setting.UNLIMITED ? 0 : limit / SLACK_SHARE)));
+                Math.max(
+                        dueByTotal(),
+                        dueBySize(spared, limit -> limit == Setting.UNLIMITED ? 0 : limit / SLACK_SHARE)));
     }
 
     /** What is due in a log that goes on in an object store, where {@code retention.bytes} bounds only the brokers' disks. */
@@ -140,13 +148,14 @@ public final class Retention {
                 .orElse(0);
     }
 
-    private long dueBySize(LongUnaryOperator slackBytes) {
+    private long dueBySize(Set<Integer> spared, LongUnaryOperator slackBytes) {
         Map<Integer, Long> excess = new TreeMap<>();
         root.view()
                 .members()
                 .keySet()
                 .forEach(node -> excess.put(
                         node, closed.batchBytesOn(node) - limitOf(node) - slackBytes.applyAsLong(limitOf(node))));
+        excess.keySet().removeAll(spared);
         excess.values().removeIf(bytes -> bytes <= 0);
         return endOf(closed.oldestWhile(Kind.BATCHES, root.view().hasFormat(3) ? MAX_TRIMMED_AT_ONCE : 1, segment -> {
             boolean needed = !excess.isEmpty();

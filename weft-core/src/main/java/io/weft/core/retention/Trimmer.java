@@ -1,5 +1,6 @@
 package io.weft.core.retention;
 
+import io.weft.core.catalog.ExcessWatch;
 import io.weft.core.catalog.Retention;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.membership.BrokerRoom;
@@ -17,6 +18,7 @@ import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +62,7 @@ final class Trimmer {
     private final Trims trims;
     private final RootState root;
     private final Retention retention;
+    private final ExcessWatch excess;
     private final Map<String, Long> unlogged = new LinkedHashMap<>();
     private long loggedNs;
 
@@ -94,6 +97,7 @@ final class Trimmer {
         this.trims = trims;
         this.root = trims.root;
         this.retention = trims.catalog.retention();
+        this.excess = trims.catalog.watchExcess();
         this.begunNs = leadership.loop().nowNs() - PERIOD_NS;
         this.caughtUpNs = begunNs;
         this.requestMovedNs = begunNs;
@@ -160,7 +164,8 @@ final class Trimmer {
         if (waiting || (target == 0 && !isRequested && waitedNs() < PERIOD_NS)) {
             return;
         }
-        long due = Math.min(retention.due(), trims.archive.trimLimit());
+        Set<Integer> spared = excess.spared(leadership.loop().nowNs());
+        long due = Math.min(retention.due(spared), trims.archive.trimLimit());
         if (leadership.loop().nowNs() - notedNs >= DEFERRAL_NS) {
             notedNs = leadership.loop().nowNs();
             overdue = notedDue;
@@ -173,7 +178,7 @@ final class Trimmer {
         } else {
             dropTarget();
             begunNs = leadership.loop().nowNs();
-            long next = due > start ? Math.min(due, Math.max(overdue, retention.urgent())) : due;
+            long next = due > start ? Math.min(due, Math.max(overdue, retention.urgent(spared))) : due;
             if (next > start) {
                 // An earlier leader's target comes first, or frequent elections would keep the log from being trimmed.
                 long wanted = trims.index.wantedTrimPoint();

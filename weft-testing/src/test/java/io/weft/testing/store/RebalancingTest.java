@@ -17,6 +17,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The log uses the room of all brokers, though a light load is written to the same few. The first broker is node 4. */
@@ -43,8 +44,8 @@ class RebalancingTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"200MiB", "256KiB", "1KiB"})
-    void aBrokerWhoseLimitIsLoweredIsSoonWithinItHoweverFastItCopies(String rate) throws IOException {
-        FilledCluster filled = new FilledCluster(FilledCluster.withBrokers(3).set("repair.rate", rate));
+    void aBrokerWhoseLimitIsLoweredIsSoonWithinItIfNobodyCanTakeItsCopies(String rate) throws IOException {
+        FilledCluster filled = new FilledCluster(FilledCluster.withBrokers(2).set("repair.rate", rate));
         filled.publish(1500).settle();
         assertThat(heldBytes(filled, 4)).isGreaterThan(2 * MIB);
 
@@ -52,6 +53,21 @@ class RebalancingTest {
         filled.run(1);
 
         assertThat(heldBytes(filled, 4)).isLessThanOrEqualTo(MIB);
+    }
+
+    /** At the lowest rate no copy ends within a minute, so the log is trimmed after all. */
+    @ParameterizedTest
+    @CsvSource({"200MiB, 2, false", "256KiB, 15, false", "1KiB, 62, true"})
+    void otherwiseItIsWithinItAsFastAsItCopies(String rate, int seconds, boolean trimmed) throws IOException {
+        FilledCluster filled = new FilledCluster(FilledCluster.withBrokers(3).set("repair.rate", rate));
+        filled.publish(1500).settle();
+        assertThat(heldBytes(filled, 4)).isGreaterThan(2 * MIB);
+
+        filled.cluster.await(filled.weft.admin().changeSettings(Map.of("retention.bytes.4", "1MiB")));
+        filled.run(seconds);
+
+        assertThat(heldBytes(filled, 4)).as("with its open segments").isLessThanOrEqualTo(MIB * 6 / 5);
+        assertThat(filled.cluster.status().start() > 0).isEqualTo(trimmed);
     }
 
     @Test
