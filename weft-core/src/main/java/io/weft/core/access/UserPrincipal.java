@@ -7,19 +7,13 @@ import io.weft.protocol.net.Principal.Right;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 
 /** A user's rights. Its id comes from its name alone, so its publishers stay its own when it gets a new token. */
 record UserPrincipal(long id, User user, List<String> used, List<String> watched) implements Principal {
     private static final String EVERYTHING = "*";
 
     UserPrincipal(User user) {
-        this(
-                digest(user.name()),
-                user,
-                user.rights().used(),
-                Stream.concat(user.rights().used().stream(), user.rights().watched().stream())
-                        .toList());
+        this(digest(user.name()), user, user.rights().used(), user.rights().watched());
     }
 
     @Override
@@ -38,7 +32,7 @@ record UserPrincipal(long id, User user, List<String> used, List<String> watched
                 return true;
             }
         }
-        return user.rights().admin();
+        return user.rights().admin() || (right == Right.WATCH && may(Right.GROUP, name));
     }
 
     @Override

@@ -45,6 +45,7 @@ final class Exchange {
     private final Deadline deadline;
     private final HttpHeaders answerHeaders = new DefaultHttpHeaders();
     private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> superseded = new CompletableFuture<>();
     private Consumer<HttpContent> bodyReader = content -> {};
     private boolean keepAlive;
     private boolean received;
@@ -185,6 +186,16 @@ final class Exchange {
         ended.thenRun(task);
     }
 
+    /** Runs a task once the connection has closed, or has gone on to another request. Any thread may call it. */
+    void whenSuperseded(Runnable task) {
+        superseded.thenRun(task);
+    }
+
+    void supersede() {
+        end();
+        superseded.complete(true);
+    }
+
     boolean isUnanswered() {
         return state == State.UNANSWERED;
     }
@@ -193,7 +204,7 @@ final class Exchange {
         return ended.isDone();
     }
 
-    void end() {
+    private void end() {
         bodyReader = content -> {};
         ended.complete(true);
     }

@@ -22,7 +22,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         channel.closeFuture().addListener(closed -> {
             deadline.clear();
             if (current != null) {
-                current.end();
+                current.supersede();
             }
         });
     }
@@ -37,6 +37,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 overtaken = true;
                 current.closeAfterwards();
                 return;
+            } else if (current != null) {
+                current.supersede();
             }
             current = new Exchange(context.channel(), request, deadline);
             deadline.closeAfter(Deadline.PATIENCE);

@@ -172,7 +172,7 @@ public final class HttpHandler implements Consumer<Channel> {
         channel.deregister().addListener(left -> from.execute(() -> api.loop().execute(arrive)));
     }
 
-    /** A revocation closes the connection for as long as the exchange lasts. */
+    /** A revocation closes the connection also while it is idle after the exchange. */
     private CompletableFuture<Principal> identify(Exchange exchange) {
         CompletableFuture<Principal> known = new CompletableFuture<>();
         gate.check(new Hello("", Service.FRONT, 0, token(exchange.request())), exchange.tls(), new Gate.Visitor() {
@@ -191,7 +191,7 @@ public final class HttpHandler implements Consumer<Channel> {
 
             @Override
             public void whenGone(Runnable task) {
-                exchange.whenEnded(task);
+                exchange.whenSuperseded(task);
             }
         });
         return known;

@@ -29,6 +29,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The page, the metrics and the probes. All of it is read-only, and is made on a loop that no role uses. Any thread may ask. */
@@ -37,6 +40,7 @@ public final class Site {
     private static final int MOST_SURVEYING_NODES = 12;
 
     private static final String METRICS_TYPE = "text/plain; version=0.0.4";
+    private static final Pattern USER_LABEL = Pattern.compile("[{,]user=\"([^\"]*)\"");
 
     private final PrometheusMeterRegistry metrics;
     private final Node node;
@@ -68,11 +72,11 @@ public final class Site {
             int members,
             @Nullable Long lag,
             @Nullable Long lost) {
-        static GroupRow of(WatchedGroup group, @Nullable Lag lag) {
+        static GroupRow of(WatchedGroup group, @Nullable Lag lag, Principal watcher) {
             return new GroupRow(
                     group.name(),
                     group.mode(),
-                    group.abridged().topics(),
+                    group.topicsShownTo(watcher),
                     group.members(),
                     lag == null ? null : lag.messages(),
                     lag == null ? null : lag.lost());
@@ -148,17 +152,28 @@ public final class Site {
                                     health.members() <= MOST_SURVEYING_NODES || health.isVoter()
                                             ? survey().consumption(watcher)
                                             : completedFuture(Survey.Consumption.NONE);
-                            return seen.thenApplyAsync(consumption -> scrape(health.report(), consumption), loop);
+                            return seen.thenApplyAsync(
+                                    consumption -> scrape(health.report(), consumption, watcher), loop);
                         },
                         loop);
     }
 
-    private Answer scrape(Optional<Status.Report> status, Survey.Consumption consumption) {
+    private Answer scrape(Optional<Status.Report> status, Survey.Consumption consumption, Principal watcher) {
         if (!watchesJvm) {
             watchesJvm = true;
             Metrics.watchJvm(metrics);
         }
-        return Answer.ok(METRICS_TYPE, metrics.scrape() + Metrics.scrapeCluster(status, consumption));
+        return Answer.ok(METRICS_TYPE, scrapeNode(watcher) + Metrics.scrapeCluster(status, consumption));
+    }
+
+    private String scrapeNode(Principal watcher) {
+        return metrics.scrape()
+                .lines()
+                .filter(line -> {
+                    Matcher user = USER_LABEL.matcher(line);
+                    return !user.find() || watcher.maySeeUser(user.group(1));
+                })
+                .collect(Collectors.joining("\n", "", "\n"));
     }
 
     private CompletableFuture<Answer> overview(Principal watcher) {
@@ -176,7 +191,7 @@ public final class Site {
                                 Metrics.BUCKETS_MS,
                                 seen.join().groups().stream()
                                         .map(group ->
-                                                GroupRow.of(group, seen.join().lag(group)))
+                                                GroupRow.of(group, seen.join().lag(group), watcher))
                                         .toList(),
                                 seen.join().totals())),
                         loop);

@@ -53,6 +53,16 @@ record WatchedGroup(GroupInfo bare, String mode, int members, List<String> topic
                 readScope);
     }
 
+    /** One mark stands for all that the watcher may not see. */
+    List<String> topicsShownTo(Principal watcher) {
+        return abridged().topics.stream()
+                .map(topic -> topic.equals(KafkaGroups.WHOLE_LOG) || watcher.maySeeLag(name(), List.of(topic))
+                        ? topic
+                        : UNKNOWN_TOPICS)
+                .distinct()
+                .toList();
+    }
+
     boolean showsLagTo(Principal watcher) {
         if (readScope != 0 && readScope != watcher.readScope()) {
             return watcher.maySeeLag(name(), List.of(UNKNOWN_TOPICS));

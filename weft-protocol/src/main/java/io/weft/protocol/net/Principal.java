@@ -52,6 +52,11 @@ public interface Principal {
         return may(Right.READ, topic) || may(Right.PUBLISH, topic) || mayAll(Right.WATCH);
     }
 
+    /** Whether it may see a user's name and traffic. */
+    default boolean maySeeUser(String user) {
+        return user.equals(name()) || mayAll(Right.WATCH);
+    }
+
     /** Whoever can move a group could count any topic by its lag, so that takes the right to see the topics too. */
     default boolean maySeeLag(String group, List<String> topics) {
         return may(Right.GROUP, group) ? topics.stream().allMatch(this::maySeeTopic) : may(Right.WATCH, group);
@@ -67,7 +72,7 @@ public interface Principal {
         PUBLISH,
         READ,
         GROUP,
-        /** To list and describe. Whoever may use a group may watch it. */
+        /** To list and describe. Whoever may use a group may watch it, but only {@code --watch '*'} gives this for all. */
         WATCH,
         ADMIN
     }

@@ -63,6 +63,13 @@ final class HttpUser {
         return client.sendAsync(request(query).build(), handler).join();
     }
 
+    /** What this user is shown at a path beside the API, such as {@code /metrics}. */
+    String page(String path) {
+        return client.sendAsync(request("").uri(URI.create(url).resolve(path)).build(), BodyHandlers.ofString())
+                .join()
+                .body();
+    }
+
     /** Sends a request's head, and leaves the rest to the caller. */
     Socket begin(String method, String query, String header) throws IOException {
         Socket socket = sockets.createSocket(node.getAddress(), node.getPort());

@@ -1,0 +1,102 @@
+package io.weft.testing.process;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import io.weft.cli.local.Layout;
+import io.weft.cli.local.LocalCluster;
+import io.weft.client.Weft;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** What one user of a real node can see of others, or take from them. */
+@Timeout(300)
+@Execution(ExecutionMode.SAME_THREAD)
+class UsersApartTest {
+    @TempDir
+    static Path folder;
+
+    private static LocalCluster cluster;
+    private static Cli admin;
+
+    @BeforeAll
+    static void start() throws IOException {
+        cluster = LocalCluster.temporary(
+                folder,
+                new Layout().nodes(1).faults(0).jvmOption(1, "-XX:MaxRAM=1g").secure(true));
+        admin = Cli.at(cluster.servers())
+                .with("WEFT_CA_FILE", cluster.folder().resolve("ca.pem"))
+                .with("WEFT_TOKEN_FILE", cluster.folder().resolve("admin.token"));
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void theRightToUseEveryGroupShowsNoTopic() throws Exception {
+        assertThat(newUser("clerk --publish payroll")
+                        .post("topic=payroll", "{}")
+                        .statusCode())
+                .isEqualTo(200);
+        try (Weft weft = cluster.connect()) {
+            weft.reader().group("audit").topics("payroll").open().close();
+        }
+        HttpUser consumer = newUser("consumer --read shop.* --group *");
+        awaitMetric(newUser("grafana --watch *"), "topic=\"payroll\"");
+
+        assertThat(consumer.page("/metrics")).contains("weft_cluster_ready").doesNotContain("payroll");
+        assertThat(consumer.page("/overview")).contains("servedBy").doesNotContain("payroll");
+    }
+
+    @Test
+    void onlyAMonitorSeesOtherUsersInTheMetrics() throws Exception {
+        HttpUser exporter = newUser("secret-export --publish exports");
+        exporter.post("topic=exports", "{}");
+        awaitMetric(exporter, "user=\"secret-export\"");
+
+        assertThat(newUser("prometheus --watch *").page("/metrics")).contains("secret-export");
+        assertThat(newUser("guest --read shop.*").page("/metrics"))
+                .contains("weft_cluster_ready")
+                .doesNotContain("secret-export");
+    }
+
+    @Test
+    void aRevocationClosesIdleConnections() throws IOException {
+        try (Socket idle = newUser("leaky --publish leaks").begin("POST", "topic=leaks", "Content-Length: 2")) {
+            assertThat(finishPost(idle)).endsWith("200");
+
+            admin.run("tokens revoke leaky").expect(0);
+
+            assertThatCode(idle.getInputStream()::readAllBytes).doesNotThrowAnyException();
+        }
+    }
+
+    /** Sends the body, and returns the answer up to its status. */
+    private static String finishPost(Socket socket) throws IOException {
+        socket.getOutputStream().write("{}".getBytes(UTF_8));
+        return new String(socket.getInputStream().readNBytes("HTTP/1.1 200".length()), UTF_8);
+    }
+
+    private static void awaitMetric(HttpUser watcher, String text) throws InterruptedException {
+        while (!watcher.page("/metrics").contains(text)) {
+            Thread.sleep(100);
+        }
+    }
+
+    private static HttpUser newUser(String rights) throws IOException {
+        return new HttpUser(
+                cluster.node(1),
+                admin.run("tokens create " + rights).expect(0).out().strip());
+    }
+}
