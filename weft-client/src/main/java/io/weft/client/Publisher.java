@@ -60,6 +60,11 @@ public final class Publisher implements AutoCloseable {
         return pipeline.opened().publisher();
     }
 
+    /** Whether it has ended for good, as after an unknown outcome. Every later message is lost, so close it and open another. */
+    public boolean hasEnded() {
+        return pipeline.hasEnded();
+    }
+
     /** How many messages earlier publishers of this name have put in the log. Skip that many to resume exactly once. */
     public long orderedBefore() {
         return pipeline.opened().ordered();

@@ -10,6 +10,7 @@ import io.weft.core.shard.ShardOutcomes;
 import io.weft.core.view.GatheredShards;
 import io.weft.core.view.ShardInfo;
 import io.weft.core.writer.SegmentWriter;
+import io.weft.protocol.front.Buckets;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Loop;
@@ -148,7 +149,8 @@ final class SyntheticBroker {
     private void open(int publisher) {
         ShardInfo shard = shard();
         int bucket = random.nextInt(shard.firstBucket(), shard.endBucket());
-        ShardRequests.Open request = new ShardRequests.Open(0, new OpenPublisher("", bucket, 0, false));
+        ShardRequests.Open request = new ShardRequests.Open(
+                0, new OpenPublisher("", Buckets.publisher(bucket, random.nextLong()), 0, false));
         sessions.get(0).call(request, OPEN_TIMEOUT_NS, result -> onOpened(publisher, result), failure -> {
             if (failure.isPassing()) {
                 loop.schedule(10 * RETRY_NS, () -> open(publisher));

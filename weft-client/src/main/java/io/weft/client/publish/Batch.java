@@ -7,6 +7,7 @@ import io.weft.protocol.batch.Compression;
 import io.weft.protocol.batch.Crcs;
 import io.weft.protocol.record.Records;
 import io.weft.protocol.wire.Failure;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -226,5 +227,19 @@ final class Batch {
             link.remove(this);
         }
         state = newState;
+    }
+
+    /** Its shard holds it, for want of an earlier one. */
+    void onHeld(boolean isOwnAnswer, Counts counts) {
+        if (!wasHeld) {
+            wasHeld = true;
+            counts.onHeld();
+        }
+        if (isOwnAnswer) {
+            state = State.HELD;
+            Objects.requireNonNull(link).discount(this);
+        } else if (isOrphan()) {
+            asksSinceSend = 0;
+        }
     }
 }

@@ -1,5 +1,6 @@
 package io.weft.client.publish;
 
+import io.weft.client.publish.Batch.State;
 import io.weft.protocol.publish.Outcomes;
 import io.weft.protocol.wire.Failure;
 import java.util.List;
@@ -154,5 +155,16 @@ final class InFlight {
 
     int guessIndex(long sequence) {
         return size < 2 ? 0 : (int) Math.max(0, Math.min((sequence - get(0).sequence) / get(0).messages, size - 1));
+    }
+
+    /** Tells every batch that its publisher has ended. */
+    void failAll(Failure cause, Outbox outbox) {
+        while (size() > 0) {
+            Batch batch = removeOldest();
+            boolean lost = cause.equals(PublishErrors.STOPPED) || batch.sends == 0 || batch.state == State.LOST;
+            batch.moveTo(State.LOST);
+            batch.tell(cause, lost);
+            outbox.delivered(batch.messages, batch.bufferedBytes);
+        }
     }
 }

@@ -3,6 +3,7 @@ package io.weft.client.publish;
 import io.weft.protocol.batch.BatchBuilder;
 import io.weft.protocol.batch.Header;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.wire.Failure;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -279,4 +280,12 @@ public final class Outbox {
     }
 
     private record Flush(long messages, CompletableFuture<Void> done) {}
+
+    /** Reports every batch that can be taken now as lost. */
+    void failAll(Failure cause, long nowNs) {
+        for (Batch batch = take(nowNs, nowNs); batch != null; batch = take(nowNs, nowNs)) {
+            batch.tell(cause, true);
+            delivered(batch.messages, batch.bufferedBytes);
+        }
+    }
 }

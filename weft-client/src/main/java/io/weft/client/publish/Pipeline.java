@@ -3,7 +3,6 @@ package io.weft.client.publish;
 import io.weft.client.publish.Batch.State;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.publish.BrokerOutcomes;
-import io.weft.protocol.publish.ClosePublisher;
 import io.weft.protocol.publish.OpenPublisher.Opened;
 import io.weft.protocol.publish.Outcomes;
 import io.weft.protocol.publish.Submissions;
@@ -25,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>After an unknown outcome, no batch is acknowledged.
  * </ul>
  *
- * <p>Only the oldest batch has a deadline. An idle publisher has no timer and is visited by nothing.
+ * <p>Only the oldest batch has a deadline. An idle publisher has no timer, and only {@link IdleRenewals} visits it.
  */
 public final class Pipeline implements Waiters.Waiter, Batch.Owner {
     private static final int QUIET_BATCHES = 3;
@@ -49,7 +48,7 @@ public final class Pipeline implements Waiters.Waiter, Batch.Owner {
     /** While set, the identity has been abandoned, and the window waits to be numbered afresh. */
     private boolean reopening;
 
-    private @Nullable Failure endedBy;
+    private volatile @Nullable Failure endedBy;
     private long nextSequence;
     private long takenNs;
     private boolean woken;
@@ -87,6 +86,11 @@ public final class Pipeline implements Waiters.Waiter, Batch.Owner {
     /** The current identity, for any thread. */
     public Opened opened() {
         return identity.opened();
+    }
+
+    /** For any thread. */
+    public boolean hasEnded() {
+        return endedBy != null;
     }
 
     /** From any thread: waits for all outcomes, and then ends the identity if the cluster can be told soon. */
@@ -138,8 +142,7 @@ public final class Pipeline implements Waiters.Waiter, Batch.Owner {
     @Override
     public void onTurn(Batch batch, Link link, long nowNs) {
         send(batch, link, nowNs);
-        Batch next = nextBatch(nowNs);
-        if (next != null) {
+        if (nextBatch(nowNs) != null) {
             waitAt(link);
         }
         pump(nowNs);
@@ -168,7 +171,10 @@ public final class Pipeline implements Waiters.Waiter, Batch.Owner {
                     onIdentityEnded(batch, code, value, nowNs);
                 }
             }
-            case Outcomes.HELD, Outcomes.STILL_HELD -> onHeld(batch, current && code == Outcomes.HELD, value);
+            case Outcomes.HELD, Outcomes.STILL_HELD -> {
+                deadlines.onMissing(value);
+                batch.onHeld(current && code == Outcomes.HELD, brokers.counts);
+            }
             case BrokerOutcomes.SHARD_BEHIND -> inFlight.narrowReach(index + 1);
             default -> retries.onSentBack(index, link, new BrokerRefusal(code, value), nowNs);
         }
@@ -313,9 +319,7 @@ public final class Pipeline implements Waiters.Waiter, Batch.Owner {
         // A batch that has never left is the last. So if it is also the oldest, nothing is under way.
         if (batch != null
                 && (identity.isAbandoned() || (inFlight.get(0).sends == 0 && identity.mayExpire(loop, nowNs)))) {
-            reopening = true;
-            long deadlineNs = deadlines.timeoutNs(inFlight.get(0));
-            identity.renew(home.context(), options, deadlineNs, this::onReopened, this::onNotReopened);
+            renew(deadlines.timeoutNs(inFlight.get(0)));
             return null;
         }
         return batch;
@@ -334,11 +338,27 @@ public final class Pipeline implements Waiters.Waiter, Batch.Owner {
         return batch;
     }
 
+    /** Whether it has nothing under way, and would soon lose its place. */
+    boolean needsRenewal(long nowNs) {
+        return !reopening && endedBy == null && inFlight.size() == 0 && identity.mayExpire(loop, nowNs);
+    }
+
+    /** A batch that comes meanwhile waits in the outbox, and no longer than its timeout. */
+    void renewIdle(long nowNs) {
+        renew(nowNs + options.deliveryTimeoutNs());
+    }
+
+    private void renew(long deadlineNs) {
+        reopening = true;
+        identity.renew(home.context(), options, deadlineNs, this::onReopened, this::onNotReopened);
+    }
+
     private void onReopened(PublisherIdentity fresh) {
         if (endedBy != null) {
+            fresh.close(home.context(), 0, () -> {});
             return;
         }
-        home.rename(this, fresh.opened().publisher());
+        home.rename(this, fresh.opened());
         identity = fresh;
         reopening = false;
         nextSequence = 0;
@@ -349,14 +369,18 @@ public final class Pipeline implements Waiters.Waiter, Batch.Owner {
         run();
     }
 
-    /** The oldest batch needed the new identity, so it is lost. The next one tries again. */
+    /** The oldest batch waits for room until its timeout, and is then lost. The next one tries again. */
     private void onNotReopened(Failure cause) {
-        if (endedBy != null) {
-            return;
-        }
         reopening = false;
-        inFlight.get(0).givenUpFor = cause;
-        inFlight.get(0).moveTo(State.LOST);
+        long retryNs = loop.nowNs() + Times.RETRY_NS;
+        if (inFlight.size() > 0
+                && cause.code() == Failure.Code.FULL
+                && retryNs + Times.SHORT_CALL_NS < deadlines.timeoutNs(inFlight.get(0))) {
+            deadlines.pauseUntil(retryNs);
+        } else if (inFlight.size() > 0) {
+            inFlight.get(0).givenUpFor = cause;
+            inFlight.get(0).moveTo(State.LOST);
+        }
         run();
     }
 
@@ -369,20 +393,6 @@ public final class Pipeline implements Waiters.Waiter, Batch.Owner {
         brokers.onSend(batch.sends > 0, batch.bufferedBytes, nowNs);
         batch.onSend(link, nowNs);
         link.send(this, batch, nowNs);
-    }
-
-    private void onHeld(Batch batch, boolean isOwnAnswer, long missing) {
-        deadlines.onMissing(missing);
-        if (!batch.wasHeld) {
-            batch.wasHeld = true;
-            brokers.counts.onHeld();
-        }
-        if (isOwnAnswer) {
-            batch.state = State.HELD;
-            Objects.requireNonNull(batch.link).discount(batch);
-        } else if (batch.isOrphan()) {
-            batch.asksSinceSend = 0;
-        }
     }
 
     private void onDeadline() {
@@ -452,21 +462,12 @@ public final class Pipeline implements Waiters.Waiter, Batch.Owner {
         endedBy = cause;
         requests.leaveAll();
         links.stranded().remove(this);
-        while (inFlight.size() > 0) {
-            Batch batch = inFlight.removeOldest();
-            boolean lost = cause.equals(PublishErrors.STOPPED) || batch.sends == 0 || batch.state == State.LOST;
-            batch.moveTo(State.LOST);
-            batch.tell(cause, lost);
-            outbox.delivered(batch.messages, batch.bufferedBytes);
-        }
+        inFlight.failAll(cause, outbox);
         failUnsent(cause, loop.nowNs());
     }
 
     private void failUnsent(Failure cause, long nowNs) {
-        for (Batch batch = outbox.take(nowNs, nowNs); batch != null; batch = outbox.take(nowNs, nowNs)) {
-            batch.tell(cause, true);
-            outbox.delivered(batch.messages, batch.bufferedBytes);
-        }
+        outbox.failAll(cause, nowNs);
         resume.ringBy(outbox.openDueNs());
     }
 
@@ -485,8 +486,7 @@ public final class Pipeline implements Waiters.Waiter, Batch.Owner {
         if (wasEnded && !options.name().isEmpty()) {
             onRetired();
         } else {
-            ClosePublisher request = new ClosePublisher(id(), confirmed());
-            home.context().ask(request, Times.RELAYED_CALL_NS, done -> onRetired(), failure -> onRetired());
+            identity.close(home.context(), confirmed(), this::onRetired);
         }
     }
 

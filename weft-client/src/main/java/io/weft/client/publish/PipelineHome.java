@@ -1,6 +1,7 @@
 package io.weft.client.publish;
 
 import io.weft.client.context.ClientContext;
+import io.weft.protocol.publish.OpenPublisher.Opened;
 import io.weft.protocol.record.Records;
 
 /** The loop that runs a {@link Pipeline}. */
@@ -13,7 +14,7 @@ interface PipelineHome {
     /** The same, from any thread. */
     void call(Pipeline pipeline);
 
-    void rename(Pipeline pipeline, long newId);
+    void rename(Pipeline pipeline, Opened renewed);
 
     void forget(Pipeline pipeline);
 

@@ -6,6 +6,7 @@ import io.weft.client.context.ClientContext;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
 import io.weft.protocol.publish.BrokerOutcomes;
+import io.weft.protocol.publish.OpenPublisher.Opened;
 import io.weft.protocol.publish.Outcomes;
 import io.weft.protocol.record.Records;
 import io.weft.protocol.wire.Failure;
@@ -27,6 +28,7 @@ public final class PublishLoop implements PipelineHome {
     private final LongObjectHashMap<Pipeline> pipelines = new LongObjectHashMap<>();
     private final ArrayDeque<Pipeline> woken = new ArrayDeque<>();
     private final OncePerTurn runWoken;
+    private final IdleRenewals renewals;
     private final PipelinePrefetcher prefetcher = new PipelinePrefetcher();
     /** The publishers that callers have given work since they last had none, so each is in it about once. */
     private final HandOff<Pipeline> called;
@@ -48,6 +50,7 @@ public final class PublishLoop implements PipelineHome {
         this.budget = new BufferBudget(loop, maxBufferBytes, checkMayBlock);
         this.called = newHandOff(this::runAfterTurn);
         this.runWoken = new OncePerTurn(loop, this::runWoken);
+        this.renewals = new IdleRenewals(brokers.timers, pipelines.values());
     }
 
     public Loop loop() {
@@ -80,7 +83,7 @@ public final class PublishLoop implements PipelineHome {
                                     brokers, this::onReports, loop.random().nextInt(1 << 16))
                             : sharedLinks;
                     Pipeline pipeline = new Pipeline(this, brokers, budget, options, identity, links);
-                    pipelines.put(key(pipeline.id()), pipeline);
+                    add(pipeline, identity.opened());
                     onOpened.accept(pipeline);
                 },
                 onFailure);
@@ -120,9 +123,14 @@ public final class PublishLoop implements PipelineHome {
     }
 
     @Override
-    public void rename(Pipeline pipeline, long newId) {
+    public void rename(Pipeline pipeline, Opened renewed) {
         forget(pipeline);
-        pipelines.put(key(newId), pipeline);
+        add(pipeline, renewed);
+    }
+
+    private void add(Pipeline pipeline, Opened opened) {
+        pipelines.put(key(opened.publisher()), pipeline);
+        renewals.onOpened(opened.expiryNs());
     }
 
     @Override

@@ -2,10 +2,12 @@ package io.weft.client.publish;
 
 import io.weft.client.context.ClientContext;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.publish.ClosePublisher;
 import io.weft.protocol.publish.OpenPublisher;
 import io.weft.protocol.publish.OpenPublisher.Conflict;
 import io.weft.protocol.publish.OpenPublisher.Opened;
 import io.weft.protocol.publish.Stamps;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import java.util.function.Consumer;
 
@@ -70,6 +72,15 @@ final class PublisherIdentity {
                     }
                 },
                 onFailure);
+    }
+
+    /** Ends it, if the cluster can be told soon. */
+    void close(ClientContext context, long confirmed, Runnable then) {
+        context.ask(
+                new ClosePublisher(opened.publisher(), confirmed),
+                Times.RELAYED_CALL_NS,
+                done -> then.run(),
+                failure -> then.run());
     }
 
     Opened opened() {

@@ -26,8 +26,13 @@ import org.jspecify.annotations.Nullable;
  * checkpointed and moved. An owner and a replay change it through the same methods, so they cannot drift apart.
  */
 final class Bucket {
+    // The optional parts of a saved bucket.
+    private static final int HAS_TENANT = 1;
+    private static final int HAS_LEASES = 2;
+
     final int number;
     final Notes notes = new Notes();
+    final IdentityLeases leases = new IdentityLeases();
 
     private final Publishers publishers;
     private final Tenant<?> tenant;
@@ -190,6 +195,10 @@ final class Bucket {
     void apply(Change change) {
         if (change instanceof Change.PublisherOpened opened) {
             open(opened);
+        } else if (change instanceof Change.Leased leased) {
+            leases.put(leased);
+        } else if (change instanceof Change.ExpiredEarly expired) {
+            leases.put(expired);
         } else if (change instanceof Change.PublisherEnded ended) {
             end(publishers.require(ended.publisher()), ended.confirmed());
         } else if (change instanceof Change.NameDeleted deleted) {
@@ -222,7 +231,10 @@ final class Bucket {
         out.writeInt(names.size());
         names.values().forEach(name -> Wire.write(out, Name.class, name));
         history.save(out);
-        out.writeBoolean(tenantState != null);
+        out.writeByte((tenantState == null ? 0 : HAS_TENANT) | (leases.isEmpty() ? 0 : HAS_LEASES));
+        if (!leases.isEmpty()) {
+            leases.save(out);
+        }
         if (tenantState != null) {
             tenantState.save(out);
         }
@@ -235,7 +247,11 @@ final class Bucket {
             put(Wire.read(in, Name.class));
         }
         history.load(in);
-        if (in.readBoolean()) {
+        int parts = in.readByte();
+        if ((parts & HAS_LEASES) != 0) {
+            leases.load(in);
+        }
+        if ((parts & HAS_TENANT) != 0) {
             tenantState().load(in);
         }
         notes.load(in);
@@ -289,6 +305,7 @@ final class Bucket {
             publishers.confirm(row, confirmed);
             publishers.set(row, Publishers.CLOSED);
         } else {
+            leases.drop(publishers.id(row));
             publishers.remove(row);
         }
     }

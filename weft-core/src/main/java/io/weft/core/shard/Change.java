@@ -17,6 +17,24 @@ sealed interface Change {
         }
     }
 
+    /** From format 5 on, this follows the open of a publisher without a name. See {@link IdentityLeases}. */
+    @Tag(0x5A3C91E7)
+    record Leased(long publisher, long nonce, long expiryNs) implements Change {
+        @Override
+        public int bucket() {
+            return Buckets.ofPublisher(publisher);
+        }
+    }
+
+    /** A lowered setting is about to end an identity before the time that it was told. */
+    @Tag(0x6D17B4C9)
+    record ExpiredEarly(long publisher, long nextSequence) implements Change {
+        @Override
+        public int bucket() {
+            return Buckets.ofPublisher(publisher);
+        }
+    }
+
     /** An identity was closed, or has expired. */
     @Tag(0xFF62E23E)
     record PublisherEnded(long publisher, long confirmed) implements Change {

@@ -89,7 +89,8 @@ final class Identities {
      * an expiry that this generation has applied.
      */
     long unorderedForNs(long publisher, long sequence) {
-        if (sequence >= expiredAt.getOrDefault(publisher, Long.MAX_VALUE)) {
+        if (sequence >= expiredAt.getOrDefault(publisher, Long.MAX_VALUE)
+                || buckets.ofPublisher(publisher).leases.expiredBefore(publisher, sequence)) {
             return Long.MAX_VALUE;
         }
         return Math.min(loop.nowNs() - startNs, shortestExpiryNs);
@@ -98,6 +99,9 @@ final class Identities {
     void open(long principal, OpenPublisher request, Reply<OpenPublisher.Result> reply) {
         Bucket bucket = buckets.get(request.bucket());
         boolean named = !request.name().isEmpty();
+        if (!named && answerRepeat(bucket, principal, request.nonce(), reply)) {
+            return;
+        }
         boolean takesPlace = !named && endReplaced(principal, request);
         Bucket.Name name = bucket.name(request.name());
         long current = name != null ? table.id(bucket.row(name)) : named ? revision(bucket) : 0;
@@ -139,12 +143,25 @@ final class Identities {
             table.setActiveNs(table.require(id), loop.nowNs() - startNs);
             Bucket.Name opened = bucket.name(request.name());
             if (opened == null) {
-                slices.reply(
-                        reply, () -> new OpenPublisher.Opened(id, settings().expiryNs(), 0, List.of(), false));
+                Change.Leased lease = new Change.Leased(id, nonce, settings().expiryNs());
+                if (context.cluster().view().hasFormat(5)) {
+                    change(lease);
+                }
+                replyOpened(lease, reply);
             } else {
                 replyOpened(bucket, opened, reply);
             }
         }
+    }
+
+    /** Gives a repeated open without a name the identity of its first copy, and returns whether it was one. */
+    private boolean answerRepeat(Bucket bucket, long principal, long nonce, Reply<OpenPublisher.Result> reply) {
+        Change.Leased lease = bucket.leases.find(nonce, id -> table.principal(table.require(id)) == principal);
+        if (lease != null) {
+            table.setActiveNs(table.require(lease.publisher()), loop.nowNs() - startNs);
+            replyOpened(lease, reply);
+        }
+        return lease != null;
     }
 
     void close(long principal, long publisher, long confirmed, Reply<Done> reply) {
@@ -237,12 +254,11 @@ final class Identities {
 
     /** Ends the publishers without a name, and deletes the temporary names, that this generation has long not heard from. */
     void expireIdle(Bucket bucket) {
-        long idleBeforeNs = loop.nowNs() - startNs - settings().expiryNs();
         long kafkaExpiryNs = kafkaExpiryNs(bucket);
         table.forEach(bucket.number, row -> {
             long idleNs = loop.nowNs() - startNs - table.activeNs(row);
-            if (table.activeNs(row) < idleBeforeNs && !table.has(row, Publishers.NAMED)) {
-                expire(row);
+            if (idleNs > settings().expiryNs() && !table.has(row, Publishers.NAMED)) {
+                expire(bucket, row);
             } else if (idleNs > kafkaExpiryNs) {
                 Bucket.Name name = bucket.name(row);
                 if (name != null && name.term() > 0) {
@@ -301,7 +317,10 @@ final class Identities {
                 && (taken(bucket) < 0.5 || !name.startsWith(OpenPublisher.HTTP_KEY));
     }
 
-    private void expire(int row) {
+    private void expire(Bucket bucket, int row) {
+        if (settings().expiryNs() < bucket.leases.expiryNs(table.id(row))) {
+            change(new Change.ExpiredEarly(table.id(row), table.next(row)));
+        }
         shortestExpiryNs = Math.min(shortestExpiryNs, settings().expiryNs());
         if (expiredAt.size() == MAX_EXPIRED) {
             expiredAt.removeFirstLong();
@@ -340,6 +359,10 @@ final class Identities {
             bucket.notes.put(sealed);
             slices.record(sealed);
         }
+    }
+
+    private void replyOpened(Change.Leased lease, Reply<OpenPublisher.Result> reply) {
+        slices.reply(reply, () -> new OpenPublisher.Opened(lease.publisher(), lease.expiryNs(), 0, List.of(), false));
     }
 
     private void replyOpened(Bucket bucket, Bucket.Name name, Reply<OpenPublisher.Result> reply) {

@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
  * it is closed, or the name is opened again or deleted.
  *
  * @param name empty for none
- * @param nonce random, and the same in every repeat of one open. A repeat of a named open gets the same identity.
+ * @param nonce random, and the same in every repeat of one open. A repeat by the same principal gets the same identity.
  *     That of a temporary name may carry one of the {@link Stamps}
  * @param replaces what the last {@link Conflict} gave, or 0 at first. If that is out of date then nothing happens, and the reply
  *     is another. So a delayed copy fences nobody, and brings no deleted name back. Without a name, it is an

@@ -9,6 +9,7 @@ import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Receiver;
+import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.SplittableRandom;
@@ -38,7 +39,9 @@ public final class NettyLoop implements Loop {
     private final Queue<Runnable> afterTurn = new ArrayDeque<>();
     private final Queue<Runnable> flushes = new ArrayDeque<>();
     private final Queue<Runnable> afterFrames = new ArrayDeque<>();
-    private final RandomGenerator random = new SplittableRandom();
+    /** The default seed comes from the clocks, and two processes must never draw the same nonce. */
+    private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+
     private final Slab slab = new Slab();
     private boolean endingTurn;
     private boolean stopping;
