@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.security.Security;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParameterException;
@@ -91,6 +92,9 @@ public final class Main {
         commands.forEach(line::addSubcommand);
         return line.setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
+                // Only where such a value is written out, since a forgotten value would swallow the next option.
+                .setAllowOptionsAsOptionParameters(
+                        Stream.of(arguments).anyMatch(word -> word.matches("(?s)--[a-z-]+=-.*")))
                 .setParameterExceptionHandler((wrong, given) -> reportUsage(wrong))
                 .setExecutionExceptionHandler((thrown, command, parsed) -> reportFailure(thrown));
     }
