@@ -222,7 +222,10 @@ public final class Admin {
      * @param onWork hears what is being done or waited for, whenever that changes
      */
     public CompletableFuture<PlannedRecovery> planRecovery(Consumer<String> onWork) {
-        return CompletableFuture.supplyAsync(() -> context.loop().random().nextLong(), context.loop())
+        return Weft.<Long>start(
+                        context.loop(),
+                        (onDrawn, never) ->
+                                onDrawn.accept(context.loop().random().nextLong()))
                 .thenCompose(ticket -> poll(new PlanRecovery(ticket, Consent.NONE), "", onWork)
                         .thenApply(state -> new PlannedRecovery(
                                 state, consent -> accept(new PlanRecovery(ticket, consent), onWork))));

@@ -1,6 +1,7 @@
 package io.weft.client;
 
 import io.weft.client.context.Binding;
+import io.weft.client.context.BoundLoop;
 import io.weft.client.context.Call;
 import io.weft.client.context.ClientContext;
 import io.weft.client.context.GuardedChange;
@@ -26,6 +27,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +68,10 @@ public final class Weft implements AutoCloseable {
                 .map(loop -> new ClientContext(loop, seeds, binding))
                 .toList();
         this.readLoops = ReadLoop.of(contexts);
-        this.stopThreads = stopThreads;
+        this.stopThreads = () -> {
+            stopThreads.run();
+            contexts.forEach(context -> context.loop().onStopped());
+        };
         for (ClientContext context : contexts) {
             publishLoops.add(
                     new PublishLoop(context, publishLoops.size(), bufferBytes / loops.size(), this::checkMayBlock));
@@ -345,10 +350,11 @@ public final class Weft implements AutoCloseable {
     }
 
     /** Starts a call from any thread. Its failure becomes a {@link WeftException}. */
-    static <R> CompletableFuture<R> start(Loop loop, Call<R> call) {
+    static <R> CompletableFuture<R> start(BoundLoop loop, Call<R> call) {
         CompletableFuture<R> result = new CompletableFuture<>();
-        loop.execute(
-                () -> call.start(result::complete, cause -> result.completeExceptionally(new WeftException(cause))));
+        Consumer<Failure> onFailure = cause -> result.completeExceptionally(new WeftException(cause));
+        loop.failOnStop(result, onFailure);
+        loop.execute(() -> call.start(result::complete, onFailure));
         return result;
     }
 

@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicReference;
 public final class Binding {
     private final AtomicReference<History> history;
     private final CompletableFuture<Failure> ended = new CompletableFuture<>();
+    private volatile boolean metANode;
 
     /** {@link History#NONE} leaves it to the process, as within a node, which stops if its log is replaced. */
     public Binding(History expected) {
@@ -29,7 +30,12 @@ public final class Binding {
             boolean open = known.equals(History.FIRST_MET);
             return open && met.isKnown() && !known.excludes(met) ? met : known;
         });
+        metANode = true;
         return !own.excludes(met);
+    }
+
+    boolean hasMetANode() {
+        return metANode;
     }
 
     /** Completes once the client has given its history up for gone. */

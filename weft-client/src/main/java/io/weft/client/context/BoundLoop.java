@@ -8,23 +8,46 @@ import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.History;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Receiver;
+import io.weft.protocol.net.UnprovenServer;
 import io.weft.protocol.wire.Failure;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** A loop whose connections expect a {@link Binding}'s history, and close before anything of another one arrives. */
-final class BoundLoop implements Loop {
+public final class BoundLoop implements Loop {
     private final Loop loop;
     private final Binding binding;
     private final Consumer<String> onStranger;
+    private final Set<CompletableFuture<Failure>> openCalls = ConcurrentHashMap.newKeySet();
+    private volatile boolean stopped;
 
     /** {@code onStranger} is told of each node that has another history, in a sentence. */
     BoundLoop(Loop loop, Binding binding, Consumer<String> onStranger) {
         this.loop = loop;
         this.binding = binding;
         this.onStranger = onStranger;
+    }
+
+    /** From any thread: has a call fail if this loop stops before the call's result is there. */
+    public void failOnStop(CompletableFuture<?> result, Consumer<Failure> onFailure) {
+        CompletableFuture<Failure> stop = new CompletableFuture<>();
+        stop.thenAccept(onFailure);
+        openCalls.add(stop);
+        result.whenComplete((reply, thrown) -> openCalls.remove(stop));
+        if (stopped) {
+            onStopped();
+        }
+    }
+
+    /** From any thread, once the loop runs no more tasks. */
+    public void onStopped() {
+        stopped = true;
+        openCalls.forEach(call -> call.complete(FrontCalls.CLOSED));
     }
 
     @Override
@@ -116,7 +139,10 @@ final class BoundLoop implements Loop {
 
         @Override
         public void onClose(Failure cause) {
-            receiver.onClose(binding.ended().getNow(cause));
+            // Once a node has proven itself, one that cannot is only a node that has failed.
+            boolean passes = binding.hasMetANode() && UnprovenServer.caused(cause);
+            receiver.onClose(
+                    binding.ended().getNow(passes ? new Failure(Failure.Code.UNREACHABLE, cause.message()) : cause));
         }
     }
 }

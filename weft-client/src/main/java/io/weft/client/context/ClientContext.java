@@ -29,7 +29,7 @@ public final class ClientContext {
 
     private static final int LEAST_WATCHED = 3;
 
-    private final Loop loop;
+    private final BoundLoop loop;
     private final Binding binding;
     private final String ownNode;
     private final FrontCalls calls;
@@ -53,7 +53,7 @@ public final class ClientContext {
         onHistoryEnded(this::close);
     }
 
-    public Loop loop() {
+    public BoundLoop loop() {
         return loop;
     }
 

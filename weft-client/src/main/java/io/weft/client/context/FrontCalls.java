@@ -7,6 +7,7 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
+import io.weft.protocol.net.UnprovenServer;
 import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
@@ -163,6 +164,8 @@ final class FrontCalls {
         private final Consumer<R> onReply;
         private final Consumer<Failure> onFailure;
         private final long firstAttemptNs;
+        private final Set<String> unproven = new HashSet<>();
+        private String triedAt = "";
         private int attempts;
         /** Only an attempt that ran out of time gives the next one more. */
         private int timeouts;
@@ -201,6 +204,7 @@ final class FrontCalls {
                 return;
             }
             Session used = session();
+            triedAt = connectedTo;
             long attemptNs =
                     Math.min(Backoff.pauseNs(firstAttemptNs, 8 * firstAttemptNs, timeouts), deadlineNs - sentNs);
             attempts++;
@@ -240,11 +244,15 @@ final class FrontCalls {
         }
 
         private void failed(Session used, long sentNs, Failure failure) {
-            if (!failure.isPassing()) {
+            boolean isUnproven = UnprovenServer.caused(failure);
+            if (isUnproven) {
+                unproven.add(triedAt);
+            }
+            if (isUnproven ? unproven.containsAll(addresses) : !failure.isPassing()) {
                 fail(failure);
                 return;
             }
-            refusal = failure.code() == Failure.Code.UNAVAILABLE ? failure : refusal;
+            refusal = isUnproven || failure.code() == Failure.Code.UNAVAILABLE ? failure : refusal;
             lastFailure = refusal == null || refusal == failure
                     ? failure
                     : new Failure(failure.code(), failure.message() + ". The last answer was: " + refusal.message());

@@ -2,8 +2,8 @@ package io.weft.client.publish;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.util.collection.LongObjectHashMap;
+import io.weft.client.context.BoundLoop;
 import io.weft.client.context.ClientContext;
-import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
 import io.weft.protocol.publish.BrokerOutcomes;
 import io.weft.protocol.publish.OpenPublisher.Opened;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class PublishLoop implements PipelineHome {
 
     private final ClientContext context;
-    private final Loop loop;
+    private final BoundLoop loop;
     private final int number;
     private final Brokers brokers;
     private final BufferBudget budget;
@@ -53,7 +53,7 @@ public final class PublishLoop implements PipelineHome {
         this.renewals = new IdleRenewals(brokers.timers, pipelines.values());
     }
 
-    public Loop loop() {
+    public BoundLoop loop() {
         return loop;
     }
 

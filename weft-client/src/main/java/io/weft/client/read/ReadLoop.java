@@ -1,6 +1,7 @@
 package io.weft.client.read;
 
 import io.weft.client.context.Binding;
+import io.weft.client.context.BoundLoop;
 import io.weft.client.context.Call;
 import io.weft.client.context.ClientContext;
 import io.weft.client.context.GuardedChange;
@@ -137,7 +138,7 @@ public final class ReadLoop {
         return tails.get(relays.ordinal()).candidates();
     }
 
-    public Loop loop() {
+    public BoundLoop loop() {
         return client.loop();
     }
 

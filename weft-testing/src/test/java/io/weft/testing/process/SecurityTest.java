@@ -130,6 +130,16 @@ class SecurityTest {
     }
 
     @Test
+    void aServerThatCannotProveItselfIsPassedOver() {
+        String unproven = cluster.node(1).address().replace("127.0.0.1", "localhost");
+        try (Weft weft = Weft.builder(unproven + "," + cluster.servers())
+                .token(ca, ordersToken)
+                .connect()) {
+            assertThat(weft.log().bounds().end()).isPositive();
+        }
+    }
+
+    @Test
     void anotherClustersCertificatesCountForNothing(@TempDir Path other) throws IOException {
         // Even under this cluster's id, so that only the signature tells them apart.
         Authority.create(other, clusterId()).issueNode("node-1", List.of("127.0.0.1"));

@@ -2,6 +2,7 @@ package io.weft.protocol.net.netty;
 
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandshakeTimeoutException;
+import io.weft.protocol.net.UnprovenServer;
 import io.weft.protocol.wire.Failure;
 import java.net.ConnectException;
 import java.net.UnknownHostException;
@@ -16,16 +17,20 @@ final class SocketErrors {
 
     static Failure explain(String peer, Throwable thrown) {
         Throwable root = thrown;
+        boolean badCertificate = false;
         boolean refusedByTls = false;
         for (Throwable cause = thrown; cause != null; cause = cause.getCause()) {
             root = cause;
+            badCertificate |= cause instanceof GeneralSecurityException;
             refusedByTls |= isRefusal(cause);
             if (cause instanceof NotSslRecordException) {
-                return new Failure(
-                        Failure.Code.DENIED, peer + " does not use TLS. Check the address, or leave TLS out");
+                return UnprovenServer.withoutTls(peer);
             }
         }
         String reason = root.getMessage() == null ? root.getClass().getSimpleName() : root.getMessage();
+        if (badCertificate) {
+            return UnprovenServer.withBadCertificate(peer, reason);
+        }
         if (refusedByTls) {
             return new Failure(
                     Failure.Code.DENIED,
@@ -47,8 +52,7 @@ final class SocketErrors {
     /** A handshake that merely timed out or was cut short is no refusal. */
     private static boolean isRefusal(Throwable cause) {
         String message = String.valueOf(cause.getMessage()).toLowerCase(Locale.ROOT);
-        return cause instanceof GeneralSecurityException
-                || cause instanceof SSLException && message.contains("alert")
+        return cause instanceof SSLException && message.contains("alert")
                 || cause instanceof SSLHandshakeException
                         && !(cause instanceof SslHandshakeTimeoutException)
                         && !message.contains("closed");
