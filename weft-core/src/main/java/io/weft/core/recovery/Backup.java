@@ -76,15 +76,18 @@ public final class Backup {
     /** The loop blocks on the folder, so give it no other work. Find the cause of a failure with {@link Steps#cause}. */
     public static CompletableFuture<Snapshot> take(
             Loop loop, List<String> seeds, History expected, BackupFolder folder) {
-        return CompletableFuture.supplyAsync(() -> new ClientContext(loop, seeds, new Binding(expected)), loop)
-                .thenCompose(client -> {
-                    Backup backup = new Backup(client, folder);
-                    return backup.run().whenComplete((done, thrown) -> {
-                        backup.fetcher.close();
-                        backup.cluster.close();
-                        client.close();
-                    });
-                });
+        return completedFuture(new Binding(expected))
+                .thenComposeAsync(
+                        binding -> {
+                            ClientContext client = new ClientContext(loop, seeds, binding);
+                            Backup backup = new Backup(client, folder);
+                            return backup.run().whenComplete((done, thrown) -> {
+                                backup.fetcher.close();
+                                backup.cluster.close();
+                                client.close();
+                            });
+                        },
+                        loop);
     }
 
     private CompletableFuture<Snapshot> run() {
