@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.Set;
 
 /** A file that is read and written through the page cache. */
 class CachedFile implements Disk.File {
@@ -19,9 +20,8 @@ class CachedFile implements Disk.File {
         this.channel = channel;
     }
 
-    /** Creates the file if it is missing. */
-    CachedFile(Path file) throws IOException {
-        this(FileChannel.open(file, CREATE, READ, WRITE));
+    CachedFile(Path file, boolean creates) throws IOException {
+        this(FileChannel.open(file, creates ? Set.of(CREATE, READ, WRITE) : Set.of(READ, WRITE)));
     }
 
     @Override

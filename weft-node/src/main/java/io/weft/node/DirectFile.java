@@ -26,8 +26,8 @@ final class DirectFile extends CachedFile {
 
     private final FileChannel direct;
 
-    DirectFile(Path file) throws IOException {
-        super(file);
+    DirectFile(Path file, boolean creates) throws IOException {
+        super(file, creates);
         try {
             direct = FileChannel.open(file, READ, WRITE, ExtendedOpenOption.DIRECT);
         } catch (IOException e) {

@@ -12,6 +12,7 @@ import io.weft.node.ThreadedBlockFile.Route;
 import java.io.File;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileStore;
@@ -20,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -44,8 +46,16 @@ public final class FileDisk implements Disk {
 
     @Override
     public File open(String name) throws IOException {
-        Path file = path.resolve(name);
-        return translating(() -> writesDirectly ? new DirectFile(file) : new CachedFile(file));
+        return open(path.resolve(name), true);
+    }
+
+    private File open(Path file, boolean creates) throws IOException {
+        return translating(() -> writesDirectly ? new DirectFile(file, creates) : new CachedFile(file, creates));
+    }
+
+    @Override
+    public File openExisting(String name) throws IOException {
+        return open(path.resolve(name), false);
     }
 
     @Override
@@ -105,11 +115,25 @@ public final class FileDisk implements Disk {
 
     @Override
     public List<String> list() throws IOException {
-        try (Stream<Path> entries = translating(() -> Files.list(path))) {
-            return entries.filter(Files::isRegularFile)
+        return fileNames(translating(() -> Files.list(path)));
+    }
+
+    static List<String> fileNames(Stream<Path> entries) throws IOException {
+        try (entries) {
+            return entries.filter(FileDisk::mayBeFile)
                     .map(entry -> entry.getFileName().toString())
                     .sorted()
                     .toList();
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
+        }
+    }
+
+    private static boolean mayBeFile(Path entry) {
+        try {
+            return Files.readAttributes(entry, BasicFileAttributes.class).isRegularFile();
+        } catch (IOException e) {
+            return !(e instanceof NoSuchFileException);
         }
     }
 

@@ -10,6 +10,7 @@ import io.netty.buffer.Unpooled;
 import io.weft.core.host.Disk;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,8 +36,8 @@ class FileDiskTest {
     void aFileThatIsWrittenDirectlyHoldsWhatACachedOneDoes() throws IOException {
         assumeTrue(List.of("ext4", "xfs").contains(Files.getFileStore(folder).type()));
         Random random = new Random(3);
-        try (Disk.File direct = new DirectFile(folder.resolve("direct"));
-                Disk.File cached = new CachedFile(folder.resolve("cached"))) {
+        try (Disk.File direct = new DirectFile(folder.resolve("direct"), true);
+                Disk.File cached = new CachedFile(folder.resolve("cached"), true)) {
             for (int step = 0; step < 300; step++) {
                 byte[] bytes = new byte[1 + random.nextInt(1 << 1 + random.nextInt(19))];
                 random.nextBytes(bytes);
@@ -67,6 +69,24 @@ class FileDiskTest {
     })
     void onlyOlderKernelsWriteBackWholeFolios(String fileSystem, String kernel, boolean whole) {
         assertThat(DirectFile.writesWholeFolios(fileSystem, kernel)).isEqualTo(whole);
+    }
+
+    /** The stream fails as that of {@link Files#list} does. */
+    @Test
+    void aListingThatFailsHalfWayIsAnErrorLikeAnyOther() {
+        IOException error = new IOException("Input/output error");
+        Stream<Path> entries = Stream.generate(() -> {
+            throw new UncheckedIOException(error);
+        });
+
+        assertThatThrownBy(() -> FileDisk.fileNames(entries)).isSameAs(error);
+    }
+
+    @Test
+    void anEntryThatCannotBeExaminedIsListed() throws IOException {
+        Files.createSymbolicLink(folder.resolve("loop"), folder.resolve("loop"));
+
+        assertThat(new FileDisk(folder).list()).containsExactly("loop");
     }
 
     @Test

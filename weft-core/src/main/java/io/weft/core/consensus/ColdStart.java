@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
@@ -26,6 +27,12 @@ import org.jspecify.annotations.Nullable;
  * need not meet, so none starts while a witness shows another.
  */
 final class ColdStart {
+    /**
+     * A recovery may give up committed entries, so its terms start a new era: a higher multiple of this. They then differ
+     * from any term of a voter that was missing, which drops its log when it is back.
+     */
+    static final int ERA_TERMS = 1 << 20;
+
     private final SortedMap<Integer, Standing> heard;
     private final Set<Integer> ended;
     private final Summary best;
@@ -63,6 +70,14 @@ final class ColdStart {
             }
         }
         return best == null ? null : new ColdStart(heard, ended, best, holder);
+    }
+
+    /** The best log or roster. */
+    static Optional<Summary> bestShown(SortedMap<Integer, Standing> heard) {
+        return heard.values().stream()
+                .map(Standing::log)
+                .filter(Objects::nonNull)
+                .reduce((one, other) -> other.isBetterThan(one) ? other : one);
     }
 
     /** An unused log beside one that has formed stands for a lost disk, on which `weft init` or `restore` was run again. */
@@ -245,7 +260,7 @@ final class ColdStart {
     }
 
     static int firstTermAfter(int era) {
-        return Math.multiplyExact(Math.max(era + 1, Consensus.FIRST_OWN_ERA), Restart.ERA_TERMS);
+        return Math.multiplyExact(Math.max(era + 1, Consensus.FIRST_OWN_ERA), ERA_TERMS);
     }
 
     private Collection<Standing> answersOf(Summary log) {

@@ -27,7 +27,7 @@ record Image(int term, Base base, List<Piece> snapshot, List<Entry> entries) {
         }
 
         int era() {
-            return lastTerm / Restart.ERA_TERMS;
+            return lastTerm / ColdStart.ERA_TERMS;
         }
 
         /** Whether it is as `weft init` wrote it. A voter raises the term before it takes its seat. */
@@ -37,7 +37,7 @@ record Image(int term, Base base, List<Piece> snapshot, List<Entry> entries) {
 
         /** Whether it is as `weft restore` wrote it. */
         boolean isJustRestored() {
-            return term == lastTerm && term % Restart.ERA_TERMS == 0 && lastIndex == RestoredLog.FIRST_ENTRY;
+            return term == lastTerm && term % ColdStart.ERA_TERMS == 0 && lastIndex == RestoredLog.FIRST_ENTRY;
         }
 
         /** Whether a leader has written to it. A majority of the voters had then taken their seats. */

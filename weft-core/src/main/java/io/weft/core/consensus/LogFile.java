@@ -34,6 +34,7 @@ final class LogFile {
     private static final int VERSION = 1;
     private static final String PREFIX = "log-";
     private static final String SPARE = "spare";
+    private static final String UNREAD = "unread";
     private static final int GROWTH_BYTES = 256 << 10;
     private static final int LEAST_HEADROOM_BYTES = HEADROOM_BYTES / 4 * 3;
 
@@ -43,12 +44,9 @@ final class LogFile {
      * What a folder held. A damaged log gives the part before the damage, if that is an image at all.
      *
      * @param hasBadBlock whether a part of the file cannot be read, which need not be one with records
+     * @param isUnread whether that part may have records, so that the log may go further than the image
      */
-    record Found(@Nullable Image image, boolean damaged, boolean hasBadBlock) {
-        Found(@Nullable Image image, boolean damaged) {
-            this(image, damaged, false);
-        }
-    }
+    record Found(@Nullable Image image, boolean damaged, boolean hasBadBlock, boolean isUnread) {}
 
     /** The spare has failed, and is gone. The call can be made again, and then makes a new one. */
     static final class BadSpareException extends IOException {
@@ -103,7 +101,7 @@ final class LogFile {
         this.cluster = cluster;
         this.salt = salt;
         this.mostFillBytes = Math.max(HEADROOM_BYTES, roomBytes - HEADROOM_BYTES);
-        reclaimOlder(folder);
+        retireOlder(folder, SPARE);
         this.file = folder.open(SPARE);
         try {
             size = file.size();
@@ -131,6 +129,11 @@ final class LogFile {
 
     /** Adds the changes made since the image was taken, and makes this the folder's log. */
     void publish(List<Change> changes) throws IOException {
+        publish(changes, false);
+    }
+
+    /** With {@code keepsOld}, the log that it replaces is put aside, in the place of any that was before. */
+    void publish(List<Change> changes, boolean keepsOld) throws IOException {
         end = imageEnd;
         try {
             writePages(changes);
@@ -146,16 +149,16 @@ final class LogFile {
         long number = older.isEmpty() ? 0 : Long.parseLong(last(older).substring(PREFIX.length()));
         folder.rename(
                 SPARE, PREFIX + String.valueOf(1_000_000_000_000L + number + 1).substring(1));
-        reclaimOlder(folder);
+        retireOlder(folder, keepsOld ? UNREAD : SPARE);
     }
 
-    /** Makes the log before the latest the spare, also if a crash came between the two renames. */
-    private static void reclaimOlder(Disk folder) throws IOException {
+    /** Renames the log before the latest, also if a crash came between the two renames. */
+    private static void retireOlder(Disk folder, String newName) throws IOException {
         List<String> logs = logs(folder);
         if (!logs.isEmpty()) {
             folder.syncFolder();
             for (String name : logs.subList(0, logs.size() - 1)) {
-                folder.rename(name, SPARE);
+                folder.rename(name, newName);
             }
         }
     }
@@ -253,7 +256,7 @@ final class LogFile {
         }
         try (Disk.Reader stored = folder.openUncached(last(logs))) {
             int length = Math.toIntExact(size);
-            return !StoredRecords.readAroundBadBlocks(stored, last(logs), Unpooled.buffer(length), length);
+            return StoredRecords.readAroundBadBlocks(stored, last(logs), Unpooled.buffer(length), length) < length;
         }
     }
 
@@ -314,22 +317,22 @@ final class LogFile {
     static Found read(Disk folder, String cluster) throws IOException {
         List<String> logs = logs(folder);
         if (logs.isEmpty()) {
-            return new Found(null, false);
+            return new Found(null, false, false, false);
         }
-        try (Disk.File file = folder.open(last(logs))) {
+        try (Disk.File file = folder.openExisting(last(logs))) {
             int size = Math.toIntExact(file.size());
             ByteBuf bytes = Unpooled.buffer(size);
-            boolean readable = StoredRecords.readAroundBadBlocks(file, last(logs), bytes, size);
-            Found found = parse(bytes, cluster);
-            return new Found(found.image, found.damaged, !readable);
+            return parse(bytes, StoredRecords.readAroundBadBlocks(file, last(logs), bytes, size), cluster);
         }
     }
 
-    private static Found parse(ByteBuf bytes, String cluster) throws IOException {
+    private static Found parse(ByteBuf bytes, int readable, String cluster) throws IOException {
+        boolean hasBadBlock = readable < bytes.writerIndex();
+        Found nothing = new Found(null, true, hasBadBlock, hasBadBlock);
         Records records = new Records();
         // At this place, a zeroed length and checksum make an intact, empty record.
         if (!isRecord(records, bytes, 0, 0) || !payload(bytes, 0).isReadable()) {
-            return new Found(null, true);
+            return nothing;
         }
         int version = bytes.getInt(Records.HEADER_BYTES);
         if (version != VERSION) {
@@ -340,7 +343,7 @@ final class LogFile {
             header = Wire.read(payload(bytes, 0), Header.class);
         } catch (MalformedException e) {
             // A misdirected write can leave a segment's header here, which is an intact record too.
-            return new Found(null, true);
+            return nothing;
         }
         if (!header.cluster.equals(cluster)) {
             throw new IOException("it belongs to cluster '" + header.cluster + "'. Check cluster.id and the folder");
@@ -351,7 +354,7 @@ final class LogFile {
             changes.addAll(Wire.read(payload(bytes, offset), Page.class).changes);
         }
         if (offset < header.syncedEnd) {
-            return new Found(null, true);
+            return nothing;
         }
         boolean damaged = false;
         int searchEnd = Math.min(zerosFrom(bytes), bytes.writerIndex() - Records.HEADER_BYTES - Long.BYTES + 1);
@@ -359,7 +362,16 @@ final class LogFile {
             damaged = bytes.getLong(at + Records.HEADER_BYTES) == header.salt
                     && isRecord(records, bytes, at, header.salt);
         }
-        return new Found(Image.of(changes), damaged);
+        boolean isUnread = hasBadBlock && (damaged || readable <= endOfBadRecord(bytes, offset, header.salt));
+        return new Found(Image.of(changes), damaged || isUnread, hasBadBlock, isUnread);
+    }
+
+    /** The log is known to end at a bad record only if all of that could be read, and so could the place of the next. */
+    private static long endOfBadRecord(ByteBuf bytes, int offset, long salt) {
+        boolean hasBegun = bytes.writerIndex() - offset >= Records.HEADER_BYTES + Long.BYTES
+                && bytes.getLong(offset + Records.HEADER_BYTES) == salt;
+        return (long) offset
+                + (hasBegun ? Math.max(Disk.BLOCK_BYTES, Records.claimedLength(bytes, offset)) : Disk.BLOCK_BYTES);
     }
 
     /** An offset from which there are only zeros, where no record starts. */

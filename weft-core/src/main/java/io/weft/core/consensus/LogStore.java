@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +59,9 @@ final class LogStore {
     /** Whether the folder's log must not become the next spare. */
     private boolean mayHaveBadBlock;
 
+    /** Whether it may have records that this process has not read. */
+    private boolean isUnread;
+
     private long spareBytes;
     private boolean growing;
     private long nextGrowthNs;
@@ -87,13 +89,16 @@ final class LogStore {
 
     void read(Consumer<LogFile.Found> onFound) {
         run(() -> LogFile.read(folder(), cluster), found -> {
-            mayHaveBadBlock |= found.hasBadBlock();
+            if (current == null) {
+                mayHaveBadBlock = found.hasBadBlock();
+                isUnread = found.isUnread();
+            }
             onFound.accept(found);
         });
     }
 
-    void readRoster(Consumer<@Nullable Roster> onFound) {
-        run(() -> Optional.ofNullable(RosterFile.read(folder())), found -> onFound.accept(found.orElse(null)));
+    void readRoster(Consumer<RosterFile.Found> onFound) {
+        run(() -> RosterFile.read(folder()), onFound);
     }
 
     /** {@code onDone} gets false if the disk has not taken it. A node that does not vote need not stop for that. */
@@ -218,14 +223,16 @@ final class LogStore {
         LogFile old = current;
         List<Change> changes = Objects.requireNonNull(sinceImage);
         List<Runnable> tasks = waiting;
-        boolean deletesOld = mayHaveBadBlock;
+        boolean keepsOld = isUnread;
+        boolean deletesOld = mayHaveBadBlock && !keepsOld;
+        isUnread = false;
         mayHaveBadBlock = false;
         current = file;
         prepared = null;
         sinceImage = null;
         onStarted();
         Work<List<Runnable>> replaceOld = () -> {
-            file.publish(changes);
+            file.publish(changes, keepsOld);
             if (old != null) {
                 old.close();
             }

@@ -109,8 +109,12 @@ public final class RaftConsensus implements Consensus {
     /** Starts on a node with the root role, voter or spare. No callback runs before this returns. */
     public static Consensus start(Host host, Loop loop, StateMachine machine) {
         RaftConsensus consensus = new RaftConsensus(host, loop, machine);
-        LogStore store = consensus.context.store();
-        loop.execute(() -> store.read(found -> store.readRoster(roster -> consensus.onRead(host, found, roster))));
+        loop.execute(new HoldingsReader(
+                consensus.context,
+                host.metrics(),
+                own -> consensus.onRead(host, own),
+                consensus::await,
+                () -> consensus.restart)::start);
         return consensus;
     }
 
@@ -122,12 +126,8 @@ public final class RaftConsensus implements Consensus {
         return NewLog.create(rootDisk, settings);
     }
 
-    private void onRead(Host host, LogFile.Found found, @Nullable Roster roster) {
-        if (found.damaged()) {
-            LOG.warn("The root's log on node {} is damaged. It will be restored from the other voters", self.node());
-        }
-        host.metrics().counter("weft.root.damaged.logs").increment(found.damaged() ? 1 : 0);
-        await(new Restart.Holdings(found.image(), found.image() == null || found.damaged(), roster));
+    private void onRead(Host host, Holdings own) {
+        await(own);
         Routes routes = new Routes()
                 .onRequest(Survey.class, this::onSurvey)
                 .onRequest(OriginCheck.AskOrigin.class, origins::onAsked)
@@ -155,7 +155,7 @@ public final class RaftConsensus implements Consensus {
                 && !replica.instance().members().has(identity);
     }
 
-    private void await(Restart.Holdings own) {
+    private void await(Holdings own) {
         restart = new Restart(context, settings, consent, origins, own, (image, identity) -> {
             endedSeats.add(Objects.requireNonNull(restart).endedSeats());
             restart = null;
@@ -420,7 +420,7 @@ public final class RaftConsensus implements Consensus {
 
     @Override
     public int era() {
-        return replica == null ? 0 : replica.instance().term() / Restart.ERA_TERMS;
+        return replica == null ? 0 : replica.instance().term() / ColdStart.ERA_TERMS;
     }
 
     @Override
@@ -472,7 +472,7 @@ public final class RaftConsensus implements Consensus {
 
         @Override
         public void onUnwanted(Replica unwanted) {
-            await(new Restart.Holdings(stop(unwanted), false, null));
+            await(new Holdings(stop(unwanted), false, null));
         }
 
         /** The voter keeps its identity, term and vote, since it has forgotten nothing. */

@@ -52,16 +52,6 @@ final class Restart {
     private static final int ANSWER_TICKS = 2 * TIMEOUT_TICKS;
     private static final int SPARE_TICKS = 40 * TIMEOUT_TICKS;
 
-    /**
-     * A recovery may give up committed entries, so its terms start a new era: a higher multiple of this. They then differ
-     * from any term of a voter that was missing, which drops its log when it is back.
-     */
-    static final int ERA_TERMS = 1 << 20;
-
-    /** What a node has. With {@code lost}, its log is missing or may lack what it has acknowledged. */
-    record Holdings(
-            @Nullable Image image, boolean lost, @Nullable Roster roster) {}
-
     private final RaftContext context;
     private final Loop loop;
     private final Consensus.Voter self;
@@ -93,6 +83,7 @@ final class Restart {
     private @Nullable Summary latest;
 
     private Loop.@Nullable Timer asleep;
+    private @Nullable Runnable successor;
     private String waitingFor = "the other root voters to answer";
     private String suggested = "";
     private boolean lost;
@@ -115,9 +106,9 @@ final class Restart {
         this.faultsCheck = new FaultsCheck(self.node(), faults, ANSWER_TICKS * context.tickNs());
         this.listensWhereAdvertised = self.address().equals(settings.get(NodeSettings.LISTEN));
         this.onDone = onDone;
-        this.image = own.image;
-        this.roster = own.roster;
-        this.lost = own.lost || isRetired();
+        this.image = own.image();
+        this.roster = own.roster();
+        this.lost = own.lost() || isRetired();
         this.naps = new Backoff(TIMEOUT_TICKS * context.tickNs(), SPARE_TICKS * context.tickNs());
         this.boot = (loop.random().nextLong() ^ loop.wallMs()) | 2;
         this.sessions = new Sessions(loop, new Routes());
@@ -128,7 +119,7 @@ final class Restart {
             contacts.learn(latest);
         }
 
-        loop.execute(() -> new Round().start());
+        loop.execute(this::nextRound);
     }
 
     Standing standing() {
@@ -221,8 +212,23 @@ final class Restart {
         return refusal;
     }
 
+    /** Ends before its next round, and runs a task in its place. */
+    void giveWayTo(Runnable next) {
+        successor = next;
+    }
+
+    private void nextRound() {
+        asleep = null;
+        if (successor == null) {
+            new Round().start();
+        } else {
+            sessions.close();
+            successor.run();
+        }
+    }
+
     private void pause() {
-        loop.schedule(PAUSE_TICKS * context.tickNs(), () -> new Round().start());
+        loop.schedule(PAUSE_TICKS * context.tickNs(), this::nextRound);
     }
 
     private void waitFor(String what) {
@@ -234,10 +240,7 @@ final class Restart {
     private void sleep() {
         waitingFor = "";
         sessions.close();
-        asleep = loop.schedule(isRosterFresh ? SPARE_TICKS * context.tickNs() : naps.nextNs(), () -> {
-            asleep = null;
-            new Round().start();
-        });
+        asleep = loop.schedule(isRosterFresh ? SPARE_TICKS * context.tickNs() : naps.nextNs(), this::nextRound);
     }
 
     private Session session(String address) {
@@ -295,7 +298,7 @@ final class Restart {
         ImageCopy.fetch(loop, contacts.of(node), copied -> {
             if (copied != null && (image == null || copied.summary().isBetterThan(image.summary()))) {
                 image = image == null ? copied : copied.withTermAtLeast(image.term());
-                new Round().start();
+                nextRound();
             } else {
                 pause();
             }
@@ -348,7 +351,7 @@ final class Restart {
             endedSeats = start.endedSeats();
             finish(image.withTermAtLeast(start.term()), seat);
         } else {
-            loop.execute(() -> new Round().start());
+            loop.execute(this::nextRound);
         }
     }
 
@@ -476,11 +479,7 @@ final class Restart {
                 Map<Integer, Standing> before = previous;
                 previous = heard;
                 missingVoters = 0;
-                latest = heard.values().stream()
-                        .map(Standing::log)
-                        .filter(Objects::nonNull)
-                        .reduce((one, other) -> other.isBetterThan(one) ? other : one)
-                        .orElse(latest);
+                latest = ColdStart.bestShown(heard).orElse(latest);
                 List<Integer> witnesses =
                         latest == null ? List.of() : latest.members().witnesses();
                 doubled.removeIf(node -> node != self.node() && !witnesses.contains(node));

@@ -32,7 +32,7 @@ public final class RestoredLog {
     public static void write(
             Disk rootDisk, String clusterId, List<Integer> voters, int era, byte[] state, byte[] firstEntry)
             throws IOException {
-        int term = Math.multiplyExact(era + 1, Restart.ERA_TERMS);
+        int term = Math.multiplyExact(era + 1, ColdStart.ERA_TERMS);
         long index = FIRST_ENTRY - 1;
         Members members = new Members(
                 voters.stream().map(node -> new Identity(node, 1, "", node)).toList(), List.of());

@@ -20,17 +20,20 @@ final class RosterFile {
 
     private RosterFile() {}
 
-    static @Nullable Roster read(Disk folder) throws IOException {
+    /** With {@code isUnread} there is a file, which could not be read. */
+    record Found(@Nullable Roster roster, boolean isUnread) {}
+
+    static Found read(Disk folder) throws IOException {
         if (!folder.list().contains(NAME)) {
-            return null;
+            return new Found(null, false);
         }
-        try (Disk.File file = folder.open(NAME)) {
+        try (Disk.File file = folder.openExisting(NAME)) {
             int size = (int) Math.min(file.size(), Change.PAGE_BYTES);
             ByteBuf bytes = Unpooled.buffer(size);
-            StoredRecords.readAroundBadBlocks(file, NAME, bytes, size);
+            boolean isUnread = StoredRecords.readAroundBadBlocks(file, NAME, bytes, size) < size;
             return size > Records.HEADER_BYTES && new Records().isIntact(bytes, 0, size, KEY, 0)
-                    ? Wire.read(bytes.skipBytes(Records.HEADER_BYTES), Roster.class)
-                    : null;
+                    ? new Found(Wire.read(bytes.skipBytes(Records.HEADER_BYTES), Roster.class), false)
+                    : new Found(null, isUnread);
         }
     }
 

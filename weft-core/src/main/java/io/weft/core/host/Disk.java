@@ -11,6 +11,8 @@ import java.util.List;
  * creation, renaming or deletion until {@link #syncFolder}. Blocks are written whole, and a torn one may hold anything. So
  * synced bytes that share a block with new ones must be durable somewhere else too, until that block has been synced again.
  *
+ * <p>A call that fails may have taken effect. It does so, if at all, before a later call succeeds.
+ *
  * <p>If the folder has been deleted, opening, listing, renaming, syncing it and asking for its free space throw {@link
  * java.io.FileNotFoundException}.
  */
@@ -27,6 +29,9 @@ public interface Disk {
 
     /** Opens a file, and creates it empty if it is missing. */
     File open(String name) throws IOException;
+
+    /** Opens a file to change it, and throws {@link java.io.FileNotFoundException} if it is missing. */
+    File openExisting(String name) throws IOException;
 
     /**
      * Opens a file for requests that do not block. What they have written, other handles of the file see.
@@ -51,7 +56,7 @@ public interface Disk {
      */
     Reader openUncached(String name) throws IOException;
 
-    /** The names of the files in this folder, sorted. */
+    /** The names of the files in this folder, and of any entry that cannot be examined, sorted. */
     List<String> list() throws IOException;
 
     /** Renames atomically, replacing any file of the new name. Open handles stay valid. */

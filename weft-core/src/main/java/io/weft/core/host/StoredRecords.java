@@ -15,26 +15,26 @@ public final class StoredRecords {
     private StoredRecords() {}
 
     /**
-     * Reads the first bytes of a file. A block that cannot be read is damage like any other, and is given as zeros.
+     * Reads the first bytes of a file. A block that cannot be read is given as zeros, though a later read may find it intact.
      *
-     * @return whether every block could be read
+     * @return how many bytes come before the first such block, which is {@code size} if there is none
      */
-    public static boolean readAroundBadBlocks(Disk.Reader file, String name, ByteBuf into, int size) {
+    public static int readAroundBadBlocks(Disk.Reader file, String name, ByteBuf into, int size) {
         return readAroundBadBlocks(file, name, 0, into, size);
     }
 
     /** The same from the start of any block. */
-    public static boolean readAroundBadBlocks(Disk.Reader file, String name, long start, ByteBuf into, int size) {
-        boolean readable = true;
+    public static int readAroundBadBlocks(Disk.Reader file, String name, long start, ByteBuf into, int size) {
+        int readable = size;
         for (int at = 0; at < size; at += Disk.BLOCK_BYTES) {
             int length = Math.min(Disk.BLOCK_BYTES, size - at);
             try {
                 file.read(start + at, into, length);
             } catch (IOException e) {
-                if (readable) {
+                if (readable == size) {
                     LOG.warn("Cannot read {} at offset {}: {}", name, start + at, e.toString());
+                    readable = at;
                 }
-                readable = false;
             }
             into.writeZero(at + length - into.writerIndex());
         }
@@ -55,6 +55,15 @@ public final class StoredRecords {
         }
     }
 
+    /** Where the undamaged, readable records from a file's start end, up to an offset. */
+    public static int intactEnd(Disk.Reader file, ByteBufAllocator allocator, long key, int end) {
+        int offset = 0;
+        for (int run = -1; run != 0 && offset < end; offset += run) {
+            run = intactRun(file, allocator, key, offset, end);
+        }
+        return offset;
+    }
+
     /** The same for a caller that finds out for itself whether the file is to blame for a failure. */
     public static int intactRunOrThrow(Disk.Reader file, ByteBufAllocator allocator, long key, int offset, int end)
             throws IOException {
@@ -73,7 +82,8 @@ public final class StoredRecords {
         int read = file.read(offset, bytes, Math.min(left, STEP_BYTES));
         int first = read < Records.HEADER_BYTES ? 0 : Records.claimedLength(bytes, 0);
         if (first > read && first <= Math.min(left, Records.MAX_BYTES)) {
-            file.read((long) offset + read, bytes.ensureWritable(first - read), first - read);
+            // A reader of several copies can choose between them only by a whole record.
+            file.read(offset, bytes.clear().ensureWritable(first), first);
         }
         return new Records().intactPrefix(bytes, key, offset);
     }

@@ -1,5 +1,7 @@
 package io.weft.core.store;
 
+import java.io.FileNotFoundException;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,15 @@ final class Copy implements SegmentStore.CopyState {
 
     /** Null while it has no file. It changes under this object's lock, which is also held while the file is opened. */
     volatile @Nullable String fileName;
+
+    /** The name that a rename which failed may have given the file. The same lock guards it. */
+    @Nullable
+    String possibleName;
+
+    volatile boolean removed;
+
+    /** The length up to which it has been read back intact, while it had {@link Rivals}. */
+    volatile int verifiedBytes = -1;
 
     volatile int readableBytes;
     volatile boolean sealed;
@@ -52,6 +63,26 @@ final class Copy implements SegmentStore.CopyState {
         this.segment = segment;
         this.writtenHere = writtenHere;
         this.trusted = writtenHere;
+    }
+
+    interface Opener<T> {
+        T open(String name) throws IOException;
+    }
+
+    /** Opens its file under the name that it turns out to have. It blocks, and gives null if the copy has no file. */
+    synchronized <T> @Nullable T open(Opener<T> opener) throws IOException {
+        String name = fileName;
+        try {
+            return name == null ? null : opener.open(name);
+        } catch (FileNotFoundException e) {
+            if (possibleName == null) {
+                throw e;
+            }
+            T file = opener.open(possibleName);
+            fileName = possibleName;
+            possibleName = null;
+            return file;
+        }
     }
 
     @Override

@@ -1,8 +1,12 @@
 package io.weft.core.store;
 
 import io.weft.core.host.Disk;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -13,8 +17,10 @@ final class CopyFiles {
     private final Disk folder;
     private final CopyTable table;
     private final MarkKeeper mark;
+    private final Deletions deletions;
 
-    CopyFiles(Disk folder, CopyTable table, MarkKeeper mark) {
+    CopyFiles(Disk folder, CopyTable table, MarkKeeper mark, Deletions deletions) {
+        this.deletions = deletions;
         this.folder = folder;
         this.table = table;
         this.mark = mark;
@@ -22,13 +28,22 @@ final class CopyFiles {
 
     /** Opens a copy's file to add to it, and makes one if it has none. */
     Disk.File openToWrite(Copy copy) throws IOException {
-        String name = copy.fileName;
-        if (name == null) {
-            mark.keep();
-            name = SegmentFiles.partName(copy.segment);
+        try {
+            Disk.File file = copy.open(folder::openExisting);
+            return file != null ? file : create(copy);
+        } catch (FileNotFoundException e) {
+            copy.mayHaveHoles = true;
+            return create(copy);
         }
+    }
+
+    private Disk.File create(Copy copy) throws IOException {
+        String name = SegmentFiles.partName(copy.segment);
+        mark.keep();
+        deletions.callOff(name);
         Disk.File file = folder.open(name);
         copy.fileName = name;
+        copy.hasDurableName = false;
         return file;
     }
 
@@ -47,15 +62,14 @@ final class CopyFiles {
                 return false;
             }
         }
-        String name = copy.fileName;
-        if (copy.readableBytes < length || (fileEnd > 0 && (name == null || storedBytes(name) < fileEnd))) {
+        if (copy.readableBytes < length || (fileEnd > 0 && storedBytes(copy) < fileEnd)) {
             return false;
         }
         if (copy.sealed || copy.trusted) {
             return !copy.mayHaveHoles;
         }
         return spans.stream().allMatch(span -> span.extent().hasFooter)
-                && (fileEnd == 0 || sealedName(copy, length).equals(name));
+                && (fileEnd == 0 || sealedName(copy, length).equals(copy.fileName));
     }
 
     /**
@@ -68,12 +82,12 @@ final class CopyFiles {
         if (keepsTail) {
             int logEnd =
                     table.spans(copy).stream().mapToInt(CopySpan::end).max().orElse(length);
-            keptBytes = Math.max(Math.max(length, logEnd), name == null ? 0 : storedBytes(name));
+            keptBytes = Math.max(Math.max(length, logEnd), storedBytes(copy));
         }
         if (name == null) {
             table.seal(copy, length, keptBytes);
         } else {
-            try (Disk.File file = folder.open(name)) {
+            try (Disk.File file = openToWrite(copy)) {
                 // What a killed process wrote may be right, and not be durable yet.
                 if (!copy.writtenHere && !copy.sealed) {
                     file.sync();
@@ -87,21 +101,29 @@ final class CopyFiles {
                 copy.fileBytes = file.size();
             }
         }
+        // The others may have the last good bytes of some records, and must not go before a start would find this one.
+        if (table.all(copy.segment).size() > 1) {
+            syncNames();
+            table.removeAllBut(copy.segment, copy).forEach(this::delete);
+        }
         rename(copy);
     }
 
     /**
      * Gives a sealed copy's file the name that spares the next start from reading it through. If the name cannot be had, as on
-     * a full disk, the copy counts under its old one.
+     * a full disk, the copy counts under the one that it has.
      */
     void rename(Copy copy) {
         String name = sealedName(copy, copy.readableBytes);
         synchronized (copy) {
-            String before = copy.fileName;
             try {
-                if (before != null && !before.equals(name)) {
+                String before = presentName(copy);
+                if (before != null && !before.equals(name) && !copy.mayHaveHoles) {
+                    deletions.callOff(name);
+                    copy.possibleName = name;
                     folder.rename(before, name);
                     copy.fileName = name;
+                    copy.possibleName = null;
                 }
             } catch (IOException e) {
                 LOG.warn("Cannot rename the file of segment {}: {}", copy.segment, e.toString());
@@ -109,16 +131,24 @@ final class CopyFiles {
         }
     }
 
+    private @Nullable String presentName(Copy copy) throws IOException {
+        Disk.Reader file = copy.possibleName == null ? null : copy.open(folder::openToRead);
+        if (file != null) {
+            file.close();
+        }
+        return copy.fileName;
+    }
+
     /** A reader that has the file open reads on. */
     void delete(Copy copy) {
-        String name;
+        List<String> names;
         synchronized (copy) {
-            name = copy.fileName;
+            names = Stream.of(copy.fileName, copy.possibleName)
+                    .filter(Objects::nonNull)
+                    .toList();
             copy.fileName = null;
         }
-        if (name != null) {
-            StoreFiles.delete(folder, name);
-        }
+        names.forEach(deletions::delete);
     }
 
     private String sealedName(Copy copy, int length) {
@@ -132,12 +162,11 @@ final class CopyFiles {
                                 .sum());
     }
 
-    private int storedBytes(String name) throws IOException {
-        if (!StoreFiles.exists(folder, name)) {
+    private int storedBytes(Copy copy) throws IOException {
+        try (Disk.File file = copy.open(folder::openExisting)) {
+            return file == null ? 0 : (int) Math.min(Integer.MAX_VALUE, file.size() - SegmentFiles.HEADER_BYTES);
+        } catch (FileNotFoundException e) {
             return 0;
-        }
-        try (Disk.File file = folder.open(name)) {
-            return (int) Math.min(Integer.MAX_VALUE, file.size() - SegmentFiles.HEADER_BYTES);
         }
     }
 }

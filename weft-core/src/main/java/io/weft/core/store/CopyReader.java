@@ -105,13 +105,10 @@ final class CopyReader implements Disk.Reader {
         if (file == null || opened != null) {
             close();
             opened = null;
-            synchronized (copy) {
-                String name = copy.fileName;
-                file = name == null ? null : fromMedium ? folder.openUncached(name) : folder.openToRead(name);
-            }
+            file = copy.open(fromMedium ? folder::openUncached : folder::openToRead);
         }
         // A deleted copy has lost its spans, and its file has holes where they were.
-        if (file == null || table.find(copy.segment) != copy) {
+        if (file == null || copy.removed) {
             return;
         }
         if (route == Route.CACHED) {

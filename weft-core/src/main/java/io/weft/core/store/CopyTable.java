@@ -28,6 +28,9 @@ final class CopyTable {
 
     private final Consumer<Extent> onFreed;
     private final Long2ObjectLinkedOpenHashMap<Copy> copies = new Long2ObjectLinkedOpenHashMap<>();
+    /** The further copies of segments that have {@link Rivals} on this disk. */
+    private final Long2ObjectLinkedOpenHashMap<List<Copy>> further = new Long2ObjectLinkedOpenHashMap<>();
+
     private final Set<Copy> unsealed = new LinkedHashSet<>();
     private final LongArrayList created = new LongArrayList();
 
@@ -55,24 +58,52 @@ final class CopyTable {
         if (copies.putIfAbsent(copy.segment, copy) != null) {
             return false;
         }
+        onAdded(copy);
+        return true;
+    }
+
+    /** Adds a copy beside any that its segment has. */
+    synchronized void addBeside(Copy copy) {
+        if (!add(copy)) {
+            further.computeIfAbsent(copy.segment, absent -> new ArrayList<>()).add(copy);
+            onAdded(copy);
+        }
+    }
+
+    private void onAdded(Copy copy) {
         if (copy.writtenHere) {
             unsealed.add(copy);
             created.add(copy.segment);
             countWritten(copy, copy.readableBytes);
         }
-        return true;
     }
 
     synchronized @Nullable Copy find(long segment) {
         return copies.get(segment);
     }
 
-    synchronized @Nullable Copy remove(long segment) {
-        Copy copy = copies.remove(segment);
-        if (copy != null) {
+    synchronized List<Copy> all(long segment) {
+        List<Copy> all = new ArrayList<>(further.getOrDefault(segment, List.of()));
+        if (copies.containsKey(segment)) {
+            all.add(0, copies.get(segment));
+        }
+        return all;
+    }
+
+    /** Returns the copies of a segment that it has removed. */
+    synchronized List<Copy> removeAllBut(long segment, @Nullable Copy kept) {
+        List<Copy> removed = all(segment);
+        further.remove(segment);
+        if (removed.remove(kept)) {
+            copies.put(segment, kept);
+        } else {
+            copies.remove(segment);
+        }
+        for (Copy copy : removed) {
+            copy.removed = true;
             seal(copy, 0, 0);
         }
-        return copy;
+        return removed;
     }
 
     /** Lets readers have the next bytes of a copy, unless they came too late to count. */

@@ -20,8 +20,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The {@link SegmentStore} of all of a broker's disks. Each copy lies on one, so a disk that is lost costs only its own.
  *
- * <p>A disk that comes back may have a copy that has been made again on another. One of the two is used. It is read through before it
- * counts, and only then is the other deleted.
+ * <p>A disk that comes back may have a copy that has been made again on another. The two are then {@link Rivals}.
  */
 public final class DiskSet implements SegmentStore {
     private static final Logger LOG = LoggerFactory.getLogger(DiskSet.class);
@@ -100,7 +99,7 @@ public final class DiskSet implements SegmentStore {
 
     /** Such a copy is still served if it can be read, and does not count. */
     public boolean isOnFailedDisk(long segment) {
-        return holder(segment).health().state() == State.FAILED;
+        return holder(segment).hasFailed();
     }
 
     /** Whether a new copy would go to another disk than this one did, and find room. */
@@ -135,18 +134,25 @@ public final class DiskSet implements SegmentStore {
 
     @Override
     public Disk.Reader read(long segment) {
-        return holder(segment).read(segment);
+        return open(segment, CopyReader.Route.CACHED);
     }
 
     @Override
     public Disk.Reader readMedium(long segment) {
-        return holder(segment).readMedium(segment);
+        return open(segment, CopyReader.Route.MEDIUM);
+    }
+
+    private Disk.Reader open(long segment, CopyReader.Route route) {
+        Rivals rivals = new Rivals(disks, segment);
+        return rivals.areSeveral() ? rivals.read(route) : holder(segment).open(segment, route);
     }
 
     @Override
     public boolean isWhole(long segment, int length) throws IOException {
-        return disks.stream().filter(disk -> disk.has(segment)).count() == 1
-                && holder(segment).isWhole(segment, length);
+        Rivals rivals = new Rivals(disks, segment);
+        return rivals.areSeveral()
+                ? rivals.includeAWholeOne(length)
+                : holder(segment).isWhole(segment, length);
     }
 
     @Override
@@ -156,9 +162,12 @@ public final class DiskSet implements SegmentStore {
 
     @Override
     public void seal(long segment, int length, boolean keepsTail) throws IOException {
-        DiskStore holder = holder(segment);
-        holder.seal(segment, length, keepsTail);
-        deleteBeside(holder, segment);
+        Rivals rivals = new Rivals(disks, segment);
+        if (rivals.areSeveral()) {
+            deleteBeside(rivals.sealOne(length, keepsTail, choose()), segment);
+        } else {
+            holder(segment).seal(segment, length, keepsTail);
+        }
     }
 
     @Override
@@ -244,7 +253,7 @@ public final class DiskSet implements SegmentStore {
         long total = 0;
         long most = Long.MIN_VALUE;
         for (DiskStore disk : disks) {
-            long bytes = disk.health().state() == State.FAILED ? Long.MIN_VALUE : disk.spareBytes();
+            long bytes = disk.hasFailed() ? Long.MIN_VALUE : disk.spareBytes();
             total += Math.max(0, bytes);
             most = Math.max(most, bytes);
         }
@@ -266,13 +275,19 @@ public final class DiskSet implements SegmentStore {
     private DiskStore holder(long segment) {
         DiskStore best = disks.get(0);
         for (int i = 1; i < disks.size(); i++) {
-            best = rank(disks.get(i).find(segment)) > rank(best.find(segment)) ? disks.get(i) : best;
+            best = rank(disks.get(i), segment) > rank(best, segment) ? disks.get(i) : best;
         }
         return best;
     }
 
-    private static int rank(@Nullable Copy copy) {
-        return copy == null ? 0 : 1 + (copy.sealed ? 1 : 0) + (copy.writtenHere ? 2 : 0);
+    private static int rank(DiskStore disk, long segment) {
+        Copy copy = disk.find(segment);
+        return copy == null
+                ? 0
+                : (disk.hasFailed() ? 1 : 9)
+                        + (copy.writtenHere ? 4 : 0)
+                        + (copy.sealed ? 2 : 0)
+                        + (copy.fileName != null ? 1 : 0);
     }
 
     private void deleteBeside(DiskStore holder, long segment) {

@@ -6,9 +6,13 @@ import io.weft.core.host.Disk;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Settings;
+import io.weft.core.host.StoredRecords;
+import io.weft.core.store.SegmentStore.Use;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.time.Times;
+import io.weft.protocol.wire.Done;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -40,6 +44,7 @@ public final class DiskStore implements SegmentStore {
     private final DiskSpace space;
     private final CopyTable table;
     private final CopyFiles files;
+    private final Deletions deletions;
     private final AtomicLong lastFileNumber;
     private volatile @Nullable Evacuator evacuator;
 
@@ -52,11 +57,12 @@ public final class DiskStore implements SegmentStore {
         this.allocator = poolLoop.allocator();
         this.name = name;
         this.mark = new MarkKeeper(folder, this::has);
-        this.pool = new ExtentPool(folder, mark, poolLoop, host.settings());
+        this.deletions = new Deletions(folder);
+        this.pool = new ExtentPool(folder, mark, deletions, poolLoop, host.settings());
         this.space = new DiskSpace(folder, pool, host.settings());
         this.health = new DiskHealth(name, folder, space, mark);
         this.table = new CopyTable(pool::give);
-        this.files = new CopyFiles(folder, table, mark);
+        this.files = new CopyFiles(folder, table, mark, deletions);
         this.lastFileNumber =
                 new AtomicLong(Stream.concat(names.stream(), JournalReplay.owners(folder, names).keySet().stream())
                         .filter(SegmentFiles::isOpenName)
@@ -85,6 +91,22 @@ public final class DiskStore implements SegmentStore {
                 onSuspect);
         loop.every(Evacuator.TICK_NS, space::forgetMeasure);
         pool.start();
+        retryLater(loop, keeper);
+    }
+
+    private void retryLater(Loop loop, DiskLoops keeper) {
+        loop.schedule(Times.LONG_RETRY_NS, () -> {
+            if (isSound() && deletions.haveFailed()) {
+                keeper.submit(this::retry, done -> retryLater(loop, keeper), failure -> retryLater(loop, keeper));
+            } else {
+                retryLater(loop, keeper);
+            }
+        });
+    }
+
+    private Done retry() {
+        deletions.retry();
+        return new Done();
     }
 
     /** Takes the cluster's settings as they are now. */
@@ -127,8 +149,27 @@ public final class DiskStore implements SegmentStore {
         return open(segment, CopyReader.Route.MEDIUM);
     }
 
-    private Disk.Reader open(long segment, CopyReader.Route route) {
-        return new CopyReader(folder, table, allocator, copyOrEmpty(segment), route);
+    Disk.Reader open(long segment, CopyReader.Route route) {
+        return open(copyOrEmpty(segment), route);
+    }
+
+    Disk.Reader open(Copy copy, CopyReader.Route route) {
+        return new CopyReader(folder, table, allocator, copy, route);
+    }
+
+    /** More than one are {@link Rivals}, of which the methods that take a segment use the first. */
+    List<Copy> copiesOf(long segment) {
+        return table.all(segment);
+    }
+
+    /** Reads a copy back from the medium, unless that has been done. */
+    boolean isIntact(Copy copy, int length) {
+        if (copy.verifiedBytes != length) {
+            Disk.Reader medium = open(copy, CopyReader.Route.MEDIUM);
+            copy.verifiedBytes = StoredRecords.intactEnd(medium, allocator, copy.segment, length);
+            StoreFiles.close(medium);
+        }
+        return copy.verifiedBytes == length;
     }
 
     @Override
@@ -148,6 +189,12 @@ public final class DiskStore implements SegmentStore {
         if (copy == null) {
             throw new IOException("segment " + segment + " was deleted meanwhile");
         }
+        seal(copy, length, keepsTail);
+    }
+
+    /** It deletes the rivals that the copy has on this disk. */
+    void seal(Copy copy, int length, boolean keepsTail) throws IOException {
+        copy.verifiedBytes = -1;
         files.seal(copy, length, keepsTail);
     }
 
@@ -167,10 +214,7 @@ public final class DiskStore implements SegmentStore {
 
     @Override
     public void delete(long segment) {
-        Copy copy = table.remove(segment);
-        if (copy != null) {
-            files.delete(copy);
-        }
+        table.removeAllBut(segment, null).forEach(files::delete);
     }
 
     @Override
@@ -241,6 +285,10 @@ public final class DiskStore implements SegmentStore {
         return health;
     }
 
+    boolean hasFailed() {
+        return health.state() == DiskHealth.State.FAILED;
+    }
+
     boolean isSound() {
         return health.obstacle() == null && !health.isDoubted();
     }
@@ -289,19 +337,11 @@ public final class DiskStore implements SegmentStore {
             try (file) {
                 file.write(0, SegmentFiles.header(segment));
                 file.sync();
-                // The old copy may have the last good bytes of some records, and must not go before a start would find
-                // this one.
-                if (has(segment)) {
-                    folder.syncFolder();
-                    delete(segment);
-                }
-                if (!table.add(copy)) {
-                    throw new IOException("a late append took the place of segment " + segment);
-                }
             } catch (IOException e) {
                 abandon();
                 throw e;
             }
+            table.addBeside(copy);
             files.seal(copy, length, false);
             folder.syncFolder();
         }
@@ -309,7 +349,7 @@ public final class DiskStore implements SegmentStore {
         @Override
         public void abandon() {
             StoreFiles.close(file);
-            StoreFiles.delete(folder, name);
+            deletions.delete(name);
         }
     }
 }

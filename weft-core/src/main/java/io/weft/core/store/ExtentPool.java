@@ -60,6 +60,7 @@ final class ExtentPool {
 
     private final Disk folder;
     private final MarkKeeper mark;
+    private final Deletions deletions;
     private final Loop loop;
 
     /** The latest last. Empty files come first, so that they are the last choice. */
@@ -91,7 +92,8 @@ final class ExtentPool {
         }
     }
 
-    ExtentPool(Disk folder, MarkKeeper mark, Loop loop, Settings settings) {
+    ExtentPool(Disk folder, MarkKeeper mark, Deletions deletions, Loop loop, Settings settings) {
+        this.deletions = deletions;
         this.folder = folder;
         this.mark = mark;
         this.loop = loop;
@@ -207,7 +209,7 @@ final class ExtentPool {
 
     private void deleteInTurn(Iterator<Extent> extents) {
         if (extents.hasNext()) {
-            StoreFiles.delete(folder, extents.next().name);
+            deletions.delete(extents.next().name);
             loop.execute(() -> deleteInTurn(extents));
         }
     }
@@ -227,6 +229,8 @@ final class ExtentPool {
             return open(extent);
         } catch (IOException e) {
             LOG.debug("Cannot use {} again: {}", used.name, e.toString());
+            // The rename may have taken effect.
+            deletions.delete(extent.name);
             return null;
         }
     }
@@ -235,7 +239,7 @@ final class ExtentPool {
         try {
             return new Spare(extent, folder.openBlocks(extent.name), loop.nowNs(), isInUse());
         } catch (IOException e) {
-            StoreFiles.delete(folder, extent.name);
+            deletions.delete(extent.name);
             throw e;
         }
     }
@@ -266,7 +270,7 @@ final class ExtentPool {
     }
 
     private boolean tryCut(Extent extent) {
-        try (Disk.File file = folder.open(extent.name)) {
+        try (Disk.File file = folder.openExisting(extent.name)) {
             file.truncate(extent.fileBytes - SHRINK_BYTES);
             extent.fileBytes = file.size();
             return true;
@@ -278,7 +282,7 @@ final class ExtentPool {
     private boolean delete(@Nullable Spare spare) {
         if (spare != null) {
             StoreFiles.close(spare.file);
-            StoreFiles.delete(folder, spare.extent.name);
+            deletions.delete(spare.extent.name);
         }
         return spare != null;
     }

@@ -72,7 +72,8 @@ final class ExtentScan {
             try {
                 file.read(windowStart, window.clear().ensureWritable(length), length);
             } catch (IOException e) {
-                readAll &= StoredRecords.readAroundBadBlocks(file, extent.name, windowStart, window.clear(), length);
+                readAll &= StoredRecords.readAroundBadBlocks(file, extent.name, windowStart, window.clear(), length)
+                        == length;
             }
         }
     }

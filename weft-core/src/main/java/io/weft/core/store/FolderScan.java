@@ -8,7 +8,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,8 +15,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Finds the copies in a folder at a start. It blocks, and writes no block.
  *
- * <p>A whole file has all of its copy, so what else there is of that segment is left over. A file that cannot be read is left alone,
- * and what it holds is missing.
+ * <p>A name does not show that a file is good, so each file of a segment is a copy, and several are {@link Rivals}. What the log has
+ * belongs to each partial file, or else is a copy by itself. A file that cannot be read is left alone, and what it holds is missing.
  */
 final class FolderScan {
     private static final Logger LOG = LoggerFactory.getLogger(FolderScan.class);
@@ -54,7 +53,6 @@ final class FolderScan {
                         e.toString());
             }
         }
-        spans.keySet().removeIf(segment -> table.find(segment) != null);
         names.stream().filter(SegmentFiles::isPartName).forEach(name -> addFile(SegmentFiles.number(name), name));
         spans.forEach(this::addSpans);
         extents.forEach(table::onClosed);
@@ -62,7 +60,7 @@ final class FolderScan {
 
     private void addOpenFile(String name, Map<String, Long> owners) throws IOException {
         long segment;
-        try (Disk.File file = folder.open(name)) {
+        try (Disk.File file = folder.openExisting(name)) {
             segment = SegmentFiles.readHeader(file);
         }
         // Under an earlier release, a power cut may have garbled the header with the rest of its block.
@@ -70,7 +68,7 @@ final class FolderScan {
     }
 
     private void addFile(long segment, String name) {
-        if (segment == SegmentFiles.NO_SEGMENT || table.find(segment) != null) {
+        if (segment == SegmentFiles.NO_SEGMENT) {
             StoreFiles.delete(folder, name);
         } else {
             addCopy(segment, name);
@@ -81,12 +79,12 @@ final class FolderScan {
         Copy copy = new Copy(segment, false);
         copy.fileName = fileName;
         copy.readableBytes = fileName == null ? 0 : Integer.MAX_VALUE;
-        table.add(copy);
+        table.addBeside(copy);
         return copy;
     }
 
     private void addExtent(String name) throws IOException {
-        try (Disk.File file = folder.open(name);
+        try (Disk.File file = folder.openExisting(name);
                 Disk.Reader medium = folder.openUncached(name)) {
             Extent extent = new Extent(Extent.keyIn(name), file.size());
             ExtentScan scan = new ExtentScan(medium, extent);
@@ -137,11 +135,23 @@ final class FolderScan {
     }
 
     private void addSpans(long segment, List<CopySpan> found) {
-        Copy copy = Objects.requireNonNullElseGet(table.find(segment), () -> addCopy(segment, null));
         found.sort(Comparator.comparingInt(CopySpan::start).thenComparingInt(CopySpan::end));
         for (int i = 1; i < found.size(); i++) {
             found.get(i - 1).extent().stays |= unsynced.contains(found.get(i).extent());
         }
+        List<Copy> partial =
+                table.all(segment).stream().filter(FolderScan::isPartial).toList();
+        for (Copy copy : partial.isEmpty() ? List.of(addCopy(segment, null)) : partial) {
+            giveSpans(copy, found);
+        }
+    }
+
+    private static boolean isPartial(Copy copy) {
+        String name = copy.fileName;
+        return name == null || SegmentFiles.isPartName(name);
+    }
+
+    private void giveSpans(Copy copy, List<CopySpan> found) {
         int end = 0;
         for (CopySpan span : found) {
             if (span.end() > end) {

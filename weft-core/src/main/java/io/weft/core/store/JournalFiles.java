@@ -30,6 +30,7 @@ final class JournalFiles {
     private static final Pattern NAME = Pattern.compile("journal\\.\\d\\.[01]|tail\\.\\d{1,18}");
 
     private final Records records = new Records();
+    private boolean readAll = true;
 
     /**
      * Checked bytes of a copy's file.
@@ -50,7 +51,7 @@ final class JournalFiles {
     List<Piece> read(Disk.File file, String name) throws IOException {
         int size = (int) file.size();
         ByteBuf bytes = Unpooled.buffer(size);
-        StoredRecords.readAroundBadBlocks(file, name, bytes, size);
+        readAll &= StoredRecords.readAroundBadBlocks(file, name, bytes, size) == size;
         List<Piece> pieces = new ArrayList<>();
         if (!records.isIntact(bytes, 0, HEADER_BYTES, HEADER_KEY, 0)) {
             return pieces;
@@ -75,6 +76,11 @@ final class JournalFiles {
                     new Piece(segment, null, fileOffset, added.slice(0, records.intactPrefix(added, segment, offset))));
         }
         return pieces;
+    }
+
+    /** Whether {@link #read} could read every block. */
+    boolean hasReadAll() {
+        return readAll;
     }
 
     /** Whether an entry follows, at once or at the next block, to which it then skips. */

@@ -58,7 +58,7 @@ final class JournalReplay {
         Map<String, Long> owners = new HashMap<>();
         for (String name : names) {
             if (JournalFiles.isName(name)) {
-                try (Disk.File file = folder.open(name)) {
+                try (Disk.File file = folder.openExisting(name)) {
                     for (Piece piece : new JournalFiles().read(file, name)) {
                         if (piece.fileName() != null && piece.fileOffset() == 0) {
                             owners.put(piece.fileName(), piece.segment());
@@ -73,8 +73,9 @@ final class JournalReplay {
     }
 
     private static void replay(Disk folder, String name, CopyTable table) throws IOException {
-        try (Disk.File file = folder.open(name)) {
-            List<Piece> pieces = new JournalFiles().read(file, name);
+        JournalFiles journal = new JournalFiles();
+        try (Disk.File file = folder.openExisting(name)) {
+            List<Piece> pieces = journal.read(file, name);
             List<IOException> failures = new ArrayList<>();
             runsBySegment(pieces).forEach((segment, runs) -> {
                 try {
@@ -87,7 +88,9 @@ final class JournalReplay {
                 throw failures.get(0);
             }
         }
-        StoreFiles.delete(folder, name);
+        if (journal.hasReadAll()) {
+            StoreFiles.delete(folder, name);
+        }
     }
 
     /** Joins the pieces that follow each other, so that each run takes one read. */
@@ -116,7 +119,7 @@ final class JournalReplay {
         if (copy == null || name == null) {
             return;
         }
-        try (Disk.File file = folder.open(name);
+        try (Disk.File file = folder.openExisting(name);
                 Disk.Reader medium = folder.openUncached(name);
                 Disk.Reader records = new CopyReader(folder, table, ALLOCATOR, copy, CopyReader.Route.MEDIUM)) {
             long end = copy.sealed ? file.size() : Long.MAX_VALUE;
@@ -155,11 +158,7 @@ final class JournalReplay {
 
     /** Where in a copy's file the undamaged records from its start end, up to an offset of the file. */
     private static long intactEnd(Disk.Reader medium, long segment, long fileEnd) {
-        int end = (int) (fileEnd - SegmentFiles.HEADER_BYTES);
-        int offset = 0;
-        for (int run = -1; run != 0 && offset < end; offset += run) {
-            run = StoredRecords.intactRun(medium, ALLOCATOR, segment, offset, end);
-        }
+        int offset = StoredRecords.intactEnd(medium, ALLOCATOR, segment, (int) (fileEnd - SegmentFiles.HEADER_BYTES));
         return offset == 0 ? 0 : (long) SegmentFiles.HEADER_BYTES + offset;
     }
 }

@@ -39,7 +39,7 @@ public interface SegmentStore {
     /** The same as the medium has it, past every cache. It also stops at bytes that a start would not find. */
     Disk.Reader readMedium(long segment);
 
-    /** Whether a copy is known to be all there up to a length, without reading it through. */
+    /** Whether a copy is known to be all there up to a length. It reads a copy through only if the segment has several. */
     boolean isWhole(long segment, int length) throws IOException;
 
     /** Has a copy read through before it is sealed. */
@@ -131,7 +131,7 @@ public interface SegmentStore {
         /** Keeps a large flush out of the way of appends. */
         void sync() throws IOException;
 
-        /** Makes it the sealed, durable copy, or else abandons it. For the keeper's disk loop. */
+        /** Makes it the sealed, durable copy. If that fails it is abandoned, or kept beside the old one. For the keeper's disk loop. */
         void finish(int length) throws IOException;
 
         void abandon();

@@ -30,12 +30,14 @@ final class StoreFiles {
         }
     }
 
-    /** A file that cannot be deleted costs its space, and the next start tries again. */
-    static void delete(Disk folder, String name) {
+    /** Returns false if the file may still be there. */
+    static boolean delete(Disk folder, String name) {
         try {
             folder.delete(name);
+            return true;
         } catch (IOException e) {
             LOG.warn("Cannot delete the file {}: {}", name, e.toString());
+            return false;
         }
     }
 }

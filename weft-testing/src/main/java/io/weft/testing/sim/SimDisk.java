@@ -37,6 +37,7 @@ public final class SimDisk {
     private double garbledShare;
     private boolean forgets;
     private boolean failsBadWrites;
+    private boolean completesFailedCalls;
     private BiPredicate<Operation, String> fails = (operation, path) -> false;
     long deleteNs;
 
@@ -124,6 +125,11 @@ public final class SimDisk {
         fails = rule;
     }
 
+    /** From now on a rename or a deletion that fails takes effect all the same, as one does that was given up. */
+    public void completeFailedCalls() {
+        completesFailedCalls = true;
+    }
+
     /** Makes the block at an offset of a file unreadable for as long as the file exists. */
     public void spoilBlock(String path, long offset) {
         Objects.requireNonNull(files().get(path), path).spoil(offset);
@@ -204,6 +210,10 @@ public final class SimDisk {
             int slash = path.lastIndexOf('/');
             simFolder(path.substring(0, slash)).plant(path.substring(slash + 1), file.copy());
         });
+    }
+
+    boolean completesFailedCalls() {
+        return completesFailedCalls;
     }
 
     boolean forgetsFailedWrites() {

@@ -83,6 +83,12 @@ final class SimFolder implements Disk {
     }
 
     @Override
+    public File openExisting(String name) throws IOException {
+        before(Operation.OPEN, name);
+        return new Handle(name, existing(name), true);
+    }
+
+    @Override
     public BlockFile openBlocks(String name) throws IOException {
         before(Operation.OPEN, name);
         return new SimBlockFile(disk.world(), disk, path + "/" + name, existing(name));
@@ -105,8 +111,7 @@ final class SimFolder implements Disk {
 
     @Override
     public Reader openToRead(String name) throws IOException {
-        before(Operation.OPEN, name);
-        return new Handle(name, existing(name), true);
+        return openExisting(name);
     }
 
     @Override
@@ -123,17 +128,18 @@ final class SimFolder implements Disk {
 
     @Override
     public void rename(String from, String to) throws IOException {
-        before(Operation.RENAME, from);
-        before(Operation.RENAME, to);
+        Consumer<SortedMap<String, SimFile>> rename = names -> names.put(to, names.remove(from));
+        beforeChange(Operation.RENAME, rename, from, to);
         requireFolder();
         existing(from);
-        change(names -> names.put(to, names.remove(from)));
+        change(rename);
     }
 
     @Override
     public void delete(String name) throws IOException {
-        before(Operation.DELETE, name);
-        change(names -> names.remove(name));
+        Consumer<SortedMap<String, SimFile>> delete = names -> names.remove(name);
+        beforeChange(Operation.DELETE, delete, name);
+        change(delete);
         disk.world().block(disk.deleteNs);
     }
 
@@ -151,6 +157,20 @@ final class SimFolder implements Disk {
 
     private void before(Operation operation, String name) throws IOException {
         disk.before(operation, path + "/" + name);
+    }
+
+    private void beforeChange(Operation operation, Consumer<SortedMap<String, SimFile>> change, String... names)
+            throws IOException {
+        try {
+            for (String name : names) {
+                before(operation, name);
+            }
+        } catch (IOException e) {
+            if (disk.completesFailedCalls() && files.containsKey(names[0])) {
+                change(change);
+            }
+            throw e;
+        }
     }
 
     private SimFile existing(String name) throws IOException {

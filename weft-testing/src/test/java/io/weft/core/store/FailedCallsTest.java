@@ -1,0 +1,82 @@
+package io.weft.core.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.testing.sim.SimDisk.Operation;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A rename or a deletion that fails may have taken effect, or not. */
+class FailedCallsTest {
+    private final LoneStore lone = new LoneStore(1, "256KiB");
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "0, true", "1, false", "1, true"})
+    void aCopyOutlivesAFailedRenameOfItsFile(int renamesBefore, boolean takesEffect) {
+        lone.start();
+        lone.append(20, 9000, 1);
+        lone.idle(2000);
+        if (takesEffect) {
+            lone.disk.completeFailedCalls();
+        }
+        int[] names = {0};
+        lone.disk.failWhere((operation, path) ->
+                operation == Operation.RENAME && !path.endsWith(".extent") && names[0]++ == 2 * renamesBefore);
+
+        lone.seal(1);
+        lone.idle(7000);
+
+        assertThat(names[0]).isGreaterThan(2 * renamesBefore);
+        lone.assertConfirmedBytesAreThere();
+        lone.restart();
+        lone.assertConfirmedBytesAreThere();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whatWasDeletedWhileTheDiskFailedIsFreedOnceItWorks(boolean takesEffect) {
+        lone.start();
+        lone.append(40, 100_000, 1);
+        lone.seal(1);
+        lone.idle(2000);
+        importCopy(2);
+        if (takesEffect) {
+            lone.disk.completeFailedCalls();
+        }
+        lone.disk.failWhere((operation, path) -> true);
+        lone.delete(1, 2);
+        lone.idle(10_000);
+
+        lone.disk.failWhere((operation, path) -> false);
+        lone.idle(10_000);
+
+        assertThat(lone.disk.usedBytes()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDeletionThatIsTriedAgainSparesANewFileOfThatName(boolean renameSeemsToFail) {
+        lone.start();
+        importCopy(1);
+        lone.disk.failWhere((operation, path) ->
+                operation == Operation.DELETE || (renameSeemsToFail && operation == Operation.RENAME));
+        lone.delete(1);
+        lone.disk.completeFailedCalls();
+        importCopy(1);
+
+        lone.disk.failWhere((operation, path) -> false);
+        lone.idle(10_000);
+
+        lone.assertConfirmedBytesAreThere();
+    }
+
+    private void importCopy(long segment) {
+        lone.run(() -> {
+            SegmentStore.Import copy = lone.store.beginImport(segment, SegmentStore.Use.REPAIR);
+            copy.write(0, LoneStore.bytesOf(segment, 0, 9000));
+            copy.finish(9000);
+        });
+        lone.confirmed.put(segment, 9000);
+    }
+}
