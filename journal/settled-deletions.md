@@ -15,8 +15,9 @@ The proof is where each partition's last message lies, which the index knows wit
 
 ## Options that lost
 
-None of these was built.
+Only the first was built.
 
+- **Have the deleter retry until the deletion is settled.** In its pause a message could create the name anew and be acknowledged, so that it seemed to have raced with the call and lost. The leader now holds the question.
 - **Refuse a deletion whose check is stale.** In a busy log every check is stale, and the root cannot tell which topics the newer messages have.
 - **Delay the name's next use by a fixed time.** It narrows the race, and a paused broker opens it again.
 - **Check first, and delete afterwards.** A batch on its way would be hidden by a deletion with messages, where the manual promises that it brings the topic back.

@@ -6,7 +6,7 @@ With the log's `retention.time=5s`, a `compact,delete` topic with no retention o
 
 **Cause.** The listener showed the log's limits as every topic's defaults. But the log's time does not bound a compacted topic, nor its size a kept one.
 
-**Fix.** It shows -1 for a limit that does not bound the topic. It no longer shows `index.keys` and `conditional`, which Kafka's clients cannot set, and `AlterConfigs` leaves both as they are.
+**Fix.** It shows -1 for a limit that does not bound the topic.
 
 **Test.** `CleanupPolicyTest.theLogsLimitsAreShownOnlyForTopicsThatTheyBound`.
 

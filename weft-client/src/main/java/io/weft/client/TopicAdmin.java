@@ -94,9 +94,14 @@ public final class TopicAdmin {
 
     /** For Weft's own use: the root's records of some topics, also of deleted ones. */
     public CompletableFuture<List<Topic>> records(List<String> topics) {
+        return records(topics, false);
+    }
+
+    private CompletableFuture<List<Topic>> records(List<String> topics, boolean whenSettled) {
         return inPieces(
                 topics,
-                (first, piece) -> weft.ask(new DescribeTopics(piece, false)).thenApply(Described::topics));
+                (first, piece) ->
+                        weft.ask(new DescribeTopics(piece, false, whenSettled)).thenApply(Described::topics));
     }
 
     /** For the Kafka listener: creates those of the topics that are missing and fit, as their first messages would. */
@@ -130,52 +135,52 @@ public final class TopicAdmin {
                 refused.message());
     }
 
-    /** See {@link Admin#deleteEmptyTopics}. The first look only spares topics in use from being deleted and brought back. */
+    /** See {@link Admin#deleteEmptyTopics}. A topic that a later message has created anew counts as deleted. */
     CompletableFuture<List<String>> deleteEmpty(List<String> names) {
-        return records(names).thenCompose(records -> {
+        return records(names).thenCompose(before -> {
             List<Topic> live =
-                    records.stream().filter(topic -> !topic.isDeleted()).toList();
-            Set<String> left = live.stream().map(Topic::name).collect(Collectors.toSet());
-            return weft.log()
-                    .placesAsync(
-                            AskPlaces.FRESH,
-                            live.stream().map(TopicAdmin::bounds).toList())
-                    .thenCompose(counted -> deleteIfEmpty(
-                            live,
-                            counted.orElseThrow(() ->
-                                    new WeftException(Failure.Code.UNAVAILABLE, AskIndexers.NOT_COUNTED.message()))))
-                    .thenApply(deleted -> {
-                        deleted.forEach(left::remove);
-                        return names.stream()
-                                .filter(name -> !left.contains(name))
-                                .toList();
-                    });
+                    before.stream().filter(topic -> !topic.isDeleted()).toList();
+            Set<Life> lives = before.stream().map(Life::new).collect(Collectors.toSet());
+            return deletionsAmong(live)
+                    .thenCompose(deletions -> change(deletions, false))
+                    .thenAccept(refused -> refused.stream()
+                            .filter(one -> one.reason() != Reason.NOT_FOUND)
+                            .forEach(TopicAdmin::fail))
+                    .thenCompose(marked -> records(names, true))
+                    .thenApply(after -> after.stream()
+                            .filter(topic -> !topic.isDeleted() && lives.contains(new Life(topic)))
+                            .map(Topic::name)
+                            .collect(Collectors.toSet()))
+                    .thenApply(left ->
+                            names.stream().filter(name -> !left.contains(name)).toList());
         });
     }
 
-    /** The second request changes nothing. It is answered once the deletions are settled, and finds the topics that came back. */
-    private CompletableFuture<List<String>> deleteIfEmpty(List<Topic> topics, List<Answer> bounds) {
-        List<TopicChange> deletions = new ArrayList<>();
-        List<TopicChange> probes = new ArrayList<>();
-        for (int i = 0; i < topics.size(); i++) {
-            Topic topic = topics.get(i);
-            List<Place> places = bounds.get(i).places();
-            if (IntStream.range(0, places.size() / 2)
-                    .allMatch(part -> places.get(2 * part).messages()
-                            == places.get(2 * part + 1).messages())) {
-                deletions.add(
-                        new TopicChange.DeleteEmpty(topic.name(), bounds.get(i).through()));
-                probes.add(new TopicChange.RaiseFloors(topic.name(), topic.created(), 0, new long[0]));
-            }
+    /** Tells a topic from the others of its name. */
+    private record Life(String name, long created, List<Topic.Span> earlierSpans) {
+        Life(Topic topic) {
+            this(topic.name(), topic.created(), topic.earlierSpans());
         }
-        return change(deletions, false)
-                .thenAccept(refused -> refused.stream()
-                        .filter(one -> one.reason() != Reason.NOT_FOUND)
-                        .forEach(TopicAdmin::fail))
-                .thenCompose(marked -> change(probes, true))
-                .thenApply(gone -> gone.stream()
-                        .map(one -> probes.get(one.change()).topic())
-                        .toList());
+    }
+
+    /** The root decides what is empty. This look only spares topics in use from being deleted and brought back. */
+    private CompletableFuture<List<TopicChange>> deletionsAmong(List<Topic> topics) {
+        List<Question> questions = topics.stream().map(TopicAdmin::bounds).toList();
+        return weft.log().placesAsync(AskPlaces.FRESH, questions).thenApply(counted -> {
+            List<Answer> answers = counted.orElseThrow(
+                    () -> new WeftException(Failure.Code.UNAVAILABLE, AskIndexers.NOT_COUNTED.message()));
+            return IntStream.range(0, topics.size())
+                    .filter(i -> isEmpty(answers.get(i).places()))
+                    .<TopicChange>mapToObj(i -> new TopicChange.DeleteEmpty(
+                            topics.get(i).name(), answers.get(i).through()))
+                    .toList();
+        });
+    }
+
+    private static boolean isEmpty(List<Place> bounds) {
+        return IntStream.range(0, bounds.size() / 2)
+                .allMatch(part -> bounds.get(2 * part).messages()
+                        == bounds.get(2 * part + 1).messages());
     }
 
     private static Question bounds(Topic topic) {

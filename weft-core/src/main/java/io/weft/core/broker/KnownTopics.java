@@ -153,8 +153,7 @@ final class KnownTopics {
         long changesBefore = changes;
         long nowNs = cluster.loop().nowNs();
         cluster.askRoot(
-                new TopicRegistration.RegisterTopics(
-                        List.copyOf(asked), quota, cluster.view().hasFormat(4) ? user : ""),
+                TopicRegistration.RegisterTopics.of(List.copyOf(asked), quota, user, cluster.view()),
                 all -> {
                     backoff.reset();
                     boolean isCurrent = changes == changesBefore;

@@ -1,9 +1,11 @@
 package io.weft.core.broker;
 
 import io.weft.core.cluster.Cluster;
+import io.weft.core.view.ClusterView;
 import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Since;
 import io.weft.protocol.wire.Tag;
 import java.util.List;
 import java.util.Objects;
@@ -13,17 +15,29 @@ import org.jspecify.annotations.Nullable;
 public final class TopicRegistration {
     private TopicRegistration() {}
 
-    /** Creates the topics that are missing and fit, as those of a user or of nobody. */
+    /**
+     * Creates the topics that are missing and fit, as those of a user or of nobody.
+     *
+     * @param viewVersion the sender's, or 0 before format 5. It may be a late copy, so it creates no topic that was deleted after that
+     */
     @Tag(0xA907F9C7)
     public record RegisterTopics(
-            List<String> topics, int quota, @Added String owner) implements Request<Registered> {}
+            List<String> topics,
+            int quota,
+            @Added String owner,
+            @Added @Since(5) long viewVersion) implements Request<Registered> {
+        public static RegisterTopics of(List<String> topics, int quota, String owner, ClusterView view) {
+            return new RegisterTopics(
+                    topics, quota, view.hasFormat(4) ? owner : "", view.hasFormat(5) ? view.version() : 0);
+        }
+    }
 
     /**
      * @param topics empty if all fit and room is left, and otherwise every topic
      * @param conditional the conditional ones among those, or else among those of the request
      * @param full whether they did not all fit or no room is left, which the list cannot say in a cluster without topics
      * @param deleted the request's deleted conditional topics, which only an admin creates again
-     * @param unsettled the request's topics that must be asked about again, since their deletion is not settled
+     * @param unsettled the request's topics that must be asked about again, since their deletion is not settled or is news to the sender
      */
     public record Registered(
             List<String> topics,

@@ -23,6 +23,8 @@ import io.weft.protocol.topic.TopicSettings;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
@@ -64,7 +66,10 @@ final class TopicEditor {
                     if (changes.get(i) instanceof TopicChange.Create create) {
                         store.setOwner(create.topic(), create.owner());
                     } else if (changed.isDeleted() && root.view().hasFormat(5)) {
-                        store.beginDeletion(changed.name(), changes.get(i) instanceof TopicChange.DeleteEmpty);
+                        store.beginDeletion(
+                                changed.name(),
+                                root.view().version(),
+                                changes.get(i) instanceof TopicChange.DeleteEmpty);
                     }
                     put(changed);
                     deletes |= changed.isDeleted();
@@ -79,12 +84,31 @@ final class TopicEditor {
         return new Refusals(refused);
     }
 
-    /** Creates topics for their first messages. Returns whether all exist then or wait for a deletion to be settled, and room is left. */
+    /**
+     * Returns those of a message's topics that it cannot create yet: an earlier message may still bring them back, or the sender had
+     * not heard of their deletion. One that is being deleted as empty comes back at once instead.
+     */
+    Set<String> holdBack(List<String> names, long viewVersion) {
+        Set<String> held = new TreeSet<>();
+        for (String name : names) {
+            TopicStore.Deletion deletion = store.deletion(name);
+            if (deletion == null || store.isConditional(name)) {
+                continue;
+            }
+            boolean isUnsettled = store.unsettled().contains(name);
+            if (isUnsettled && deletion.asEmpty()) {
+                put(requireNonNull(store.find(name)).withDeleted(Topic.NOT_DELETED));
+            } else if (isUnsettled || viewVersion <= deletion.viewVersion()) {
+                held.add(name);
+            }
+        }
+        return held;
+    }
+
+    /** Creates topics for their first messages. Returns whether all exist then, and room is left. */
     boolean use(List<String> names, int quota, String owner) {
         for (String name : names) {
-            if (awaitsSettling(name) && requireNonNull(store.deletion(name)).asEmpty()) {
-                put(requireNonNull(store.find(name)).withDeleted(Topic.NOT_DELETED));
-            } else if (isCreatedByUse(name)
+            if (isCreatedByUse(name)
                     && store.liveTopics() < quota
                     && !store.hasIdOfAnother(name)
                     && hasRoom(owner, quota)) {
@@ -104,12 +128,7 @@ final class TopicEditor {
 
     /** A conditional topic needs settings that a message cannot give. */
     private boolean isCreatedByUse(String name) {
-        return !store.isLive(name) && !store.isConditional(name) && !awaitsSettling(name);
-    }
-
-    /** Whether a message cannot create the topic yet, since an earlier one may bring it back as it was. */
-    boolean awaitsSettling(String name) {
-        return store.unsettled().contains(name) && !store.isConditional(name);
+        return !store.isLive(name) && !store.isConditional(name);
     }
 
     private boolean hasRoom(String owner, int topicsMax) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.broker.TopicRegistration;
 import io.weft.core.broker.TopicRegistration.RegisterTopics;
+import io.weft.core.root.Leadership;
 import io.weft.core.root.Refusal;
 import io.weft.core.root.Requests;
 import io.weft.core.root.RootPart;
@@ -21,6 +22,7 @@ import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topic.TopicChange;
 import io.weft.protocol.topic.TopicMessages.AskTopics;
 import io.weft.protocol.topic.TopicMessages.ChangeTopics;
+import io.weft.protocol.topic.TopicMessages.DescribeTopics;
 import io.weft.protocol.topic.TopicMessages.Refusals;
 import io.weft.protocol.topic.TopicSettings;
 import io.weft.protocol.wire.Done;
@@ -62,6 +64,7 @@ public final class TopicRegistry implements RootPart {
 
     private final RootState root;
     private final OldTopicList old;
+    private final DeletionWaiters waiters = new DeletionWaiters(this);
     private Supplier<@Nullable Failure> awaitedSettings = () -> null;
     private BiFunction<String, Integer, long[]> earlierLosses = (topic, partitions) -> new long[0];
     private BiConsumer<@Nullable Topic, Topic> observer = (before, after) -> {};
@@ -174,6 +177,12 @@ public final class TopicRegistry implements RootPart {
         requests.command(SettleDeletions.class, this::settle);
         requests.query(ListTopics.class, this::list);
         requests.query(AskTopics.class, ask -> store().page(ask, root.end(), root.nextEpoch()));
+        requests.routes().onRequest(DescribeTopics.class, waiters::await);
+    }
+
+    @Override
+    public void lead(Leadership leadership) {
+        waiters.lead(leadership);
     }
 
     /** A new cluster's first topics wait for the adoption, so that their offsets begin at 0, and for its settings. */
@@ -227,8 +236,11 @@ public final class TopicRegistry implements RootPart {
     }
 
     private TopicRegistration.Registered use(RegisterTopics request) {
-        boolean hasRoom =
-                store == null ? old.add(request) : editor().use(request.topics(), request.quota(), request.owner());
+        Set<String> held = store == null ? Set.of() : editor().holdBack(request.topics(), request.viewVersion());
+        waiters.wake();
+        List<String> used =
+                request.topics().stream().filter(name -> !held.contains(name)).toList();
+        boolean hasRoom = store == null ? old.add(request) : editor().use(used, request.quota(), request.owner());
         List<String> listed = hasRoom ? request.topics() : names().topics();
         return new TopicRegistration.Registered(
                 hasRoom ? List.of() : listed,
@@ -237,11 +249,7 @@ public final class TopicRegistry implements RootPart {
                 request.topics().stream()
                         .filter(name -> isConditional(name) && !store().isLive(name))
                         .toList(),
-                store == null
-                        ? List.of()
-                        : request.topics().stream()
-                                .filter(editor()::awaitsSettling)
-                                .toList());
+                List.copyOf(held));
     }
 
     private boolean isConditional(String name) {
@@ -299,6 +307,7 @@ public final class TopicRegistry implements RootPart {
                 editor.put(editor.raised(topic, topic.deleted(), new long[0]));
             }
         }
+        waiters.wake();
         return new Done();
     }
 

@@ -91,6 +91,11 @@ public final class TopicRoutes {
         if (request.onlyWithFloors() && !cluster.view().hasFormat(4)) {
             reply.send(new Described(List.of()));
             return;
+        } else if (request.whenSettled() && cluster.view().hasFormat(5)) {
+            if (FrontRoutes.isAdmin(reply)) {
+                cluster.askRoot(request, reply::send, reply::fail);
+            }
+            return;
         }
         TopicFollower table = follower = follower == null
                 ? new TopicFollower((ask, onPage, onFailure) -> page(cluster, ask, onPage, onFailure))
@@ -152,7 +157,7 @@ public final class TopicRoutes {
                     ? request.owner()
                     : sender(reply).name();
             cluster.askRoot(
-                    new RegisterTopics(topics, quota, cluster.view().hasFormat(4) ? owner : ""),
+                    RegisterTopics.of(topics, quota, owner, cluster.view()),
                     listed -> {
                         if (listed.unsettled().isEmpty()) {
                             reply.send(new Done());

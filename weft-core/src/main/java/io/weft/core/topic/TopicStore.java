@@ -79,10 +79,11 @@ final class TopicStore {
 
     /**
      * @param version the one that the deletion gave the record
+     * @param viewVersion the last that did not show it
      * @param end one past the topic's last message, or the largest long until the deletion is settled
      */
     @Sized
-    record Deletion(String topic, long version, boolean asEmpty, long end) {}
+    record Deletion(String topic, long version, long viewVersion, boolean asEmpty, long end) {}
 
     @Sized
     record Owned(String topic, String user) {}
@@ -197,13 +198,13 @@ final class TopicStore {
     }
 
     /** Just before the deleted record is stored. */
-    void beginDeletion(String name, boolean asEmpty) {
-        note(new Deletion(name, version + 1, asEmpty, Long.MAX_VALUE));
+    void beginDeletion(String name, long viewVersion, boolean asEmpty) {
+        note(new Deletion(name, version + 1, viewVersion, asEmpty, Long.MAX_VALUE));
     }
 
     void settle(Deletion deletion, long end) {
         unsettled.remove(deletion.topic);
-        note(new Deletion(deletion.topic, deletion.version, deletion.asEmpty, end));
+        note(new Deletion(deletion.topic, deletion.version, deletion.viewVersion, deletion.asEmpty, end));
     }
 
     private void note(Deletion deletion) {

@@ -56,9 +56,17 @@ public final class TopicMessages {
      * change that was answered before this was sent.
      *
      * @param onlyWithFloors leaves out those that hide nothing, for a reader
+     * @param whenSettled whether to wait until the root has seen that the deleted ones have no message left. That needs the admin right
      */
     @Tag(0x70C1A012)
-    public record DescribeTopics(List<String> topics, boolean onlyWithFloors) implements Request<Described> {
+    public record DescribeTopics(
+            List<String> topics,
+            boolean onlyWithFloors,
+            @Added boolean whenSettled) implements Request<Described> {
+        public DescribeTopics(List<String> topics, boolean onlyWithFloors) {
+            this(topics, onlyWithFloors, false);
+        }
+
         @Override
         public int release() {
             return FIRST_RELEASE;

@@ -10,12 +10,15 @@ import io.weft.client.Publisher;
 import io.weft.client.TopicAdmin;
 import io.weft.client.TopicInfo;
 import io.weft.protocol.net.FrameType;
+import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topic.TopicChange;
 import io.weft.testing.archive.KeptLog;
 import io.weft.testing.sim.SimMachine;
 import io.weft.testing.sim.SimNetwork.Verdict;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,6 +74,30 @@ class EmptyTopicDeletionTest {
         log.cluster.await(other.publish("t", new byte[1]));
 
         assertIsAsItWas();
+    }
+
+    @Test
+    void aMessageAtAnyMomentOfTheCallKeepsItsTopicOrFollowsTheDeletion() {
+        int undone = 0;
+        for (int micros = 0; micros < 20_000; micros += 100) {
+            String name = "t" + micros;
+            log.create(name, FOR_EVER);
+            long version = record(name).version();
+            CompletableFuture<List<String>> deleted = log.weft.admin().deleteEmptyTopics(List.of(name));
+            log.world.run(Duration.ofNanos(1000L * micros));
+            log.publish(name, 1);
+            boolean raced = !deleted.isDone();
+            boolean isGone = log.cluster.await(deleted).contains(name);
+            log.publish(name, 1);
+
+            assertThat(record(name).settings().outlivesLog()).as(name).isEqualTo(raced || !isGone);
+            undone += !isGone && record(name).version() > version ? 1 : 0;
+        }
+        assertThat(undone).as("deletions that the root began and undid").isPositive();
+    }
+
+    private Topic record(String name) {
+        return log.cluster.await(topics.records(List.of(name))).get(0);
     }
 
     /** A paused node keeps the deletions from being settled at once. */
