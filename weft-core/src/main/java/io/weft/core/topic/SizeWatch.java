@@ -5,6 +5,7 @@ import static io.weft.protocol.topic.TopicSettings.UNLIMITED;
 
 import io.weft.client.Weft;
 import io.weft.core.root.Leadership;
+import io.weft.core.root.RootState;
 import io.weft.core.topic.TopicRetention.Shrink;
 import io.weft.core.topic.TopicRetention.ShrinkTopics;
 import io.weft.protocol.time.Times;
@@ -28,13 +29,15 @@ final class SizeWatch {
     private static final int PAUSE_MULTIPLE = 8;
 
     private final Leadership leadership;
+    private final RootState root;
     private final TopicRegistry topics;
     private final String address;
     private final Deque<Topic> round = new ArrayDeque<>();
     private @Nullable Weft client;
 
-    SizeWatch(Leadership leadership, TopicRegistry topics, String address) {
+    SizeWatch(Leadership leadership, RootState root, TopicRegistry topics, String address) {
         this.leadership = leadership;
+        this.root = root;
         this.topics = topics;
         this.address = address;
     }
@@ -57,7 +60,8 @@ final class SizeWatch {
         if (!leadership.isActive()) {
             return;
         }
-        List<Topic> asked = next();
+        // Indexers of format 4 may count too few bytes in files.
+        List<Topic> asked = root.view().hasFormat(5) ? next() : List.of();
         if (asked.isEmpty()) {
             askLater(0);
             return;

@@ -79,7 +79,7 @@ public final class TopicRetention implements RootPart {
     public void lead(Leadership leadership) {
         leadership.every(Times.SLOW_TICK_NS, new Clock(leadership)::tick);
         new DeletionCheck(leadership, root, topics, address).start();
-        new SizeWatch(leadership, topics, address).start();
+        new SizeWatch(leadership, root, topics, address).start();
     }
 
     /** A command changes only so many topics, so that epochs are not held up. Those that are furthest behind go first. */
