@@ -25,7 +25,7 @@ record ArchiveQueries(ArchiveRegistry archive) {
         }
         return new JobInput(
                 task,
-                archive.root.wallMs(),
+                kind == Task.Kind.TIDY ? archive.tidyClock.nowMs() : archive.root.wallMs(),
                 lease.prefix(),
                 lease.usesObjectStore(),
                 own != null

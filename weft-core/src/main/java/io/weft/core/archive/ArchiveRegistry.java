@@ -61,6 +61,7 @@ public final class ArchiveRegistry implements RootPart {
     final ManifestHead manifest;
     final Leases leases;
     final HoldTable holds;
+    final TidyClock tidyClock = new TidyClock(this);
     final Ownership ownership = new Ownership(this);
     final Adoption adoption = new Adoption(this);
 
@@ -102,7 +103,7 @@ public final class ArchiveRegistry implements RootPart {
 
     /** Parts of their own, since format 4 does not have them. */
     public List<RootPart> laterParts() {
-        return List.of(holds, ownership, adoption);
+        return List.of(holds, ownership, adoption, tidyClock);
     }
 
     /** On the leader, for a backup that has taken no hold: whether the object store will keep what it lists now. If not, it soon will. */

@@ -53,7 +53,7 @@ final class JobMessages {
     /**
      * What a task needs of the root's state.
      *
-     * @param wallMs the root's time of day
+     * @param wallMs the root's time of day, or for tidying the {@link TidyClock}'s
      * @param prefix begins the names of its files
      * @param ownFolders those of the histories whose objects it may delete, besides its own
      * @param samples a few objects that the manifest lists. A store that has none of them is not the cluster's

@@ -45,6 +45,7 @@ public record KeptTopic(
     /**
      * The last time that files were rewritten from the first on, to drop messages.
      *
+     * @param wallMs its time, which like {@code agingSinceMs} is the {@link TidyClock}'s
      * @param seenEnd the topic's {@code end} then
      * @param seenBytes the topic's {@code copiedBytes} when that last got through all files
      * @param floorsHash it tells whether a floor has risen since
@@ -71,6 +72,11 @@ public record KeptTopic(
     /** Below this position tombstones have been dropped. */
     public long tombstonesFrom() {
         return tidied.cleaned.tombstonesFrom;
+    }
+
+    /** Compaction has dropped no message from this position on, and none because of one that lies there. */
+    public long compactedTo() {
+        return tidied.cleaned.cleanTo == 0 ? 0 : tidied.cleaned.seenEnd;
     }
 
     Task.Track copiedBy() {
@@ -104,6 +110,13 @@ public record KeptTopic(
     KeptTopic withFile(long bytes) {
         return new KeptTopic(
                 name, series, compact, eager, from, end, lostTo, copiedFiles + 1, copiedBytes + bytes, tidied);
+    }
+
+    KeptTopic withAgesAtZero() {
+        Cleaned last = tidied.cleaned;
+        Cleaned next = new Cleaned(
+                0, last.seenEnd, last.seenBytes, last.floorsHash, last.cleanTo, last.tombstonesFrom, last.agingTo, 0);
+        return with(new Tidied(tidied.firstEnd, tidied.smallFrom, tidied.seenFiles, tidied.freedBytes, next));
     }
 
     KeptTopic with(Tidied next) {

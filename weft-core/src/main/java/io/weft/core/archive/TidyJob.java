@@ -94,9 +94,9 @@ final class TidyJob {
         long begunNs = job.loop.nowNs();
         return merge(inputs, cleaned.cleanTo(), tombstonesBelow).thenAccept(result -> {
             long nowMs = input.wallMs() + TimeUnit.NANOSECONDS.toMillis(job.loop.nowNs() - begunNs);
-            long cleanTo = compact ? result.cleanTo() : cleaned.cleanTo();
-            boolean isUnfinished = (cleanTo > cleaned.cleanTo() || rules.lags())
-                    && (first.size() == MOST_FILES || cleanTo < endOf(first));
+            boolean isThrough = first.size() < MOST_FILES && result.cleanTo() >= endOf(first);
+            long cleanTo = !compact ? cleaned.cleanTo() : isThrough ? kept.end() : result.cleanTo();
+            boolean isUnfinished = (cleanTo > cleaned.cleanTo() || rules.lags()) && !isThrough;
             boolean isAging = tombstonesBelow == 0 && cleaned.agingTo() > 0;
             cleaned = new KeptTopic.Cleaned(
                     nowMs,

@@ -3,8 +3,8 @@ package io.weft.core.archive;
 import io.weft.protocol.topic.Topic;
 import java.util.Arrays;
 
-/** What is due for a kept topic's files at a time of day. The leader asks this to plan a job, and the job to know its work. */
-record TidyRules(Topic topic, KeptTopic kept, long wallMs) {
+/** What is due for a kept topic's files at a time of the {@link TidyClock}. The leader asks this to plan a job, and the job to know its work. */
+record TidyRules(Topic topic, KeptTopic kept, long nowMs) {
     /** Small files are joined after so many new ones. */
     private static final int NEW_FILES = 8;
 
@@ -24,9 +24,11 @@ record TidyRules(Topic topic, KeptTopic kept, long wallMs) {
     boolean isCleaningDue() {
         KeptTopic.Cleaned last = kept.tidied().cleaned();
         long newBytes = kept.copiedBytes() - last.seenBytes();
-        boolean mayGain = (topic.settings().compact() && newBytes > 0) || floorsHash() != last.floorsHash();
-        boolean hasRested = wallMs - last.wallMs() >= LEAST_REST_MS + kept.bytes() / BYTES_FOR_A_REST_MS;
-        return (!lags() || wallMs - last.wallMs() >= topic.settings().compactionLagMs())
+        boolean mayRepeatKeys = newBytes > 0 || last.cleanTo() < last.seenEnd();
+        boolean mayGain = (topic.settings().compact() && mayRepeatKeys) || floorsHash() != last.floorsHash();
+        long restedMs = last.seenEnd() == 0 ? Long.MAX_VALUE : nowMs - last.wallMs();
+        boolean hasRested = restedMs >= LEAST_REST_MS + kept.bytes() / BYTES_FOR_A_REST_MS;
+        return (!lags() || restedMs >= topic.settings().compactionLagMs())
                 && (tombstonesBelow() > 0 || (mayGain && (3 * newBytes >= kept.bytes() || hasRested)));
     }
 
@@ -42,7 +44,7 @@ record TidyRules(Topic topic, KeptTopic kept, long wallMs) {
     long tombstonesBelow() {
         KeptTopic.Cleaned last = kept.tidied().cleaned();
         return topic.settings().compact()
-                        && wallMs - last.agingSinceMs() >= topic.settings().deleteRetentionMs()
+                        && nowMs - last.agingSinceMs() >= topic.settings().deleteRetentionMs()
                 ? last.agingTo()
                 : 0;
     }

@@ -24,6 +24,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -83,15 +85,23 @@ public final class KeptLog {
 
     /** Sends a message with a random value of about this size, or with 0 a tombstone. */
     public void send(String topic, String key, int bytes) {
+        send(topic, key, bytes, (name, value) -> publisher.publish(topic, name, value));
+    }
+
+    void send(String topic, int routing, String key, int bytes) {
+        send(topic, key, bytes, (name, value) -> publisher.publish(topic, routing, 0, name, List.of(), value));
+    }
+
+    private void send(
+            String topic,
+            String key,
+            int bytes,
+            BiFunction<byte[], byte @Nullable [], CompletableFuture<Long>> publish) {
         byte[] noise = new byte[bytes * 3 / 4];
         world.random().nextBytes(noise);
         String value = Base64.getEncoder().encodeToString(noise);
         unanswered++;
-        publisher
-                .publish(
-                        topic,
-                        key.getBytes(StandardCharsets.UTF_8),
-                        bytes == 0 ? null : value.getBytes(StandardCharsets.UTF_8))
+        publish.apply(key.getBytes(StandardCharsets.UTF_8), bytes == 0 ? null : value.getBytes(StandardCharsets.UTF_8))
                 .thenAccept(position -> {
                     acknowledged.put(position, new Sent(position, topic, key, value));
                     unanswered--;

@@ -1,39 +1,27 @@
 package io.weft.core.archive.file;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 
-/** The last position of each key, by 128 bits of a hash for which nobody can find a collision. It is a table with linear probing. */
+/** The last position of each key, by 128 bits of its {@link KeyHash}. It is a table with linear probing. */
 final class LastPositions {
     /** The most that a key takes, also while the table grows. */
     static final int KEY_BYTES = 96;
 
     private static final int SLOT_WORDS = 3;
 
-    private final MessageDigest sha;
+    private final KeyHash keys = new KeyHash();
 
     /** For each slot: the hash, and one past the position, or 0 if it is free. */
     private long[] slots = new long[SLOT_WORDS << 6];
 
     private int size;
 
-    LastPositions() {
-        try {
-            sha = MessageDigest.getInstance("SHA-256");
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException(e);
-        }
-    }
-
     int size() {
         return size;
     }
 
     void put(String topic, int partition, byte[] key, long position) {
-        ByteBuffer hash = hash(topic, partition, key);
+        ByteBuffer hash = keys.of(topic, partition, key);
         set(hash.getLong(), hash.getLong(), position + 1);
         if (size > slots.length / SLOT_WORDS / 4 * 3) {
             long[] old = slots;
@@ -49,7 +37,7 @@ final class LastPositions {
 
     /** -1 if it has none. */
     long get(String topic, int partition, byte[] key) {
-        ByteBuffer hash = hash(topic, partition, key);
+        ByteBuffer hash = keys.of(topic, partition, key);
         return slots[find(hash.getLong(), hash.getLong()) + 2] - 1;
     }
 
@@ -67,10 +55,5 @@ final class LastPositions {
             at = (at + SLOT_WORDS) % slots.length;
         }
         return at;
-    }
-
-    private ByteBuffer hash(String topic, int partition, byte[] key) {
-        sha.update((topic + "/" + partition + "/").getBytes(UTF_8));
-        return ByteBuffer.wrap(sha.digest(key));
     }
 }

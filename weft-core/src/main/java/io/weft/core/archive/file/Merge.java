@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * position and the offset that it had. It reads twice: first to find each key's last position, and then to copy.
  *
  * <p>As in Kafka, a key counts within its partition, and a message with no value is a tombstone. A message with no key stays.
+ * A tombstone stays while any partition has an older value of its key.
  */
 public final class Merge {
     /** Where keys meet that moved to another partition when partitions were added. */
@@ -33,6 +34,8 @@ public final class Merge {
     private final Rules rules;
     private final Function<FileWriter.Written, CompletableFuture<?>> sink;
     private final LastPositions last = new LastPositions();
+    private final NeededTombstones tombstones;
+    private final long mostKeys;
     private final PartDecoder decoder = new PartDecoder();
     private final Body body = new Body();
     private final Map<String, Long> tombstoneEnds = new TreeMap<>();
@@ -48,7 +51,7 @@ public final class Merge {
      * @param cleanTo below this position no key repeats, as an earlier merge found. Or 0
      * @param tombstonesBelow tombstones below this position go. It must be 0 if a file before the first has messages of these topics
      * @param fileBytes an output takes inputs while they would fit in this size
-     * @param tableBytes the heap for keys. When that is full, later messages are all kept
+     * @param tableBytes the heap for keys. When that is full, only the keys in it are compacted further
      */
     public record Rules(
             Map<String, Topic> topics, long cleanTo, long tombstonesBelow, long fileBytes, long tableBytes) {}
@@ -58,15 +61,19 @@ public final class Merge {
      *
      * @param cleanTo below this position no key repeats in the outputs
      * @param tombstoneEnds for each topic that lost a tombstone, one past the last one's position
+     * @param keptTombstones how many have yet to expire
      */
     public record Result(long cleanTo, Map<String, Long> tombstoneEnds, long keptTombstones) {}
 
     private record Pages(Topic topic, TopicPage counts, SlotPage slots) {}
 
-    private Merge(Loop loop, Rules rules, Function<FileWriter.Written, CompletableFuture<?>> sink) {
+    private Merge(Loop loop, long inputBytes, Rules rules, Function<FileWriter.Written, CompletableFuture<?>> sink) {
         this.loop = loop;
         this.rules = rules;
         this.sink = sink;
+        long filterBytes = rules.tombstonesBelow == 0 ? 0 : Math.min(rules.tableBytes / 4, 2 * inputBytes);
+        this.tombstones = new NeededTombstones(filterBytes, rules.tombstonesBelow);
+        this.mostKeys = (rules.tableBytes - filterBytes) / LastPositions.KEY_BYTES;
     }
 
     /**
@@ -76,7 +83,8 @@ public final class Merge {
      */
     public static CompletableFuture<Result> run(
             Loop loop, List<ArchiveFile> inputs, Rules rules, Function<FileWriter.Written, CompletableFuture<?>> sink) {
-        return new Merge(loop, rules, sink).run(inputs);
+        long inputBytes = inputs.stream().mapToLong(file -> file.info().bytes()).sum();
+        return new Merge(loop, inputBytes, rules, sink).run(inputs);
     }
 
     private CompletableFuture<Result> run(List<ArchiveFile> inputs) {
@@ -95,7 +103,15 @@ public final class Merge {
     private CompletableFuture<?> findLast(ArchiveFile file) {
         return file.footer()
                 .thenCompose(footer -> scan(
-                        file, footer, block -> block.end() > rules.cleanTo && block.first() < cleanTo, this::noteKey));
+                        file,
+                        footer,
+                        block -> block.end() > rules.cleanTo || mayNeedTombstone(footer.topicOf(block), block.first()),
+                        this::noteKey));
+    }
+
+    private boolean mayNeedTombstone(String name, long position) {
+        Topic topic = rules.topics.get(name);
+        return position < rules.tombstonesBelow && topic != null && topic.mostPartitions() > 1;
     }
 
     private void noteKey(Rows rows, int row) {
@@ -104,15 +120,25 @@ public final class Merge {
         byte[] key = topic != null && topic.settings().compact()
                 ? rows.body(row, body).key()
                 : null;
-        if (topic == null || key == null || position < rules.cleanTo || position >= cleanTo) {
+        if (topic == null || key == null) {
             return;
         }
-        last.put(topic.name(), rows.partition(row), key, position);
-        if (mayHaveMoved(topic, key, rows.routing(row))) {
-            last.put(topic.name(), ANY_PARTITION, key, position);
+        if (body.valueLength() < 0 && mayNeedTombstone(topic.name(), position)) {
+            tombstones.onExpired(topic.name(), key);
         }
-        if (last.size() >= rules.tableBytes / LastPositions.KEY_BYTES) {
-            cleanTo = position + 1;
+        if (position >= rules.cleanTo) {
+            noteLast(topic.name(), rows.partition(row), key, position);
+            if (mayHaveMoved(topic, key, rows.routing(row))) {
+                noteLast(topic.name(), ANY_PARTITION, key, position);
+            }
+        }
+    }
+
+    private void noteLast(String topic, int partition, byte[] key, long position) {
+        if (last.size() < mostKeys || last.get(topic, partition, key) >= 0) {
+            last.put(topic, partition, key, position);
+        } else {
+            cleanTo = Math.min(cleanTo, position);
         }
     }
 
@@ -186,14 +212,15 @@ public final class Merge {
                         && last.get(topic.name(), ANY_PARTITION, key) > position)) {
             return false;
         }
-        boolean isTombstone = body.valueLength() < 0;
-        boolean hasExpired = isTombstone && position < Math.min(cleanTo, rules.tombstonesBelow);
-        if (hasExpired) {
-            tombstoneEnds.put(topic.name(), position + 1);
-        } else if (isTombstone) {
+        if (body.valueLength() >= 0) {
+            tombstones.onValue(topic.name(), key);
+        } else if (position >= Math.min(cleanTo, rules.tombstonesBelow)) {
             keptTombstones++;
+        } else if (!tombstones.isNeeded(topic.name(), key)) {
+            tombstoneEnds.put(topic.name(), position + 1);
+            return false;
         }
-        return !hasExpired;
+        return true;
     }
 
     private static boolean mayHaveMoved(Topic topic, byte[] key, int routing) {

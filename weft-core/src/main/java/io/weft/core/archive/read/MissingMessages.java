@@ -96,11 +96,7 @@ final class MissingMessages {
 
     /** Compaction has replaced messages only with ones below this position. */
     long compactedTo() {
-        return listing.kept().stream()
-                .filter(kept -> kept.compact() || cleanTo(kept) > 0)
-                .mapToLong(
-                        kept -> Math.max(cleanTo(kept), kept.tidied().cleaned().seenEnd()))
-                .reduce(0, Math::max);
+        return listing.kept().stream().mapToLong(KeptTopic::compactedTo).reduce(0, Math::max);
     }
 
     List<Offset> marks() {

@@ -3,6 +3,7 @@ package io.weft.core.archive.read;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.weft.core.archive.KeptTopic;
 import io.weft.core.archive.Listing;
 import io.weft.core.archive.file.ArchiveFile;
 import io.weft.core.archive.file.Footer;
@@ -117,7 +118,7 @@ final class PlaceSearch {
 
     private static long compactedTo(Listing listing) {
         return listing.kept().stream()
-                .mapToLong(kept -> kept.tidied().cleaned().cleanTo())
+                .mapToLong(KeptTopic::compactedTo)
                 .max()
                 .orElse(0);
     }

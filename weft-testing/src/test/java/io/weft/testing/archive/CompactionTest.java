@@ -1,0 +1,148 @@
+package io.weft.testing.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.protocol.memory.MemoryUse;
+import io.weft.protocol.topic.TopicChange;
+import io.weft.testing.archive.KeptLog.Sent;
+import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.sim.SimMachine;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** When compaction may drop a message, and that it then does. */
+class CompactionTest {
+    private static final Map<String, String> BRIEF_TOMBSTONES =
+            Map.of("compact", "true", "delete.retention.ms", "1000");
+    private static final int KEYS = 10;
+    private static final int TOMBSTONE = 0;
+
+    private final SimCluster cluster = KeptLog.clusterOf(1, false);
+    private KeptLog log;
+
+    @Test
+    void aStepOfTheClockDropsNoTombstoneEarly() {
+        start(1, Map.of("compact", "true", "delete.retention.ms", "3600000"));
+        write(0, 10);
+        write(0, TOMBSTONE);
+        run(20);
+        stepClocks(Duration.ofHours(2));
+        run(20);
+
+        assertThat(log.read("t")).hasSize(KEYS);
+    }
+
+    @Test
+    void aStepOfTheClockDropsNothingWithinTheLeastLag() {
+        start(1, Map.of("compact", "true", "kafka.min.compaction.lag.ms", "3600000"));
+        write(0, 10);
+        write(0, 10);
+        run(20);
+        stepClocks(Duration.ofHours(2));
+        run(20);
+
+        assertThat(log.read("t")).hasSize(2 * KEYS);
+    }
+
+    @Test
+    void tombstonesGoOnAgingOnceTheClockIsSetRightAndAcrossRestarts() {
+        start(1, Map.of("compact", "true", "delete.retention.ms", "60000"));
+        stepClocks(Duration.ofHours(2));
+        write(0, 10);
+        write(0, TOMBSTONE);
+        run(20);
+        stepClocks(Duration.ofHours(-2));
+        assertThat(log.read("t")).hasSize(KEYS);
+        for (int restarts = 0; restarts < 3; restarts++) {
+            cluster.machines().forEach(SimMachine::kill);
+            cluster.ids().forEach(cluster::start);
+            cluster.awaitHealthy();
+            run(25);
+        }
+
+        assertThat(log.read("t")).isEmpty();
+    }
+
+    @Test
+    void keysThatWereDeletedAfterPartitionsWereAddedStayDeleted() {
+        start(2, BRIEF_TOMBSTONES);
+        write(2, 10);
+        cluster.await(log.weft.admin().topics().setPartitions("t", 3));
+        write(2, TOMBSTONE);
+        run(30);
+
+        assertThat(KeptLog.live(log.read("t"))).isEmpty();
+    }
+
+    @Test
+    void aTombstoneStaysForAsLongAsAnotherPartitionHasAnOlderValue() {
+        start(4, BRIEF_TOMBSTONES);
+        write(0, 10);
+        write(1, TOMBSTONE);
+        log.send("t", "alone", TOMBSTONE);
+        run(30);
+        assertThat(log.read("t")).isEqualTo(log.sent().subList(0, 2 * KEYS));
+
+        double writtenBytes = cluster.metric("weft.archive.written.bytes");
+        run(30);
+        assertThat(cluster.metric("weft.archive.written.bytes")).isEqualTo(writtenBytes);
+
+        write(0, TOMBSTONE);
+        run(30);
+        assertThat(log.read("t")).isEmpty();
+    }
+
+    @Test
+    void aQuietTopicIsCompactedOnceThatIsSwitchedOn() {
+        start(2, KeptLog.FOR_EVER);
+        IntStream.range(0, 5).forEach(round -> write(0, 10));
+        log.trimAll();
+        cluster.await(log.weft
+                .admin()
+                .topics()
+                .change(List.of(new TopicChange.RaiseFloors("t", 0, 0, new long[] {KEYS})), false));
+        run(20);
+        log.set("t", Map.of("compact", "true"));
+        run(20);
+
+        assertThat(log.read("t")).hasSize(KEYS);
+    }
+
+    @Test
+    void aBacklogWithMoreKeysThanFitInMemoryIsRewrittenOnlyAFewTimes() {
+        cluster.machines().forEach(machine -> machine.limitMemory(MemoryUse.COMPACTION_KEYS, 16 << 10));
+        start(1, KeptLog.FOR_EVER);
+        IntStream.range(0, 40).forEach(round -> log.publish("t", 260));
+        log.trimAll();
+        long backlogBytes = log.archive().bytes();
+        log.set("t", Map.of("compact", "true"));
+        run(60);
+
+        assertThat(cluster.metric("weft.archive.written.bytes")).isLessThan(3.0 * backlogBytes);
+        assertThat(log.read("t").stream().map(Sent::position))
+                .containsExactlyElementsOf(
+                        KeptLog.live(log.sent()).stream().map(Sent::position).toList());
+    }
+
+    private void start(int partitions, Map<String, String> settings) {
+        log = new KeptLog(cluster);
+        cluster.await(log.weft.admin().topics().create("t", partitions, settings));
+    }
+
+    /** Writes every key with a routing number. */
+    private void write(int routing, int bytes) {
+        IntStream.range(0, KEYS).forEach(key -> log.send("t", routing, "key-" + key, bytes));
+        log.flush();
+    }
+
+    private void stepClocks(Duration step) {
+        cluster.machines().forEach(machine -> machine.stepClock(step));
+    }
+
+    private void run(int seconds) {
+        log.world.run(Duration.ofSeconds(seconds));
+    }
+}
