@@ -12,11 +12,21 @@ final class CachedAnswer<T> {
 
     private final Supplier<CompletableFuture<T>> inquire;
     private final T unknown;
+    private final long keptNs;
     private @Nullable CompletableFuture<T> answer;
     private long askedNs;
+    private T last;
+    private long lastNs = System.nanoTime();
 
     /** {@code unknown} stands in for an answer that fails, or is late. */
     CachedAnswer(Supplier<CompletableFuture<T>> inquire, T unknown) {
+        this(inquire, unknown, 0);
+    }
+
+    /** For a late answer the one before stands in, if that came less than {@code keptNs} ago. */
+    CachedAnswer(Supplier<CompletableFuture<T>> inquire, T unknown, long keptNs) {
+        this.keptNs = keptNs;
+        this.last = unknown;
         this.inquire = inquire;
         this.unknown = unknown;
     }
@@ -24,8 +34,16 @@ final class CachedAnswer<T> {
     synchronized CompletableFuture<T> get() {
         if (answer == null || answer.isDone() && System.nanoTime() - askedNs > FRESH_NS) {
             askedNs = System.nanoTime();
-            answer = inquire.get().exceptionally(failure -> unknown);
+            answer = inquire.get().exceptionally(failure -> unknown).thenApply(this::keep);
         }
-        return answer.copy().completeOnTimeout(unknown, PATIENCE_MS, TimeUnit.MILLISECONDS);
+        return answer.copy()
+                .completeOnTimeout(
+                        System.nanoTime() - lastNs < keptNs ? last : unknown, PATIENCE_MS, TimeUnit.MILLISECONDS);
+    }
+
+    private synchronized T keep(T answered) {
+        last = answered;
+        lastNs = System.nanoTime();
+        return answered;
     }
 }

@@ -46,7 +46,7 @@ final class Survey {
     private final Weft weft;
     private final CachedAnswer<Optional<Status.Report>> status;
     private final CachedAnswer<List<WatchedGroup>> groups;
-    private final CachedAnswer<Map<String, Lag>> lags;
+    private final LagSurvey lags;
     private final CachedAnswer<Totals> totals;
     private final CachedAnswer<Sample> sample;
     private final CachedAnswer<Optional<UnfitBrokers>> unfitBrokers;
@@ -76,17 +76,8 @@ final class Survey {
         unfitBrokers = new CachedAnswer<>(() -> ask(ownAddress, new ListUnfitBrokers(), STATUS_NS), Optional.empty());
         groups = new CachedAnswer<>(
                 () -> weft.groups().listAsync().thenCompose(names -> describe(names, 0, new ArrayList<>())), List.of());
-        lags = new CachedAnswer<>(
-                () -> groups.get()
-                        .thenComposeAsync(
-                                all -> weft.groups()
-                                        .lagsAsync(
-                                                all.stream()
-                                                        .map(WatchedGroup::bare)
-                                                        .toList(),
-                                                false),
-                                loop),
-                Map.of());
+        lags = new LagSurvey(some ->
+                weft.groups().lagsAsync(some.stream().map(WatchedGroup::bare).toList(), false));
         totals = new CachedAnswer<>(
                 () -> {
                     long atMs = loop.nowNs() / 1_000_000;
@@ -109,7 +100,7 @@ final class Survey {
 
     CompletableFuture<Consumption> consumption(Principal watcher) {
         CompletableFuture<List<WatchedGroup>> described = groups.get();
-        CompletableFuture<Map<String, Lag>> counted = lags.get();
+        CompletableFuture<Map<String, Lag>> counted = described.thenComposeAsync(all -> lags.get(all, watcher), loop);
         // Totals wait while the log is read, which must not hold up the rest.
         CompletableFuture<Totals> topics = totals.get().completeOnTimeout(new Totals(0, Map.of()), 1, TimeUnit.SECONDS);
         return CompletableFuture.allOf(described, counted, topics)
@@ -117,14 +108,8 @@ final class Survey {
                         described.join().stream()
                                 .filter(group -> watcher.may(Principal.Right.WATCH, group.name()))
                                 .toList(),
-                        shown(counted.join(), described.join(), watcher),
+                        counted.join(),
                         shown(topics.join(), watcher)));
-    }
-
-    private static Map<String, Lag> shown(Map<String, Lag> all, List<WatchedGroup> groups, Principal watcher) {
-        Map<String, Lag> lags = new TreeMap<>(all);
-        groups.stream().filter(group -> !group.showsLagTo(watcher)).forEach(group -> lags.remove(group.name()));
-        return lags;
     }
 
     private static Totals shown(Totals all, Principal watcher) {

@@ -13,20 +13,25 @@ import java.util.stream.Stream;
  *
  * @param bare has just enough to ask for its lag
  * @param readScope whose topics its lag counts, if it names none. Otherwise it is 0
+ * @param mayBeWide whether its lag may take many lookups
  */
-record WatchedGroup(GroupInfo bare, String mode, int members, List<String> topics, long readScope) {
+record WatchedGroup(GroupInfo bare, String mode, int members, List<String> topics, long readScope, boolean mayBeWide) {
     /** No pattern but {@code *} matches this. */
     private static final String UNKNOWN_TOPICS = "…";
 
     private static final int SHOWN_TOPICS = 16;
     private static final int BYTES_PER_NAME = 48;
+    private static final int USUAL_LOOKUPS = 128;
 
     static WatchedGroup of(GroupInfo group, long readScope) {
         OptionalLong position =
                 group.lag().stream().map(lag -> group.end() - lag).findAny();
         GroupInfo bare =
                 new GroupInfo(group.name(), false, List.of(), 0, List.of(), position, group.end(), Map.of(), 0);
-        return new WatchedGroup(bare, group.mode(), group.members().size(), group.topicsRead(), readScope);
+        boolean mayBeWide = readScope != 0
+                || (group.sharedByKey() && group.topics().isEmpty())
+                || group.topics().size() + group.offsets().size() > USUAL_LOOKUPS;
+        return new WatchedGroup(bare, group.mode(), group.members().size(), group.topicsRead(), readScope, mayBeWide);
     }
 
     String name() {
@@ -50,7 +55,8 @@ record WatchedGroup(GroupInfo bare, String mode, int members, List<String> topic
                 mode,
                 members,
                 Stream.concat(topics.stream().limit(SHOWN_TOPICS), others).toList(),
-                readScope);
+                readScope,
+                mayBeWide);
     }
 
     /** One mark stands for all that the watcher may not see. */
