@@ -87,7 +87,7 @@ class KafkaLateRequestsTest extends OnThreeListeners {
 
     /** It counts requests for each broker id, so it sends on to a new leader while a batch is open at the former. */
     @Test
-    @ExpectedToFail("kafka/librdkafka-one-in-flight-reordered")
+    @ExpectedToFail("journal/bugs/kafka-held-up-request-lands-late.md")
     void librdkafkasRetryIsNotStoredAfterWhatItSentToTheNextLeader() throws Exception {
         String topic = cluster.create("overtaken", 1).get(0).topic();
         int first = leader(topic);

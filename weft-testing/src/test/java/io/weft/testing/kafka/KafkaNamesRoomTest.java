@@ -57,7 +57,7 @@ class KafkaNamesRoomTest {
     }
 
     @Test
-    @ExpectedToFail("kafka/kafka-producers-use-up-names")
+    @ExpectedToFail("journal/bugs/kafka-short-lived-producers-use-up-names.md")
     void producersThatHaveGoneLeaveRoomForNewOnes(@TempDir Path folder) throws Exception {
         try (KafkaCluster cluster = new KafkaCluster(folder, 1, false, "shard.names=9")) {
             cluster.create("job", 1);
