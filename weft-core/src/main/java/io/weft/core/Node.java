@@ -59,6 +59,7 @@ import io.weft.core.topicindex.TrimNotes;
 import io.weft.protocol.admin.AccessMessages.KeyId;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.topic.Topic;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -225,8 +226,8 @@ public final class Node {
         EpochLog log = root.add(new EpochLog(host, agent, root, catalog, checkpoints::lowestReplayEpoch));
         TopicRegistry topics = root.add(new TopicRegistry(root.state()));
         UserTable users = root.add(new UserTable(host.settings()));
-        users.setTopics(() -> topics.names().topics());
-        topics.limitOwners(root.add(new QuotaTable(root.state(), users))::allowsTopic);
+        users.setTopics(() -> topics.all().stream().map(Topic::name).toList());
+        topics.limitOwners(root.add(new QuotaTable(root.state(), users)));
         root.add(new TopicRetention(root.state(), topics, NodeSettings.address(host.settings())));
         root.add(new NodeKeys(root.state()));
         SettingsRegistry registry = root.add(new SettingsRegistry(root.state()));

@@ -17,6 +17,7 @@ import io.weft.protocol.memory.MemoryBudget;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.HistoryGate;
+import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.netty.ConnectionLimit;
 import io.weft.protocol.net.netty.Gate;
 import io.weft.protocol.net.netty.NettyLoop;
@@ -174,7 +175,7 @@ public final class KafkaListener {
         if (tls != null) {
             channel.pipeline().addLast(tls);
         }
-        Login login = new Login(channel, lane.loop(), options.gate(), tls, () -> seat(channel));
+        Login login = new Login(channel, lane.loop(), options.gate(), tls, user -> seat(channel, user));
         channel.pipeline().addLast(new ConnectedClient(channel, lane, writers, login));
         lane.loop().eventLoop().register(channel);
         handshakes.enter(channel);
@@ -183,9 +184,9 @@ public final class KafkaListener {
     }
 
     /** From any thread. Returns whether there is room for one more client. */
-    private boolean seat(Channel channel) {
+    private boolean seat(Channel channel, Principal user) {
         controlLoop.execute(() -> handshakes.leave(channel));
-        return options.clients().admit(channel) == null;
+        return options.clients().admit(channel, user) == null;
     }
 
     private final class Acceptor extends ChannelInboundHandlerAdapter {

@@ -15,7 +15,7 @@ import io.weft.protocol.wire.Failure;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import javax.net.ssl.SSLSession;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
@@ -37,14 +37,14 @@ final class Login {
     private final Loop loop;
     private final Gate gate;
     private final @Nullable SslHandler tls;
-    private final BooleanSupplier takeSeat;
+    private final Predicate<Principal> takeSeat;
     private @Nullable Principal principal;
     private @Nullable CompletableFuture<Principal> byCertificate;
     private boolean offered;
     private boolean bare;
 
     /** {@code takeSeat} counts the connection as a client's, or returns false if there is no room for it. */
-    Login(Channel channel, Loop loop, Gate gate, @Nullable SslHandler tls, BooleanSupplier takeSeat) {
+    Login(Channel channel, Loop loop, Gate gate, @Nullable SslHandler tls, Predicate<Principal> takeSeat) {
         this.takeSeat = takeSeat;
         this.channel = channel;
         this.loop = loop;
@@ -124,7 +124,7 @@ final class Login {
             @Override
             public void admit(Principal admitted) {
                 loop.execute(() -> {
-                    if (takeSeat.getAsBoolean()) {
+                    if (takeSeat.test(admitted)) {
                         principal = admitted;
                         decided.complete(admitted);
                     } else {

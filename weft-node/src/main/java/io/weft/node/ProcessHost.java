@@ -18,6 +18,7 @@ import io.weft.protocol.memory.MemoryBudget;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.HistoryGate;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.netty.ConnectionLimit;
 import io.weft.protocol.net.netty.Gate;
@@ -171,8 +172,8 @@ public final class ProcessHost implements Host, AutoCloseable {
     }
 
     @Nullable
-    Failure admitHttp(Channel channel) {
-        return Objects.requireNonNull(listener, "not listening").admitHttp(channel);
+    Failure admitHttp(Channel channel, Principal user) {
+        return Objects.requireNonNull(listener, "not listening").admitHttp(channel, user);
     }
 
     @Override

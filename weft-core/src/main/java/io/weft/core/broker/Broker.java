@@ -21,6 +21,7 @@ import io.weft.protocol.net.Service;
 import io.weft.protocol.publish.ClosePublisher;
 import io.weft.protocol.publish.DeleteName;
 import io.weft.protocol.publish.NameNote;
+import io.weft.protocol.publish.OpenForUser;
 import io.weft.protocol.publish.OpenPublisher;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
@@ -89,13 +90,24 @@ public final class Broker {
     public static void addFrontRoutes(FrontRoutes front) {
         Broker broker = new Broker();
         front.onRequest(OpenPublisher.class, broker::open);
+        front.onRequest(OpenForUser.class, broker::openForUser);
         front.onRequest(ClosePublisher.class, broker::close);
         front.onRequest(DeleteName.class, broker::delete);
         front.onRequest(NameNote.class, broker::note);
         front.onRequest(NameNote.AskReach.class, broker::noteReach);
     }
 
+    private void openForUser(Cluster cluster, OpenForUser asked, Reply<OpenPublisher.Result> reply) {
+        if (FrontRoutes.isAdmin(reply)) {
+            openFor(asked.user(), cluster, asked.request(), reply);
+        }
+    }
+
     private void open(Cluster cluster, OpenPublisher request, Reply<OpenPublisher.Result> reply) {
+        openFor(0, cluster, request, reply);
+    }
+
+    private void openFor(long user, Cluster cluster, OpenPublisher request, Reply<OpenPublisher.Result> reply) {
         if (!sender(reply).mayAny(Right.PUBLISH)) {
             reply.fail(Failure.Code.DENIED, "these credentials may publish to no topic. Ask for some with --publish");
             return;
@@ -103,7 +115,10 @@ public final class Broker {
             reply.fail(Failure.Code.DENIED, RESERVED_NAMES + ": use another");
             return;
         }
-        ShardRequests.Open open = new ShardRequests.Open(sender(reply).id(), request);
+        ShardRequests.Open open = cluster.view().hasFormat(5)
+                ? new ShardRequests.Open(
+                        sender(reply).id(), request, user, sender(reply).mayAll(Right.ADMIN))
+                : new ShardRequests.Open(sender(reply).id(), request);
         if (request.name().isEmpty()) {
             forward(cluster, request.bucket(), open, reply);
         } else {

@@ -4,6 +4,7 @@ import io.weft.protocol.publish.ClosePublisher;
 import io.weft.protocol.publish.DeleteName;
 import io.weft.protocol.publish.NameNote;
 import io.weft.protocol.publish.OpenPublisher;
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Sized;
@@ -50,8 +51,17 @@ public final class ShardRequests {
     @Sized
     public record ProducerBatches(String name, long[] positions) {}
 
+    /** @param user in whose part of the limits a node opens a name, or 0. It and {@code admin} are set from format 5 on */
     @Tag(0x00259A6A)
-    public record Open(long principal, OpenPublisher request) implements Request<OpenPublisher.Result> {}
+    public record Open(
+            long principal,
+            OpenPublisher request,
+            @Added long user,
+            @Added boolean admin) implements Request<OpenPublisher.Result> {
+        public Open(long principal, OpenPublisher request) {
+            this(principal, request, 0, false);
+        }
+    }
 
     @Tag(0x03E2EDD8)
     public record Close(long principal, ClosePublisher request) implements Request<Done> {}

@@ -16,6 +16,7 @@ import io.weft.core.root.Refusal;
 import io.weft.core.root.Requests;
 import io.weft.core.root.RootPart;
 import io.weft.core.root.RootState;
+import io.weft.core.topic.OwnerLimit;
 import io.weft.core.view.Upgrade;
 import io.weft.core.view.ViewChange;
 import io.weft.protocol.admin.QuotaMessages.ChangeQuota;
@@ -23,6 +24,7 @@ import io.weft.protocol.admin.QuotaMessages.DescribeQuota;
 import io.weft.protocol.admin.QuotaMessages.Quota;
 import io.weft.protocol.admin.QuotaMessages.QuotaLimit;
 import io.weft.protocol.net.Reply;
+import io.weft.protocol.net.Reserve;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Sized;
@@ -37,11 +39,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The root's table of quotas. A quota outlasts its user's revocation, since that is also how a user's token and rights are changed. */
-public final class QuotaTable implements RootPart {
+public final class QuotaTable implements RootPart, OwnerLimit {
     private static final int MOST_ENTRIES = 2 * UserTable.MAX_USERS;
-
-    /** The last part of {@code topics.max}, which is kept for users who have few. */
-    private static final int RESERVED_PART = 10;
 
     private final RootState root;
     private final UserTable users;
@@ -66,12 +65,17 @@ public final class QuotaTable implements RootPart {
         front.onChange(ChangeQuota.class, QuotaTable::change);
     }
 
-    /** Whether a user who has created so many topics may create another, while {@code free} of {@code topics.max} are left. */
+    @Override
     public boolean allowsTopic(String user, int owned, int free, int topicsMax) {
         QuotaLimit limit = limit(user, QuotaKeys.TOPICS);
         return limit.setFor().isEmpty()
-                ? free > topicsMax / RESERVED_PART || owned < free || users.isAdmin(user)
+                ? Reserve.allows(owned, free, topicsMax) || users.isAdmin(user)
                 : owned < limit.value();
+    }
+
+    @Override
+    public boolean allowsPartitions(String user, long owned, int wanted, long free, int limit) {
+        return Reserve.allows(owned, wanted, free, limit) || users.isAdmin(user);
     }
 
     @Override

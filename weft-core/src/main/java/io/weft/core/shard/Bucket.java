@@ -8,6 +8,7 @@ import io.weft.protocol.publish.OpenPublisher.Outcome;
 import io.weft.protocol.publish.Outcomes;
 import io.weft.protocol.publish.Stamps;
 import io.weft.protocol.wire.Wire;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -29,6 +30,7 @@ final class Bucket {
     // The optional parts of a saved bucket.
     private static final int HAS_TENANT = 1;
     private static final int HAS_LEASES = 2;
+    private static final int HAS_CHARGES = 4;
 
     final int number;
     final Notes notes = new Notes();
@@ -39,6 +41,7 @@ final class Bucket {
     private final NameHistory history = new NameHistory();
     private final Map<String, Name> names = new LinkedHashMap<>();
     private final Int2ObjectMap<Name> namesBySlot = new Int2ObjectOpenHashMap<>(0);
+    private final Int2ObjectMap<Change.Charged> chargesBySlot = new Int2ObjectLinkedOpenHashMap<>(0);
     private Tenant.@Nullable State<?> tenantState;
     private int kafkaNames;
 
@@ -88,6 +91,16 @@ final class Bucket {
     /** Those that are not temporary. */
     List<Name> lastingNames() {
         return names.values().stream().filter(name -> name.term == 0).toList();
+    }
+
+    /** The user among whose names this one counts. */
+    long userOf(Name name) {
+        Change.Charged charged = chargesBySlot.get(Buckets.slot(name.firstId));
+        return userOf(name.text, publishers.principal(row(name)), charged == null ? 0 : charged.user());
+    }
+
+    static long userOf(String name, long principal, long charged) {
+        return charged != 0 ? charged : principal != 0 ? principal : OpenPublisher.kafkaUser(name);
     }
 
     /** A name's latest identity. */
@@ -197,6 +210,8 @@ final class Bucket {
             open(opened);
         } else if (change instanceof Change.Leased leased) {
             leases.put(leased);
+        } else if (change instanceof Change.Charged charged) {
+            chargesBySlot.put(Buckets.slot(charged.publisher()), charged);
         } else if (change instanceof Change.ExpiredEarly expired) {
             leases.put(expired);
         } else if (change instanceof Change.PublisherEnded ended) {
@@ -210,6 +225,7 @@ final class Bucket {
             kafkaNames -= OpenPublisher.isKafkaProducers(name.text) ? 1 : 0;
             notes.drop(name.firstId);
             namesBySlot.remove(Buckets.slot(name.firstId));
+            chargesBySlot.remove(Buckets.slot(name.firstId));
             publishers.remove(row(name));
         } else if (change instanceof Change.OutcomesForgotten forgotten) {
             history.keepAtMost(forgotten.kept());
@@ -231,9 +247,15 @@ final class Bucket {
         out.writeInt(names.size());
         names.values().forEach(name -> Wire.write(out, Name.class, name));
         history.save(out);
-        out.writeByte((tenantState == null ? 0 : HAS_TENANT) | (leases.isEmpty() ? 0 : HAS_LEASES));
+        out.writeByte((tenantState == null ? 0 : HAS_TENANT)
+                | (leases.isEmpty() ? 0 : HAS_LEASES)
+                | (chargesBySlot.isEmpty() ? 0 : HAS_CHARGES));
         if (!leases.isEmpty()) {
             leases.save(out);
+        }
+        if (!chargesBySlot.isEmpty()) {
+            out.writeInt(chargesBySlot.size());
+            chargesBySlot.values().forEach(charged -> Wire.write(out, Change.Charged.class, charged));
         }
         if (tenantState != null) {
             tenantState.save(out);
@@ -250,6 +272,9 @@ final class Bucket {
         int parts = in.readByte();
         if ((parts & HAS_LEASES) != 0) {
             leases.load(in);
+        }
+        for (int left = (parts & HAS_CHARGES) == 0 ? 0 : in.readInt(); left > 0; left--) {
+            apply(Wire.read(in, Change.Charged.class));
         }
         if ((parts & HAS_TENANT) != 0) {
             tenantState().load(in);

@@ -7,6 +7,11 @@ import io.weft.protocol.wire.Tag;
 sealed interface Change {
     int bucket();
 
+    /** The identity that it names, or 0. */
+    default long publisher() {
+        return 0;
+    }
+
     /** An identity begins. With a name that exists, it fences the one before it. */
     @Tag(0xFE26A165)
     record PublisherOpened(long publisher, long principal, boolean stopAtLoss, String name, long nonce, int term)
@@ -29,6 +34,15 @@ sealed interface Change {
     /** A lowered setting is about to end an identity before the time that it was told. */
     @Tag(0x6D17B4C9)
     record ExpiredEarly(long publisher, long nextSequence) implements Change {
+        @Override
+        public int bucket() {
+            return Buckets.ofPublisher(publisher);
+        }
+    }
+
+    /** From format 5 on: a name that a node has just made counts as this user's. */
+    @Tag(0x38F2A6D1)
+    record Charged(long publisher, long user) implements Change {
         @Override
         public int bucket() {
             return Buckets.ofPublisher(publisher);

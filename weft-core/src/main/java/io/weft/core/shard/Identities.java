@@ -24,8 +24,6 @@ import java.util.function.Supplier;
  * a record in the open slice, and every reply waits for that slice's grant. A limit refuses newcomers and evicts nobody.
  */
 final class Identities {
-    /** With the slots of a bucket, this bounds the size of its checkpoint. */
-    private static final int MAX_NAMES_IN_BUCKET = 4096;
 
     /** The most by which a stamp must be older than the expiry of names before it is forgotten. */
     private static final long GRACE_MS = 30 * 24 * Stamps.HOUR_MS;
@@ -44,6 +42,7 @@ final class Identities {
     private final BucketRange buckets;
     private final ShardMemory memory;
     private final Publishers table;
+    private final IdentityRoom room;
     private final Slices slices;
     private final long startNs;
     private final CountsSetBack setBack;
@@ -58,9 +57,6 @@ final class Identities {
     /** The next sequence of each publisher that this generation has lately expired, oldest first. */
     private final Long2LongLinkedOpenHashMap expiredAt = new Long2LongLinkedOpenHashMap(0);
 
-    private int publishers;
-    private int names;
-    private int kafkaNames;
     /** The shortest expiry by which this generation has ended a publisher. */
     private long shortestExpiryNs = Long.MAX_VALUE;
 
@@ -74,13 +70,11 @@ final class Identities {
         this.startNs = startNs;
         this.setBack = CountsSetBack.in(context.cluster().view());
         this.firstId = context.firstIdentity();
-        for (int bucket = buckets.first(); bucket < buckets.end(); bucket++) {
-            count(buckets.get(bucket), 1);
-        }
+        this.room = new IdentityRoom(buckets, memory);
     }
 
     int publishers() {
-        return publishers;
+        return room.publishers();
     }
 
     /**
@@ -96,7 +90,10 @@ final class Identities {
         return Math.min(loop.nowNs() - startNs, shortestExpiryNs);
     }
 
-    void open(long principal, OpenPublisher request, Reply<OpenPublisher.Result> reply) {
+    void open(ShardRequests.Open open, Reply<OpenPublisher.Result> reply) {
+        long principal = open.principal();
+        OpenPublisher request = open.request();
+        long user = Bucket.userOf(request.name(), open.admin() ? 0 : principal, open.user());
         Bucket bucket = buckets.get(request.bucket());
         boolean named = !request.name().isEmpty();
         if (!named && answerRepeat(bucket, principal, request.nonce(), reply)) {
@@ -114,13 +111,11 @@ final class Identities {
             refuse(reply, Failure.Code.FENCED, "the name '" + name.text() + "' has been opened in a later term");
         } else if (bucket.mayHaveForgotten(request)) {
             refuse(reply, Failure.Code.NOT_FOUND, "the name '" + request.name() + "' may have expired since that hour");
-        } else if (name == null
-                && !takesPlace
-                && (publishers >= memory.maxPublishers() || table.size(bucket.number) == Publishers.MAX_SLOTS)) {
+        } else if (name == null && !takesPlace && !room.hasRoomForPublisher(bucket, user)) {
             memory.onRefused(false);
             revisions.remove(bucket.number);
             refuse(reply, Failure.Code.FULL, "too many publishers: close some, or raise shard.publishers" + MORE_ROOM);
-        } else if (name == null && named && !hasRoomFor(bucket, request.name())) {
+        } else if (name == null && named && !room.hasRoomForName(bucket, request.name(), user)) {
             memory.onRefused(true);
             revisions.remove(bucket.number);
             refuse(
@@ -149,6 +144,9 @@ final class Identities {
                 }
                 replyOpened(lease, reply);
             } else {
+                if (name == null && open.user() != 0 && context.cluster().view().hasFormat(5)) {
+                    change(new Change.Charged(id, open.user()));
+                }
                 replyOpened(bucket, opened, reply);
             }
         }
@@ -224,7 +222,7 @@ final class Identities {
             List<ShardRequests.ProducerBatches> found = new ArrayList<>();
             int number = ask.firstBucket();
             for (int seen = 0;
-                    number < Math.min(ask.endBucket(), buckets.end()) && seen < MAX_NAMES_IN_BUCKET;
+                    number < Math.min(ask.endBucket(), buckets.end()) && seen < IdentityRoom.MAX_NAMES_IN_BUCKET;
                     number++) {
                 Bucket bucket = buckets.get(number);
                 bucket.findProducerBatches(slices.grants(), ask.from(), ask.to(), found::add);
@@ -232,7 +230,7 @@ final class Identities {
             }
             return new ShardRequests.ListedBatches(found, number);
         };
-        if (mayWait && kafkaNames > 0 && slices.grants().endPosition() < ask.to()) {
+        if (mayWait && room.hasKafkaNames() && slices.grants().endPosition() < ask.to()) {
             slices.reply(reply, list);
         } else {
             reply.send(list.get());
@@ -280,13 +278,8 @@ final class Identities {
     private long kafkaExpiryNs(Bucket bucket) {
         long mostNs = settings().nameExpiryNs();
         long leastNs = Math.max(mostNs / 24, Math.min(mostNs, TimeUnit.MINUTES.toNanos(1)));
-        double shortage = (taken(bucket) - SHORT_OF_ROOM) / (OUT_OF_ROOM - SHORT_OF_ROOM);
+        double shortage = (room.taken(bucket) - SHORT_OF_ROOM) / (OUT_OF_ROOM - SHORT_OF_ROOM);
         return shortage <= 0 ? mostNs : leastNs + (long) ((mostNs - leastNs) * Math.max(0, 1 - shortage));
-    }
-
-    /** The part of the shard's or the bucket's names that is in use, whichever is higher. */
-    private double taken(Bucket bucket) {
-        return Math.max((double) names / memory.maxNames(), (double) bucket.names() / MAX_NAMES_IN_BUCKET);
     }
 
     /** The counts stay, so a retry whose outcome is forgotten is still not stored again. */
@@ -303,18 +296,9 @@ final class Identities {
      * such refusals, or keep a name for longer, and nothing worse.
      */
     private boolean mayForget(Bucket bucket, int stamp, long expiryNs) {
-        boolean roomWanted = names > memory.maxNames() / 10 || bucket.names() > MAX_NAMES_IN_BUCKET / 4;
-        long graceMs = (long) (GRACE_MS * Math.max(0, 1 - 2 * taken(bucket)));
-        return stamp == Stamps.NONE || (roomWanted && isPast(stamp, graceMs + expiryNs / 1_000_000));
-    }
 
-    /** Kafka's producers take names unasked and leave them behind, so they must leave an eighth of the room to others. HTTP's keys leave half. */
-    private boolean hasRoomFor(Bucket bucket, String name) {
-        boolean inShare = kafkaNames < memory.maxNames() * 7 / 8 && bucket.kafkaNames() < MAX_NAMES_IN_BUCKET / 8 * 7;
-        return names < memory.maxNames()
-                && bucket.names() < MAX_NAMES_IN_BUCKET
-                && (inShare || !OpenPublisher.isKafkaProducers(name))
-                && (taken(bucket) < 0.5 || !name.startsWith(OpenPublisher.HTTP_KEY));
+        long graceMs = (long) (GRACE_MS * Math.max(0, 1 - 2 * room.taken(bucket)));
+        return stamp == Stamps.NONE || (room.isWanted(bucket) && isPast(stamp, graceMs + expiryNs / 1_000_000));
     }
 
     private void expire(Bucket bucket, int row) {
@@ -390,18 +374,15 @@ final class Identities {
 
     private void change(Change change) {
         Bucket bucket = buckets.get(change.bucket());
-        count(bucket, -1);
+        long identity = change instanceof Change.NameDeleted deleted
+                ? Objects.requireNonNull(bucket.name(deleted.name())).firstId()
+                : change.publisher();
+        room.count(bucket, identity, -1);
         bucket.apply(change);
-        count(bucket, 1);
+        room.count(bucket, identity, 1);
         slices.record(change);
         if (change instanceof Change.NameDeleted) {
             revisions.remove(bucket.number);
         }
-    }
-
-    private void count(Bucket bucket, int sign) {
-        publishers += sign * table.size(bucket.number);
-        names += sign * bucket.names();
-        kafkaNames += sign * bucket.kafkaNames();
     }
 }

@@ -158,7 +158,7 @@ public final class Sequencer<S extends Tenant.State<S>> implements Tenant.Lane<S
     }
 
     private void onOpen(ShardRequests.Open open, Reply<OpenPublisher.Result> reply) {
-        withOwner(open.request().bucket(), reply, owner -> owner.open(open.principal(), open.request(), reply));
+        withOwner(open.request().bucket(), reply, owner -> owner.open(open, reply));
     }
 
     private void onClose(ShardRequests.Close close, Reply<Done> reply) {

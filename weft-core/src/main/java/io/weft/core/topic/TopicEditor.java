@@ -117,10 +117,7 @@ final class TopicEditor {
                 if (!owner.isEmpty()) {
                     store.setOwner(name, owner);
                 }
-                put(created(
-                        name,
-                        presumedPartitions(settings.get(KafkaSettings.PARTITIONS), store.livePartitions()),
-                        TopicSettings.NONE));
+                put(created(name, presumedPartitions(owner), TopicSettings.NONE));
             }
         }
         return store.liveTopics() < quota && names.stream().noneMatch(this::isCreatedByUse);
@@ -134,6 +131,22 @@ final class TopicEditor {
     private boolean hasRoom(String owner, int topicsMax) {
         return owner.isEmpty()
                 || owners.allowsTopic(owner, store.ownedBy(owner), topicsMax - store.liveTopics(), topicsMax);
+    }
+
+    private boolean hasRoomForPartitions(String owner, int added) {
+        return owner.isEmpty()
+                || !root.view().hasFormat(5)
+                || owners.allowsPartitions(
+                        owner,
+                        store.partitionsOf(owner),
+                        added,
+                        MOST_PARTITIONS_IN_ALL - store.livePartitions(),
+                        MOST_PARTITIONS_IN_ALL);
+    }
+
+    private int presumedPartitions(String owner) {
+        int partitions = settings.get(KafkaSettings.PARTITIONS);
+        return hasRoomForPartitions(owner, partitions) ? presumedPartitions(partitions, store.livePartitions()) : 1;
     }
 
     /** A topic that was not created with a number gets one partition if no more fit, since a publisher may need none. */
@@ -214,6 +227,10 @@ final class TopicEditor {
                 ? settings.get(KafkaSettings.PARTITIONS)
                 : create.partitions();
         checkPartitions(partitions, partitions);
+        unless(
+                hasRoomForPartitions(create.owner(), partitions),
+                Reason.FULL,
+                "the last partitions are for users who have few: ask for fewer, or delete topics");
         TopicSettings own = configured(TopicSettings.NONE, settingsOf(create));
         ConditionalNames.check(store, name, own);
         unless(

@@ -69,7 +69,7 @@ public final class TopicRegistry implements RootPart {
     private BiFunction<String, Integer, long[]> earlierLosses = (topic, partitions) -> new long[0];
     private BiConsumer<@Nullable Topic, Topic> observer = (before, after) -> {};
     private ToLongFunction<String> keptFrom = topic -> 0;
-    private OwnerLimit owners = (user, owned, free, topicsMax) -> true;
+    private OwnerLimit owners = OwnerLimit.NONE;
     private @Nullable TopicStore store;
 
     /** Takes over the names, and the entries of the listeners' group. Only the first counts. An old cluster may have stored no settings yet. */

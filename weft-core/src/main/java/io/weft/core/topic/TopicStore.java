@@ -58,6 +58,7 @@ final class TopicStore {
     private final SortedSet<String> unsettled = new TreeSet<>();
     private final SortedSet<String> droppedConditional = new TreeSet<>();
     private final Map<String, Integer> liveByOwner = new HashMap<>();
+    private final Map<String, Long> partitionsByOwner = new HashMap<>();
     private final LongSet ids = new LongOpenHashSet();
     private final BitSet usedNames = new BitSet();
     private long version = 1;
@@ -139,6 +140,10 @@ final class TopicStore {
 
     int ownedBy(String user) {
         return liveByOwner.getOrDefault(user, 0);
+    }
+
+    long partitionsOf(String user) {
+        return partitionsByOwner.getOrDefault(user, 0L);
     }
 
     /** For a topic that is about to be created. The user is empty if it is nobody's. */
@@ -318,6 +323,8 @@ final class TopicStore {
         String owner = owners.get(topic.name());
         if (owner != null && !topic.isDeleted()) {
             liveByOwner.merge(owner, (int) sign, (before, more) -> before + more == 0 ? null : before + more);
+            partitionsByOwner.merge(
+                    owner, sign * topic.partitions(), (before, more) -> before + more == 0 ? null : before + more);
         }
         partitions += sign * topic.partitions();
         deletedPartitions += topic.isDeleted() ? sign * topic.partitions() : 0;

@@ -61,7 +61,7 @@ public final class HttpHandler implements Consumer<Channel> {
     public interface Places {
         /** Counts a connection until it closes, or returns why there is no room. */
         @Nullable
-        Failure take(Channel channel);
+        Failure take(Channel channel, Principal user);
     }
 
     public HttpHandler(Site site, MessagesApi api, Gate gate, Places places, Exposure exposure) {
@@ -142,7 +142,7 @@ public final class HttpHandler implements Consumer<Channel> {
                                 if (refusal != null) {
                                     exchange.fail(refusal);
                                 } else {
-                                    exchange.attempt(() -> onApiLoop(exchange, () -> {
+                                    exchange.attempt(() -> onApiLoop(exchange, principal, () -> {
                                         exchange.keepAlive();
                                         call.accept(principal);
                                     }));
@@ -152,7 +152,7 @@ public final class HttpHandler implements Consumer<Channel> {
         });
     }
 
-    private void onApiLoop(Exchange exchange, Runnable task) {
+    private void onApiLoop(Exchange exchange, Principal user, Runnable task) {
         Channel channel = exchange.channel();
         EventLoop from = channel.eventLoop();
         EventLoop to = api.loop().eventLoop();
@@ -160,7 +160,7 @@ public final class HttpHandler implements Consumer<Channel> {
             task.run();
             return;
         }
-        Failure refusal = places.take(channel);
+        Failure refusal = places.take(channel, user);
         if (refusal != null) {
             throw new WeftException(refusal);
         }

@@ -4,6 +4,7 @@ import io.weft.protocol.front.Buckets;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
 import java.util.List;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -35,7 +36,7 @@ public record OpenPublisher(String name, long nonce, long replaces, boolean stop
     public static final String HTTP_KEY = RESERVED + "http/";
 
     /** Listeners of every release must agree on these names, so they stay outside {@link #RESERVED}. */
-    private static final Pattern KAFKA_PRODUCER = Pattern.compile("kafka/[0-9a-f]+/\\d+/[^/]+/\\d+");
+    private static final Pattern KAFKA_PRODUCER = Pattern.compile("kafka/[0-9a-f]*?([0-9a-f]{1,16})/\\d+/[^/]+/\\d+");
 
     public OpenPublisher {
         if (name.length() > MAX_NAME_CHARS) {
@@ -56,6 +57,12 @@ public record OpenPublisher(String name, long nonce, long replaces, boolean stop
     public static boolean isKafkaProducers(String name) {
         return name.startsWith(RESERVED + "kafka/@")
                 || KAFKA_PRODUCER.matcher(name).matches();
+    }
+
+    /** The id of the principal whose idempotent Kafka producer has this name, or 0. */
+    public static long kafkaUser(String name) {
+        Matcher parts = KAFKA_PRODUCER.matcher(name);
+        return parts.matches() ? Long.parseUnsignedLong(parts.group(1), 16) : 0;
     }
 
     public int bucket() {

@@ -10,6 +10,9 @@ import io.weft.client.Weft;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -17,6 +20,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What one user of a real node can see of others, or take from them. */
 @Timeout(300)
@@ -32,7 +36,13 @@ class UsersApartTest {
     static void start() throws IOException {
         cluster = LocalCluster.temporary(
                 folder,
-                new Layout().nodes(1).faults(0).jvmOption(1, "-XX:MaxRAM=1g").secure(true));
+                new Layout()
+                        .nodes(1)
+                        .faults(0)
+                        .jvmOption(1, "-XX:MaxRAM=1g")
+                        .secure(true)
+                        .set("connections.max", "100")
+                        .set("shard.names", "40"));
         admin = Cli.at(cluster.servers())
                 .with("WEFT_CA_FILE", cluster.folder().resolve("ca.pem"))
                 .with("WEFT_TOKEN_FILE", cluster.folder().resolve("admin.token"));
@@ -79,6 +89,57 @@ class UsersApartTest {
             admin.run("tokens revoke leaky").expect(0);
 
             assertThatCode(idle.getInputStream()::readAllBytes).doesNotThrowAnyException();
+        }
+    }
+
+    @Test
+    void oneUserLeavesConnectionsToOthers() throws IOException {
+        HttpUser greedy = newUser("greedy --publish greedy");
+        HttpUser modest = newUser("modest --publish modest");
+        List<Socket> held = new ArrayList<>();
+        try {
+            do {
+                held.add(greedy.begin("POST", "topic=greedy", "Content-Length: 2"));
+            } while (finishPost(held.get(held.size() - 1)).endsWith("200"));
+
+            assertThat(held).hasSizeGreaterThan(50);
+            assertThat(modest.post("topic=modest", "{}").statusCode()).isEqualTo(200);
+            admin.run("tokens revoke greedy").expect(0);
+        } finally {
+            for (Socket socket : held) {
+                socket.close();
+            }
+        }
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/rights-one-user-takes-all-idempotency-keys.md")
+    void oneUserLeavesKeysToOthers() throws IOException {
+        HttpUser busy = newUser("busy --publish busy");
+        assertThat(IntStream.range(0, 300)
+                        .map(i -> busy.post("topic=busy", "{}", "Idempotency-Key", "key-" + i)
+                                .statusCode()))
+                .containsOnly(200, 507);
+
+        assertThat(newUser("calm --publish calm")
+                        .post("topic=calm", "{}", "Idempotency-Key", "first")
+                        .statusCode())
+                .isEqualTo(200);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/rights-limited-http-reader-gets-false-410.md")
+    void aReaderIsToldOnlyOfTrimsInItsOwnTopics() throws IOException {
+        HttpUser till = newUser("till --publish * --read till.*");
+        try (Weft weft = cluster.connect()) {
+            till.post("topic=till.sales", "{}");
+            long from = weft.admin().status().join().end();
+            till.post("topic=other", "{}".repeat(10));
+            weft.admin().trim(from + 10).join();
+            till.post("topic=till.sales", "{}");
+
+            assertThat(till.get("from=" + from).body()).contains("till.sales");
+            assertThat(till.get("from=" + (from - 1)).statusCode()).isEqualTo(410);
         }
     }
 

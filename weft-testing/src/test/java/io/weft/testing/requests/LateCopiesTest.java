@@ -38,6 +38,7 @@ import io.weft.protocol.group.GroupMessages.ResetGroup;
 import io.weft.protocol.publish.ClosePublisher;
 import io.weft.protocol.publish.DeleteName;
 import io.weft.protocol.publish.NameNote;
+import io.weft.protocol.publish.OpenForUser;
 import io.weft.protocol.publish.OpenPublisher;
 import io.weft.protocol.publish.OpenPublisher.Conflict;
 import io.weft.protocol.topic.Topic;
@@ -273,6 +274,14 @@ class LateCopiesTest {
 
     private static List<Case> publishersCases() {
         return List.of(
+                new Case(
+                        "an open for a user, then the name's deletion",
+                        List.of(OpenForUser.class),
+                        o -> {
+                            Conflict first = (Conflict) o.ask(new OpenForUser(7, new OpenPublisher(NAME, 2, 0, true)));
+                            o.ask(new OpenForUser(7, new OpenPublisher(NAME, 2, first.current(), true)));
+                        },
+                        LateCopiesTest::deleteName),
                 new Case(
                         "an open, then the name's deletion",
                         List.of(OpenPublisher.class),

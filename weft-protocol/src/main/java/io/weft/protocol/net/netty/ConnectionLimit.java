@@ -3,8 +3,12 @@ package io.weft.protocol.net.netty;
 import io.netty.channel.Channel;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.net.NodeConnectionLimit;
+import io.weft.protocol.net.Principal;
+import io.weft.protocol.net.Reserve;
 import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -12,12 +16,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * How many connections of clients a node takes, on all its ports: no more than its setting, its memory and its file
- * descriptors allow. Any thread may use it.
+ * descriptors allow. No user takes the {@link Reserve}, and the very last places are for admins, so that they can revoke
+ * users. Any thread may use it.
  */
 public final class ConnectionLimit {
     private static final Logger LOG = LoggerFactory.getLogger(ConnectionLimit.class);
     private static final int PLAIN_BYTES = 8 << 10;
     private static final int TLS_BYTES = 48 << 10;
+    private static final int MOST_FOR_ADMINS = 32;
 
     private final NodeConnectionLimit nodes = new NodeConnectionLimit();
     private final int maxClients;
@@ -25,6 +31,7 @@ public final class ConnectionLimit {
     private final int bytesEach;
     private final AtomicInteger clients = new AtomicInteger();
     private final AtomicInteger greeting = new AtomicInteger();
+    private final Map<Long, Integer> byUser = new HashMap<>();
     private volatile long descriptors = Integer.MAX_VALUE;
     private volatile long nextWarningNs = System.nanoTime();
 
@@ -59,23 +66,36 @@ public final class ConnectionLimit {
     }
 
     /** Counts a client's connection until it closes, or returns why there is no room for it. */
-    public @Nullable Failure admit(Channel channel) {
-        if (clients.incrementAndGet() > limit()) {
-            return refusal(clients.decrementAndGet());
+    public synchronized @Nullable Failure admit(Channel channel, Principal user) {
+        long limit = limit();
+        long forAdmins = user.mayAll(Principal.Right.ADMIN) ? 0 : Math.min(MOST_FOR_ADMINS, limit / 16);
+        long free = limit - forAdmins - clients.get();
+        if (free <= 0) {
+            return refusal(clients.get() + forAdmins);
         }
+        if (!user.mayAll(Principal.Right.ADMIN) && !Reserve.allows(byUser.getOrDefault(user.id(), 0), free, limit)) {
+            return new Failure(
+                    Failure.Code.UNAVAILABLE,
+                    "this node's last connections are for users who have few. Close some, or use another");
+        }
+        clients.incrementAndGet();
+        byUser.merge(user.id(), 1, Integer::sum);
         memory.take(bytesEach);
-        channel.closeFuture().addListener(closed -> {
-            clients.decrementAndGet();
-            memory.giveBack(bytesEach);
-        });
+        channel.closeFuture().addListener(closed -> release(user));
         return null;
+    }
+
+    private synchronized void release(Principal user) {
+        clients.decrementAndGet();
+        byUser.computeIfPresent(user.id(), (id, open) -> open == 1 ? null : open - 1);
+        memory.giveBack(bytesEach);
     }
 
     void addGreeting(int change) {
         greeting.addAndGet(change);
     }
 
-    private Failure refusal(int open) {
+    private Failure refusal(long open) {
         String why;
         if (open >= maxClients) {
             why = "this node has reached connections.max. Use another, or raise it";

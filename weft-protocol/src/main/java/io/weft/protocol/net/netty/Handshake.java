@@ -212,7 +212,7 @@ final class Handshake extends ChannelInboundHandlerAdapter implements Gate.Visit
         }
         boolean client = principal != Principal.TRUSTED
                 || greeting.service().isOpenToClients() && greeting.clusterId().isEmpty();
-        Failure refusal = client ? listener.options().clients().admit(channel) : admitNode(greeting);
+        Failure refusal = client ? listener.options().clients().admit(channel, principal) : admitNode(greeting);
         if (refusal != null) {
             turnAway(refusal.code(), refusal.message());
             return;

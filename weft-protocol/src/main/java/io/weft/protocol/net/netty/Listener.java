@@ -9,6 +9,7 @@ import io.weft.protocol.memory.MemoryBudget;
 import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.History;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Receiver;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
@@ -93,8 +94,8 @@ public final class Listener {
     }
 
     /** Gives a socket of HTTP a client's place, or returns why there is none. Call it on {@link #loop}. */
-    public @Nullable Failure admitHttp(Channel channel) {
-        Failure refusal = options.clients().admit(channel);
+    public @Nullable Failure admitHttp(Channel channel, Principal user) {
+        Failure refusal = options.clients().admit(channel, user);
         if (refusal == null) {
             handshakes.leave(channel);
             ReadPlan reads = channel.config().getRecvByteBufAllocator();

@@ -1,0 +1,21 @@
+package io.weft.protocol.net;
+
+/** The last tenth of a limit that users share is for those who have less than is left. So one stops at 90%, and a second at 95%. */
+public final class Reserve {
+    private static final int PARTS = 10;
+
+    /** The part of a limit that is open to all. */
+    public static final double OPEN_PART = 1 - 1.0 / PARTS;
+
+    private Reserve() {}
+
+    /** Whether a user who has so much may take one more, while {@code free} of the limit are left. */
+    public static boolean allows(long owned, long free, long limit) {
+        return free > limit / PARTS || owned < free;
+    }
+
+    /** The same for several at once. */
+    public static boolean allows(long owned, long wanted, long free, long limit) {
+        return allows(owned + wanted - 1, free - wanted + 1, limit);
+    }
+}
