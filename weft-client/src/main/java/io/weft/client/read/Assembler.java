@@ -162,8 +162,9 @@ public final class Assembler implements ChunkSource {
             probe(silent);
         }
         // A reader whose link is full can cut all that there is, and still be a whole buffer behind.
-        boolean keepsUp = pending.isEmpty() || ticks - pending.element().cutAtTick < 2;
-        pushes.tick(heard && allCut && keepsUp && followsTail.getAsBoolean());
+        long lateTicks = pending.isEmpty() ? 0 : ticks - pending.element().cutAtTick;
+        boolean keepsUp = lateTicks < 2;
+        pushes.tick(heard && allCut && keepsUp && followsTail.getAsBoolean(), !(heard && keepsUp), lateTicks);
         if (++ticks % (Delays.PERIOD_NS / TICK_NS) == 0 && cutPosition > probedPosition && followsTail.getAsBoolean()) {
             probedPosition = cutPosition;
             loop.schedule(loop.random().nextLong(TICK_NS), entries::watchDelay);

@@ -19,13 +19,13 @@ import org.jspecify.annotations.Nullable;
  * The checked records or selections that brokers have pushed to one reader, until the index names them. A place in a segment is written
  * only once, so these are the bytes that a fetch would bring. Any loop may use it.
  *
- * <p>A run of records goes when all of it has been used, when it is a second old, or to make room. Whatever is missing
+ * <p>A run of records goes when all of it has been used, when a reader that kept up has left it for a second, or to make room. Whatever is missing
  * is fetched. But a broker pushes a segment in order, so a record beyond its last push is worth a short wait. If late pushes
  * were fetched as well, a busy broker would get more work, and be later still. So would the reader's own link if that is full.
  * The wait therefore doubles whenever a push beats the fetch that was to replace it, and halves when the fetch wins.
  */
 final class PushedRecords {
-    private static final int MAX_AGE_TICKS = 20;
+    static final int MAX_AGE_TICKS = 20;
     private static final int FILTERED_TOLERANCE_BYTES = 256 << 10;
     private static final int RUN_OVERHEAD_BYTES = 256;
     private static final int LEAST_WAIT_TICKS = 2;
@@ -45,6 +45,9 @@ final class PushedRecords {
     private int waitTicks = LEAST_WAIT_TICKS;
     /** Since the last tick, how many more late pushes have won than lost. */
     private int pushesWon;
+
+    /** Those in which the reader did not wait for earlier bytes or their order. After such a wait it needs all that has come meanwhile. */
+    private int ageingTicks;
 
     private boolean closed;
 
@@ -81,7 +84,7 @@ final class PushedRecords {
 
     /** Takes over a buffer that holds the records which begin within so many bytes from a place, or selections from some. */
     synchronized void put(long segment, int offset, int span, ByteBuf records) {
-        Run run = new Run(new Place(segment, offset), span, records, ticks);
+        Run run = new Run(new Place(segment, offset), span, records, ageingTicks);
         run.unusedBytes -= filtered ? 0 : DigestRows.bytesAmong(records);
         if (closed || runs.putIfAbsent(run.place, run) != null) {
             records.release();
@@ -145,7 +148,8 @@ final class PushedRecords {
     }
 
     /** Returns whether pushing has lately cost much more than it brought. A few bytes that are never ordered do not count. */
-    synchronized boolean tick() {
+    synchronized boolean tick(boolean readerWaits) {
+        ageingTicks += readerWaits ? 0 : 1;
         ticks++;
         if (pushesWon > 0) {
             waitTicks = Math.min(MAX_AGE_TICKS, 2 * waitTicks);
@@ -166,9 +170,8 @@ final class PushedRecords {
         return wastedBytes > (usedBytes + toleratedBytes) / 4;
     }
 
-    /** Drops all runs, and forgets what was wasted. */
-    synchronized void clear() {
-        List.copyOf(oldestFirst).forEach(this::drop);
+    /** No more pushes will come for now. It forgets what was wasted, and keeps the runs, which have crossed the link already. */
+    synchronized void onStopped() {
         wastedBytes = 0;
         frontiers.values().forEach(frontier -> frontier.release(waiter -> true, false));
         frontiers.clear();
@@ -176,7 +179,8 @@ final class PushedRecords {
 
     synchronized void close() {
         closed = true;
-        clear();
+        List.copyOf(oldestFirst).forEach(this::drop);
+        onStopped();
     }
 
     private @Nullable Run runAt(long segment, int offset) {
@@ -189,7 +193,7 @@ final class PushedRecords {
     private void evict() {
         while (!oldestFirst.isEmpty()) {
             Run oldest = oldestFirst.iterator().next();
-            if (heldBytes <= limitBytes.getAsLong() && ticks - oldest.tick < MAX_AGE_TICKS) {
+            if (heldBytes <= limitBytes.getAsLong() && ageingTicks - oldest.tick < MAX_AGE_TICKS) {
                 return;
             }
             wastedBytes += oldest.unusedBytes;

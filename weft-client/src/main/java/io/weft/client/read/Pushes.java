@@ -47,12 +47,13 @@ final class Pushes {
         this.ahead = ahead;
     }
 
-    void tick(boolean atTail) {
+    /** {@code lateTicks} is how long the reader has waited for its next bytes. Pushes of later ones would take the link from those. */
+    void tick(boolean atTail, boolean readerWaits, long lateTicks) {
         tailTicks = atTail ? Math.min(TAIL_TICKS, tailTicks + 1) : 0;
         restTicks = Math.max(0, restTicks - 1);
-        if (ahead.tick()) {
+        if (ahead.tick(readerWaits) || (!links.isEmpty() && lateTicks > 2 * PushedRecords.MAX_AGE_TICKS)) {
             disconnect();
-            ahead.clear();
+            ahead.onStopped();
             restTicks = nextRestTicks;
             nextRestTicks = Math.min(RETRY_TICKS, 2 * nextRestTicks);
         } else if (restTicks == 0 && tailTicks == TAIL_TICKS) {
