@@ -251,7 +251,7 @@ final class AdminCommand {
     }
 
     /** Polls until nothing is left, and tells the user each time that what is left changes. */
-    private static void await(Admin admin, Function<Status.Report, String> left) throws InterruptedException {
+    static void await(Admin admin, Function<Status.Report, String> left) throws InterruptedException {
         String told = "";
         while (true) {
             Status.Report report = admin.status().join();

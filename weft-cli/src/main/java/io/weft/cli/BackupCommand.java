@@ -41,10 +41,15 @@ final class BackupCommand implements Callable<Integer> {
     private Path folder = Path.of("");
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         String history;
         try (Weft weft = server.connect()) {
             history = weft.history();
+            AdminCommand.await(
+                    weft.admin(),
+                    report -> report.archive() != null && report.archive().adopting()
+                            ? "the restored cluster to copy the original's files"
+                            : "");
             Status.Report status = weft.admin().status().join();
             if (status.archive() != null && !status.archive().url().isEmpty()) {
                 System.err.println(

@@ -56,7 +56,9 @@ record ArchiveQueries(ArchiveRegistry archive) {
                 archive.manifest.version(series -> series == FileEntry.WHOLE_LOG).edits().stream()
                         .flatMap(edit -> Stream.ofNullable(edit.file()))
                         .mapToLong(file -> file.info().from())
-                        .reduce(archive.logEnd(), Math::min));
+                        .reduce(archive.logEnd(), Math::min),
+                archive.isMending(),
+                archive.wholeLogStart());
     }
 
     Manifest.State describe(Manifest.AskManifest ask) {

@@ -34,6 +34,7 @@ import io.weft.core.view.ViewChange;
 import io.weft.protocol.admin.BackupMessages.BeginBackup;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.topic.Topic;
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Sized;
@@ -73,6 +74,10 @@ public final class ArchiveRegistry implements RootPart {
 
     private long logBytes;
     private boolean hasObjects;
+
+    /** From this position on, no recovery has given up a message of the log. */
+    private long givenUpEnd;
+
     private @Nullable JobPlanner planner;
 
     @Sized
@@ -83,7 +88,8 @@ public final class ArchiveRegistry implements RootPart {
             boolean hasObjects,
             KeptTopics.SavedKept kept,
             ManifestHead.SavedHead manifest,
-            Leases.SavedLeases leases) {}
+            Leases.SavedLeases leases,
+            @Added long givenUpEnd) {}
 
     public ArchiveRegistry(RootState root, Catalog catalog, TopicRegistry topics) {
         this.root = root;
@@ -98,7 +104,18 @@ public final class ArchiveRegistry implements RootPart {
 
     /** The brokers' disks hold nothing below this position that the archive still needs. */
     public long trimLimit() {
-        return hasWholeLog() ? logEnd : kept.end();
+        long copiedEnd = hasWholeLog() ? logEnd : kept.end();
+        return isMending() ? Math.min(copiedEnd, root.view().start()) : copiedEnd;
+    }
+
+    /** Whether it still lists objects of the cluster that it was restored from. */
+    public boolean isAdopting() {
+        return adoption.isUnderWay();
+    }
+
+    /** Whether a fold has yet to find out which files a recovery gave up. The log may then be needed again. */
+    boolean isMending() {
+        return manifest.lostSegments().length > 0 && root.view().hasFormat(5);
     }
 
     /** Parts of their own, since format 4 does not have them. */
@@ -117,7 +134,8 @@ public final class ArchiveRegistry implements RootPart {
     }
 
     /** From a recovery's command, before it cuts the segments. */
-    public void onRecovery(List<GivenUp.Cut> cuts) {
+    public void onRecovery(List<GivenUp.Cut> cuts, boolean losesMessages) {
+        givenUpEnd = losesMessages && root.view().hasFormat(5) ? root.end() : givenUpEnd;
         leases.fence(lease -> true);
         manifest.onLost(cuts.stream()
                 .mapToLong(GivenUp.Cut::segment)
@@ -159,6 +177,7 @@ public final class ArchiveRegistry implements RootPart {
     public void onFormatRaised(int format) {
         if (format == 5) {
             manifest.handOverHold();
+            givenUpEnd = GivenUp.of(root.view()).endPosition();
         }
     }
 
@@ -207,7 +226,15 @@ public final class ArchiveRegistry implements RootPart {
         Wire.write(
                 out,
                 Saved.class,
-                new Saved(logEnd, logFirstEnd, logBytes, hasObjects, kept.save(), manifest.save(), leases.save()));
+                new Saved(
+                        logEnd,
+                        logFirstEnd,
+                        logBytes,
+                        hasObjects,
+                        kept.save(),
+                        manifest.save(),
+                        leases.save(),
+                        givenUpEnd));
     }
 
     @Override
@@ -217,6 +244,7 @@ public final class ArchiveRegistry implements RootPart {
         logFirstEnd = saved.logFirstEnd;
         logBytes = saved.logBytes;
         hasObjects = saved.hasObjects;
+        givenUpEnd = saved.givenUpEnd;
         kept.load(saved.kept);
         manifest.load(saved.manifest);
         leases.load(saved.leases);
@@ -224,6 +252,11 @@ public final class ArchiveRegistry implements RootPart {
 
     private long lastGeneration() {
         return leases.nextGeneration() - 1;
+    }
+
+    /** From here on the log has every message, so it can stand in for a topic's files. */
+    long wholeLogStart() {
+        return Math.max(ArchiveBounds.logStart(root.view()), givenUpEnd);
     }
 
     long logEnd() {
@@ -303,18 +336,14 @@ public final class ArchiveRegistry implements RootPart {
         }
     }
 
-    /** The first store that a node names is the cluster's. Until a file is in it, it gives way once no archiver names it, so a typing error can be mended. */
+    /** Until a file is in the cluster's store, that gives way once no archiver names it, so a typing error can be mended. */
     private Done enlist(Enlist archiver) {
         if (!root.view().isUp(archiver.node(), archiver.incarnation())) {
             throw new Refusal(Failure.Code.FENCED, "the archiver has been declared dead");
         }
         leases.enlist(archiver);
         String url = ArchiveBounds.in(root.view()).url();
-        List<String> named = leases.archivers().stream()
-                .map(Enlist::url)
-                .filter(each -> !each.isEmpty())
-                .toList();
-        String next = hasObjects || named.contains(url) ? url : named.isEmpty() ? "" : named.get(0);
+        String next = hasObjects ? url : leases.namedStore(url);
         if (!next.equals(url)) {
             leases.fence(lease -> true);
             manifest.garbage().clear();
@@ -412,10 +441,8 @@ public final class ArchiveRegistry implements RootPart {
     }
 
     private void noteLoss(ManifestTree.Loss loss) {
-        FileEntry.Key last = loss.last();
-        kept.update(topic -> topic.series() < loss.firstSeries() || topic.series() > last.series()
-                ? topic
-                : topic.withLoss(topic.series() == last.series() ? last.to() : topic.end()));
+        long logStart = wholeLogStart();
+        kept.update(topic -> topic.after(loss, logStart));
         changeBounds(ArchiveBounds::withLoss);
     }
 

@@ -82,10 +82,18 @@ final class JobMessages {
      * @param stuckSeries those whose expiry keeps failing
      * @param keptSeries those of kept topics that have files
      * @param foldedLogEnd no file of the whole log in the tree ends above this position
+     * @param copiesAgain whether what the log has of lost files is copied again
+     * @param logStart where the log begins
      */
     @Sized
-    record Damage(long[] lostSegments, long[] stuckSeries, long[] keptSeries, long foldedLogEnd) {
-        static final Damage UNASKED = new Damage(new long[0], new long[0], new long[0], 0);
+    record Damage(
+            long[] lostSegments,
+            long[] stuckSeries,
+            long[] keptSeries,
+            long foldedLogEnd,
+            @Added boolean copiesAgain,
+            @Added long logStart) {
+        static final Damage UNASKED = new Damage(new long[0], new long[0], new long[0], 0, false, 0);
     }
 
     /** A file of the object store that nothing refers to, or all whose names have a prefix. It may go once the time of day is {@code dueMs}. */

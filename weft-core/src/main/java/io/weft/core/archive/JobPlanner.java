@@ -236,7 +236,7 @@ final class JobPlanner {
     }
 
     private Optional<Request<Done>> logStart() {
-        long position = archive.hasWholeLog() ? archive.reachableLogStart() : 0;
+        long position = archive.hasWholeLog() && !archive.isMending() ? archive.reachableLogStart() : 0;
         return position > ArchiveBounds.logStart(archive.root.view())
                 ? Optional.of(new MoveLogStart(position))
                 : Optional.empty();
@@ -271,6 +271,8 @@ final class JobPlanner {
                 manifest.garbage().size() < MOST_GARBAGE && (kind == Task.Kind.FOLD || manifest.edits() < MOST_EDITS);
         if (!surveyed && archive.root.view().hasFormat(5)) {
             return when(kind == Task.Kind.SURVEY, archive.ownership.survey());
+        } else if (archive.isMending()) {
+            return when(kind == Task.Kind.FOLD, Task.of(kind));
         } else if ((!hasRoom && kind != Task.Kind.SWEEP) || (kind.stores() && isChoosingStore())) {
             return Stream.empty();
         }

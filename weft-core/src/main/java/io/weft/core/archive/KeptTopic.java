@@ -1,5 +1,6 @@
 package io.weft.core.archive;
 
+import io.weft.core.archive.file.FileInfo;
 import io.weft.protocol.topic.TopicSettings;
 import io.weft.protocol.wire.Sized;
 
@@ -91,6 +92,39 @@ public record KeptTopic(
     KeptTopic withLoss(long position) {
         return new KeptTopic(
                 name, series, compact, eager, from, end, Math.max(lostTo, position), copiedFiles, copiedBytes, tidied);
+    }
+
+    /** What the log has of a file that has left the manifest is copied again, and only the rest is lost. */
+    KeptTopic after(ManifestTree.Loss loss, long logStart) {
+        FileEntry.Key last = loss.last();
+        FileInfo file = loss.file();
+        if (series < loss.firstSeries() || series > last.series()) {
+            return this;
+        } else if (file == null) {
+            return withLoss(series == last.series() ? last.to() : end);
+        }
+        return withLoss(file.from() < logStart ? Math.min(file.to(), logStart) : 0)
+                .without(file.bytes(), file.to() > logStart ? Math.min(end, Math.max(file.from(), logStart)) : end);
+    }
+
+    private KeptTopic without(long bytes, long nextEnd) {
+        Cleaned last = tidied.cleaned;
+        Cleaned cleaned = new Cleaned(
+                last.wallMs,
+                last.seenEnd,
+                last.seenBytes,
+                last.floorsHash,
+                Math.min(last.cleanTo, nextEnd),
+                last.tombstonesFrom,
+                Math.min(last.agingTo, nextEnd),
+                last.agingSinceMs);
+        Tidied next = new Tidied(
+                Math.min(tidied.firstEnd, nextEnd + 1),
+                Math.min(tidied.smallFrom, nextEnd),
+                tidied.seenFiles,
+                tidied.freedBytes + bytes,
+                cleaned);
+        return new KeptTopic(name, series, compact, eager, from, nextEnd, lostTo, copiedFiles, copiedBytes, next);
     }
 
     KeptTopic with(TopicSettings settings) {

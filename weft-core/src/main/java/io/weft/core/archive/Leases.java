@@ -9,6 +9,7 @@ import io.weft.core.archive.JobMessages.Enlist;
 import io.weft.core.archive.JobMessages.GrantLease;
 import io.weft.core.archive.JobMessages.KeepRecords;
 import io.weft.core.catalog.Catalog;
+import io.weft.core.host.NodeSettings;
 import io.weft.core.root.Refusal;
 import io.weft.core.root.RootState;
 import io.weft.core.timeline.Lineage;
@@ -21,6 +22,7 @@ import io.weft.protocol.wire.Sized;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
@@ -118,6 +120,24 @@ final class Leases {
 
     void enlist(Enlist archiver) {
         archivers.put(archiver.node(), archiver);
+    }
+
+    /** The store that the cluster is to use. From format 5 on most nodes must name it, so that no added node can choose one. */
+    String namedStore(String present) {
+        List<String> named = archivers.values().stream()
+                .map(Enlist::url)
+                .filter(url -> !url.isEmpty())
+                .toList();
+        long nodes = root.view().members().values().stream()
+                .filter(member -> member.has(NodeSettings.Role.SEQUENCER) || archivers.containsKey(member.id()))
+                .count();
+        return named.contains(present)
+                ? present
+                : named.stream()
+                        .distinct()
+                        .filter(url -> !root.view().hasFormat(5) || Collections.frequency(named, url) > nodes / 2)
+                        .findFirst()
+                        .orElse("");
     }
 
     void onLost(int node) {

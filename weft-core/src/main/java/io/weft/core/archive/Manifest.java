@@ -23,6 +23,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One loop's way to the archive's files. It asks the root for the manifest's present version, and caches pages, which never change. */
@@ -39,6 +40,7 @@ public final class Manifest {
     private final Host host;
     private final Cluster cluster;
     private final Fetcher fetcher;
+    private final StoreSilence silence;
     private final Map<String, CompletableFuture<ManifestTree.Page>> pages = new BoundedMap<>(CACHED_PAGES);
     private @Nullable FileStore objectStore;
     private boolean isVerified;
@@ -54,6 +56,7 @@ public final class Manifest {
         this.host = host;
         this.cluster = cluster;
         this.fetcher = fetcher;
+        this.silence = new StoreSilence(cluster.loop());
     }
 
     /**
@@ -73,6 +76,13 @@ public final class Manifest {
     /** A listing with no files, for which only the root must answer. */
     public CompletableFuture<Listing> bounds(List<String> topics) {
         return ask(topics).thenApply(state -> new Listing(List.of(), 0, state.logStart, state.localStart, state.kept));
+    }
+
+    /** Work for a position that the brokers have too does not wait for a silent store. {@code discard} gets a result that is too late. */
+    public <T> CompletableFuture<T> unlessSilent(long position, CompletableFuture<T> work, Consumer<T> discard) {
+        return work.isDone() || objectStore == null || position < cluster.view().start()
+                ? work
+                : silence.endsWaitFor(work, discard);
     }
 
     private CompletableFuture<State> ask(List<String> own) {
@@ -150,7 +160,7 @@ public final class Manifest {
                                 + ": set it alike on all nodes")));
     }
 
-    /** Fails as {@link #OTHER_STORE} if the store has none of some objects, and has never had one that was looked for. */
+    /** Fails as {@link #OTHER_STORE} if the store has neither one of some objects nor a later one, and never had. */
     CompletableFuture<Done> verifyStore(List<String> samples) {
         if (isVerified || samples.isEmpty()) {
             return completedFuture(new Done());
@@ -168,8 +178,16 @@ public final class Manifest {
                     }
                     return samples.size() > 1
                             ? verifyStore(samples.subList(1, samples.size()))
-                            : failedFuture(new Steps.Stopped(OTHER_STORE));
+                            : verifyByLater(samples.get(0));
                 });
+    }
+
+    /** A root that was rolled back may list only objects that have been replaced since. */
+    private CompletableFuture<Done> verifyByLater(String sample) {
+        return objectStore()
+                .thenCompose(store -> store.list(FileNames.folderOf(sample), sample))
+                .thenCompose(later ->
+                        later.isEmpty() ? failedFuture(new Steps.Stopped(OTHER_STORE)) : completedFuture(new Done()));
     }
 
     CompletableFuture<ManifestTree.Page> page(ManifestTree.Link link) {
@@ -204,7 +222,8 @@ public final class Manifest {
 
     private ArchiveFile.Source source(StoredFile stored) {
         return stored.runs().isEmpty()
-                ? (offset, length) -> objectStore().thenCompose(store -> store.get(stored.name(), offset, length))
+                ? (offset, length) ->
+                        objectStore().thenCompose(store -> silence.watch(store.get(stored.name(), offset, length)))
                 : new SegmentSource(cluster.loop(), fetcher, stored.runs());
     }
 }

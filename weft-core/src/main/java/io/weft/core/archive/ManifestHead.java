@@ -7,6 +7,7 @@ import io.weft.core.catalog.Catalog;
 import io.weft.core.root.RootState;
 import io.weft.protocol.wire.Sized;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -110,9 +111,10 @@ final class ManifestHead {
         return head != null && edits.values().stream().anyMatch(edit -> edit.number() <= number);
     }
 
-    /** The names of a few listed objects. */
+    /** The names of the last few objects that were listed. */
     List<String> samples() {
         Stream<StoredFile> files = edits.headMap(new FileEntry.Key(FileEntry.HELD, 0)).values().stream()
+                .sorted(Comparator.comparingLong(ManifestTree.Edit::number).reversed())
                 .flatMap(edit -> Stream.ofNullable(edit.file()))
                 .map(FileEntry::stored);
         return Stream.concat(Stream.ofNullable(head).map(ManifestTree.Link::stored), files)

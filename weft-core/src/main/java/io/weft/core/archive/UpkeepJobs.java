@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -54,6 +55,9 @@ record UpkeepJobs(Job job, JobInput input) {
                 .update(
                         touchingFirstPages(),
                         new LongOpenHashSet(input.damage().lostSegments()),
+                        input.damage().copiesAgain()
+                                ? OptionalLong.of(input.damage().logStart())
+                                : OptionalLong.empty(),
                         this::isHarmless,
                         page -> files.store(page).thenApply(link -> {
                             pages.add(link.stored());

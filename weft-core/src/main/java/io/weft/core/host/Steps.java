@@ -6,11 +6,13 @@ import io.netty.buffer.Unpooled;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.segment.Fetcher;
 import io.weft.protocol.segment.RecordRef;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -39,6 +41,28 @@ public final class Steps {
     /** Fetches about {@code stepBytes} from the start of a run of records, and at least one, onto the heap. */
     public static CompletableFuture<ByteBuf> fetch(
             Loop loop, Fetcher fetcher, RecordRef run, int stepBytes, long timeoutNs) {
+        return fetch(fetcher, run, stepBytes, (fetch, giveUp) -> loop.schedule(timeoutNs, giveUp));
+    }
+
+    /** The same, but it fails only if for so long no replica has been sending, or has said to wait. */
+    public static CompletableFuture<ByteBuf> fetchPatiently(
+            Loop loop, Fetcher fetcher, RecordRef run, int stepBytes, long silenceNs) {
+        long[] heardNs = {loop.nowNs()};
+        return fetch(
+                fetcher,
+                run,
+                stepBytes,
+                (fetch, giveUp) -> loop.every(Times.HOUSEKEEPING_NS, () -> {
+                    if (fetch.isProgressing()) {
+                        heardNs[0] = loop.nowNs();
+                    } else if (loop.nowNs() - heardNs[0] > silenceNs) {
+                        giveUp.run();
+                    }
+                }));
+    }
+
+    private static CompletableFuture<ByteBuf> fetch(
+            Fetcher fetcher, RecordRef run, int stepBytes, BiFunction<Fetcher.Fetch, Runnable, Loop.Timer> watch) {
         CompletableFuture<ByteBuf> records = new CompletableFuture<>();
         Fetcher.Fetch fetch = fetcher.fetchSome(
                 run.segment(),
@@ -47,7 +71,7 @@ public final class Steps {
                 run.end(),
                 borrowed -> records.complete(Unpooled.wrappedBuffer(ByteBufUtil.getBytes(borrowed))),
                 failing(records));
-        Loop.Timer timeout = loop.schedule(timeoutNs, () -> {
+        Loop.Timer timeout = watch.apply(fetch, () -> {
             fetch.cancel();
             failing(records).accept(new Failure(Failure.Code.UNAVAILABLE, "no broker serves segment " + run.segment()));
         });

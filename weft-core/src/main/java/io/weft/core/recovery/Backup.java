@@ -230,7 +230,7 @@ public final class Backup {
     }
 
     private CompletableFuture<ByteBuf> fetch(SegmentCopy segment, int offset) {
-        return Steps.fetch(
+        return Steps.fetchPatiently(
                 loop, fetcher, new RecordRef(segment.id(), offset, segment.length() - offset), STEP_BYTES, TIMEOUT_NS);
     }
 

@@ -88,6 +88,11 @@ public final class BackupSource {
         if (rollback != null) {
             throw new Refusal(Failure.Code.INVALID, "the cluster waits for " + rollback.waitingFor());
         }
+        if (archive.isAdopting()) {
+            throw new Refusal(
+                    Failure.Code.INVALID,
+                    "the cluster is still copying the files of the one that it was restored from, and cannot hold those: see `weft status`");
+        }
         if (request.run() == 0 && !archive.prepareBackup(request.ticket())) {
             throw new Refusal(Failure.Code.UNAVAILABLE, "the archive has yet to hold its files for the backup");
         }

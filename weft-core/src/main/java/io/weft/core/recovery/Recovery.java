@@ -227,7 +227,7 @@ public final class Recovery implements RootPart {
                 && log.canMend(command.epochs)
                 && checkpoints.canReplace(command.buckets));
         state.change(ViewChange.FactSet.of(command.unconfirmed));
-        archive.onRecovery(command.cuts);
+        archive.onRecovery(command.cuts, firstLost < state.end());
         catalog.losses().cut(command.cuts);
         log.mend(command.epochs);
         state.change(

@@ -2,6 +2,9 @@ package io.weft.core.recovery;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.weft.core.catalog.GivenUp;
 import io.weft.core.catalog.Losses;
 import io.weft.core.catalog.SurvivingCopies;
@@ -163,10 +166,12 @@ final class RecoveryPlanner {
         rebuilt = buckets.rebuilt(root.nextEpoch);
         counts = buckets.counts();
         Set<Long> cut = surviving.cuts().stream().map(GivenUp.Cut::segment).collect(Collectors.toSet());
-        lostArchiveSegments = (int) root.segments.stream()
-                .filter(listed -> listed.segment().kind() == Kind.ARCHIVE
-                        && cut.contains(listed.segment().id()))
-                .count();
+        List<Long> ofArchive = root.segments.stream()
+                .filter(listed -> listed.segment().kind() == Kind.ARCHIVE)
+                .map(listed -> listed.segment().id())
+                .filter(cut::contains)
+                .toList();
+        lostArchiveSegments = ofArchive.size();
         List<Integer> down = root.view.members().values().stream()
                 .filter(member -> !member.up() && member.has(Role.BROKER))
                 .map(Member::id)
@@ -184,7 +189,10 @@ final class RecoveryPlanner {
                 buckets.setBackBuckets(),
                 buckets.emptiedBuckets(),
                 UnconfirmedLoss.in(root.view).buckets());
-        UUID digest = UUID.nameUUIDFromBytes(Wire.toBytes(RecoveryPlan.class, named.apply("")));
+        ByteBuf loss = Unpooled.buffer();
+        Wire.write(loss, RecoveryPlan.class, named.apply(""));
+        ofArchive.forEach(loss::writeLong);
+        UUID digest = UUID.nameUUIDFromBytes(ByteBufUtil.getBytes(loss));
         return named.apply(HexFormat.of().toHexDigits((int) digest.getLeastSignificantBits()));
     }
 

@@ -5,12 +5,14 @@ import io.weft.core.host.Disk;
 import io.weft.core.store.DiskLoops;
 import io.weft.core.timeline.LeaderTerms;
 import io.weft.core.timeline.Lineage;
+import io.weft.core.timeline.NotedChange;
 import io.weft.core.timeline.NotedEpoch;
 import io.weft.core.timeline.Rollback;
 import io.weft.core.view.ClusterView;
 import io.weft.protocol.net.History;
 import java.io.IOException;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The last view in which a broker saw messages or commits be stored. A root that lacks it has forgotten them, and would have the broker cut
+ * The last view in which a broker saw messages, commits or an admin's change be stored. A root that lacks it has forgotten them, and would have the broker cut
  * them off its open segments. Like a {@link FolderMark}, it is the name of an empty file.
  */
 final class SeenView {
@@ -28,7 +30,7 @@ final class SeenView {
 
     private final Disk folder;
     private @Nullable String name;
-    private long notedEpoch;
+    private List<Long> noted = List.of();
     private boolean writing;
 
     /** It blocks. */
@@ -60,18 +62,18 @@ final class SeenView {
 
     /** Keeps the name up to date from now on. */
     void follow(Cluster cluster, DiskLoops disk) {
-        notedEpoch = NotedEpoch.in(cluster.view());
+        noted = notesIn(cluster.view());
         cluster.onChange(() -> onChange(cluster, disk));
     }
 
     private void onChange(Cluster cluster, DiskLoops disk) {
         ClusterView view = cluster.view();
         Lineage lineage = view.fact(Lineage.class);
-        if (writing || lineage == null || NotedEpoch.in(view) == notedEpoch || Rollback.in(view) != null) {
+        if (writing || lineage == null || notesIn(view).equals(noted) || Rollback.in(view) != null) {
             return;
         }
         writing = true;
-        notedEpoch = NotedEpoch.in(view);
+        noted = notesIn(view);
         disk.submit(
                 () -> write(lineage.history(), view),
                 written -> {
@@ -84,6 +86,10 @@ final class SeenView {
                     name = null;
                     writing = false;
                 });
+    }
+
+    private static List<Long> notesIn(ClusterView view) {
+        return List.of(NotedEpoch.in(view), NotedChange.in(view));
     }
 
     private String write(History history, ClusterView view) throws IOException {

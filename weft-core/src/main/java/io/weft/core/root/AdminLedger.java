@@ -3,7 +3,9 @@ package io.weft.core.root;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.front.AdminChanges.AskRevision;
 import io.weft.core.front.AdminChanges.Revision;
+import io.weft.core.timeline.NotedChange;
 import io.weft.core.view.Upgrade;
+import io.weft.core.view.ViewChange;
 import io.weft.protocol.admin.ChangeMessages.ChangeCluster;
 import io.weft.protocol.admin.ChangeMessages.Fate;
 import io.weft.protocol.admin.ChangeMessages.Ticket;
@@ -110,6 +112,9 @@ final class AdminLedger implements RootPart {
                 change.command == null ? Objects.requireNonNull(change.refusal) : machine.execute(change.command);
         Failure refusal = outcome instanceof Failure failure ? failure : null;
         byte[] reply = refusal == null ? Wire.toBytes(outcome.getClass(), outcome) : new byte[0];
+        if (refusal == null && machine.view().hasFormat(5)) {
+            machine.change(ViewChange.FactSet.of(new NotedChange(revision)));
+        }
         revision++;
         Verdict repeat;
         if (refusal != null && refusal.isPassing()) {

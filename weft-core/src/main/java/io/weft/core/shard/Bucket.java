@@ -88,9 +88,11 @@ final class Bucket {
         return kafkaNames;
     }
 
-    /** Those that are not temporary. */
+    /** Those whose counts are used after a recovery. Of the temporary ones, Kafka's producers are fenced by it. */
     List<Name> lastingNames() {
-        return names.values().stream().filter(name -> name.term == 0).toList();
+        return names.values().stream()
+                .filter(name -> name.term == 0 || name.text.startsWith(OpenPublisher.HTTP_KEY))
+                .toList();
     }
 
     /** The user among whose names this one counts. */

@@ -1,16 +1,31 @@
 package io.weft.testing.archive;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.client.GroupInfo;
+import io.weft.client.Lag;
+import io.weft.client.Reader;
+import io.weft.client.ReaderBuilder;
+import io.weft.core.host.FileStore;
+import io.weft.protocol.wire.Failure;
 import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.sim.SimMachine;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An object store that is slow or away, or that is not the same for all nodes. */
 class StoreFaultsTest {
+    private static final Failure AWAY = new Failure(Failure.Code.UNAVAILABLE, "the store is away");
     private static final String OTHER = "http://127.0.0.1:9";
 
     private final SimCluster cluster = KeptLog.clusterOf(1, true).set("retention.bytes", "1MiB");
@@ -72,6 +87,109 @@ class StoreFaultsTest {
         restartWith(3, "archive.url", "s3://bucket/lgo");
 
         topics.forEach(topic -> assertThat(log.read(topic)).isEqualTo(log.sent(topic)));
+    }
+
+    @Test
+    void readersOfWhatTheBrokersHaveNeedNoPageOfTheManifest() {
+        KeptLog log = new KeptLog(cluster);
+        List<String> topics = IntStream.range(0, 280).mapToObj(i -> "t" + i).toList();
+        topics.forEach(topic -> log.create(topic, Map.of("compact", "true")));
+        topics.forEach(topic -> log.publish(topic, 1));
+        log.publish("plain", 1);
+        log.world.run(ofSeconds(20));
+
+        log.world.objectStore().refuse(AWAY);
+        cluster.machines().forEach(SimMachine::kill);
+        cluster.ids().forEach(cluster::start);
+        cluster.awaitHealthy();
+
+        assertThat(readSoon(log, log.weft.reader().topics("t7"))).isOne();
+        assertThat(readSoon(log, firstKeyOf(log, "plain"))).isOne();
+    }
+
+    @Test
+    void aReadOfOneKeyOnTheBrokersDoesNotWaitForAStoreThatHangs() {
+        KeptLog log = new KeptLog(cluster);
+        log.publish("plain", 5);
+        log.awaitArchive("it is archived", archive -> archive.end() == 5);
+
+        log.world.objectStore().setDelay(FileStore.SILENCE);
+        log.world.objectStore().refuse(AWAY);
+
+        assertThat(readSoon(log, firstKeyOf(log, "plain"))).isOne();
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/bucket-away-hides-every-groups-lag.md")
+    void aGroupInAStoreThatIsAwayDoesNotHideTheLagOfOthers() {
+        KeptLog log = new KeptLog(cluster);
+        log.publish("old", 100);
+        GroupInfo idle = groupAt(log, "idle", "old", 10);
+        pushOut(log);
+        log.publish("new", 100);
+        GroupInfo live = groupAt(log, "live", "new", log.sent("new").get(10).position());
+
+        log.world.objectStore().refuse(AWAY);
+        CompletableFuture<Map<String, Lag>> lags = log.weft.groups().lagsAsync(List.of(idle, live), false);
+        log.world.run(ofSeconds(40));
+
+        assertThat(lags)
+                .isCompletedWithValueMatching(all ->
+                        all.get("live").messages() == 90 && all.get("idle").messages() >= 90);
+    }
+
+    @Test
+    void oneAddedNodeDoesNotGiveTheClusterAStore() {
+        KeptLog log = new KeptLog(cluster.set("archive.url", ""));
+        int added = cluster.addNode("broker,sequencer,archiver");
+
+        cluster.set(added, "archive.url", "s3://bucket/another").start(added);
+        log.publish("plain", 10);
+        log.world.run(ofSeconds(20));
+
+        assertThat(log.world.objectStore().files().keySet()).isEmpty();
+    }
+
+    @Test
+    void theArchiveGoesOnWithoutItsOldestFiles() {
+        KeptLog log = new KeptLog(cluster);
+        for (int file = 0; file < 11; file++) {
+            log.publish("plain", 1);
+            log.awaitArchive(
+                    "it is archived", archive -> archive.end() == log.sent().size());
+        }
+        SortedMap<String, byte[]> files = log.world.objectStore().files();
+        files.headMap(files.lastKey()).clear();
+        cluster.machines().forEach(SimMachine::kill);
+        cluster.ids().forEach(cluster::start);
+        cluster.awaitHealthy();
+
+        log.publish("plain", 1);
+        log.world.run(ofSeconds(20));
+
+        assertThat(log.archive().end()).isEqualTo(12);
+    }
+
+    private GroupInfo groupAt(KeptLog log, String group, String topic, long position) {
+        cluster.await(cluster.await(log.weft.reader().topics(topic).group(group).openAsync())
+                .closeAsync());
+        cluster.await(log.weft.groups().resetAsync(group, position));
+        return cluster.await(log.weft.groups().describeAsync(group));
+    }
+
+    private static ReaderBuilder firstKeyOf(KeptLog log, String topic) {
+        return log.weft.reader().topics(topic).key("key-0".getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** How many messages a reader gets in five seconds. */
+    private int readSoon(KeptLog log, ReaderBuilder builder) {
+        Reader reader = cluster.await(builder.openAsync());
+        List<Long> positions = new ArrayList<>();
+        for (int polls = 0; polls < 50; polls++) {
+            log.world.run(ofMillis(100));
+            reader.poll(Duration.ZERO).forEach(message -> positions.add(message.position()));
+        }
+        return positions.size();
     }
 
     /** Publishes until all that the log has now has left the brokers' disks. */

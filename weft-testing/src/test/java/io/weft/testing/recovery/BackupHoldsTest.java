@@ -2,10 +2,12 @@ package io.weft.testing.recovery;
 
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.core.archive.HoldClock;
 import io.weft.protocol.admin.RecoveryMessages.Snapshot;
 import io.weft.protocol.front.Status;
+import io.weft.protocol.wire.Failure;
 import io.weft.testing.archive.KeptLog;
 import io.weft.testing.sim.SimMachine;
 import java.time.Duration;
@@ -187,6 +189,23 @@ class BackupHoldsTest {
         log.world.run(ofSeconds(disksFill ? 5 : 305));
 
         assertThat(log.cluster.metric("weft.store.segments")).isLessThan(copies / 2);
+    }
+
+    @Test
+    void aRestoredClusterIsNotBackedUpWhileItListsTheOriginalsObjects() {
+        KeptLog log = backedUpTable();
+        Set<String> originals = objects(log);
+        log.world.objectStore().refuse(new Failure(Failure.Code.UNREACHABLE, "it is away"));
+        restore(log, "backup");
+
+        assertThatThrownBy(() -> new Site(log.cluster).backUp("second")).hasMessageContaining("still copying");
+
+        log.world.objectStore().refuse(null);
+        log.awaitArchive("it has its own files", archive -> !archive.adopting());
+        new Site(log.cluster).backUp("second");
+        log.world.objectStore().files().keySet().removeAll(originals);
+        restore(log, "second");
+        assertThat(log.read("table")).isEqualTo(log.sent("table"));
     }
 
     private static List<Status.Hold> holds(KeptLog log) {

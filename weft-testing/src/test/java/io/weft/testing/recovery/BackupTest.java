@@ -14,6 +14,8 @@ import io.weft.protocol.admin.RecoveryMessages.SegmentCopy;
 import io.weft.protocol.admin.RecoveryMessages.Snapshot;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.net.History;
+import io.weft.protocol.net.Principal;
+import io.weft.testing.cluster.NamedUser;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.formats.StoredCluster;
 import io.weft.testing.sim.SimDisk;
@@ -176,6 +178,39 @@ class BackupTest {
         site.restore("backup", 1);
         site.restartAll();
         assertThat(site.read()).containsAllEntriesOf(acknowledged);
+    }
+
+    @Test
+    void aReadQuotaOnlySlowsABackup() {
+        Site site = new Site(new SimCluster(9, 1).start());
+        site.publish("kept", 400);
+        site.cluster
+                .clientMachine("vault")
+                .actAs(new Keeper(new NamedUser("keeper").addTo(site.cluster, Map.of("read.rate", "5KB"))));
+
+        CompletableFuture<Snapshot> backup = site.beginBackup("backup");
+        site.cluster.world().run(ofSeconds(100));
+        assertThat(backup).isNotDone();
+        site.cluster.world().runUntil("it ends", ofSeconds(400), backup::isDone);
+
+        assertThat(backup.join().end()).isEqualTo(400);
+    }
+
+    /** A user with every right. */
+    private record Keeper(String name, long id) implements Principal {
+        Keeper(NamedUser user) {
+            this(user.name(), user.id());
+        }
+
+        @Override
+        public boolean may(Principal.Right right, String topic) {
+            return true;
+        }
+
+        @Override
+        public boolean mayAll(Principal.Right right) {
+            return true;
+        }
     }
 
     /** Of a folder's calls, only these two work on a read-only mount. */

@@ -40,7 +40,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Losses beyond f under load. A recovery must give up exactly what its plan said, and leave a cluster that works. */
 class LossRecoveryTest {
     private static final List<Integer> VOTERS = List.of(1, 2, 3);
-    private static final List<Integer> BROKERS = List.of(4, 5, 6, 7);
+    static final List<Integer> BROKERS = List.of(4, 5, 6, 7);
 
     enum Loss {
         TWO_DISKS_WIPED,

@@ -9,9 +9,11 @@ import io.weft.client.Weft;
 import io.weft.core.store.StoredCopies;
 import io.weft.protocol.admin.RecoveryMessages.RecoveryPlan;
 import io.weft.protocol.front.Status;
+import io.weft.protocol.publish.OpenPublisher;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.recovery.LossRecoveryTest.Loss;
 import java.io.IOException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -74,6 +76,31 @@ class RecoveredNamesTest {
                     .isEqualTo(10);
             cluster.world().run(ofSeconds(25));
         }
+    }
+
+    @Test
+    void anIdempotencyKeyDoesNotCountAMessageThatWasGivenUp() {
+        SimCluster cluster = LossRecoveryTest.cluster(1).start();
+        Site site = new Site(cluster);
+        cluster.await(openKey(site).publish("t", new byte[1]));
+
+        LossRecoveryTest.BROKERS.forEach(node -> cluster.machine(node).kill());
+        LossRecoveryTest.BROKERS.forEach(node -> site.disk(node).wipe());
+        LossRecoveryTest.BROKERS.forEach(cluster::start);
+        cluster.world().run(ofSeconds(5));
+        assertThat(LossRecoveryTest.recover(cluster).lostMessages()).isOne();
+        cluster.awaitHealthy();
+
+        assertThat(openKey(site).orderedBefore()).isZero();
+    }
+
+    private static Publisher openKey(Site site) {
+        return site.cluster.await(site.client()
+                .publisher()
+                .name(OpenPublisher.HTTP_KEY + "order")
+                .term(1)
+                .keepOutcomes(1)
+                .openAsync());
     }
 
     private static RecoveryPlan loseAndRecover(SimCluster cluster, boolean oldDisks) {

@@ -117,10 +117,7 @@ final class PlaceSearch {
     }
 
     private static long compactedTo(Listing listing) {
-        return listing.kept().stream()
-                .mapToLong(KeptTopic::compactedTo)
-                .max()
-                .orElse(0);
+        return listing.kept().stream().mapToLong(KeptTopic::compactedTo).max().orElse(0);
     }
 
     private CompletableFuture<Optional<Opened>> findFile(Listing bounds) {

@@ -41,6 +41,7 @@ final class RangeRead {
     private final long from;
     private final long aheadBytes;
     private List<Offset> passed = List.of();
+    private CompletableFuture<Listing> listed = new CompletableFuture<>();
     private boolean isLocal;
 
     /** The log has values whose tombstones the files have dropped, and the group's next reader would not be told of missing those. */
@@ -71,10 +72,15 @@ final class RangeRead {
         List<String> topics = wanted.filter().topics();
         return wanted.gapFree()
                 ? readLog()
-                : sources.manifest()
-                        .files(from, topics, mostFiles())
+                : orBounds(sources.manifest().files(from, topics, mostFiles()), topics)
                         .thenCompose(listing ->
                                 sources.missing(topics, listing).thenCompose(found -> readKept(listing, found)));
+    }
+
+    /** If the files cannot be listed, the root's part of the listing still says whether the brokers can stand in for them. */
+    private CompletableFuture<Listing> orBounds(CompletableFuture<Listing> listing, List<String> topics) {
+        listed = sources.manifest().unlessSilent(from, listing, late -> {});
+        return listed.exceptionallyCompose(thrown -> sources.manifest().bounds(topics));
     }
 
     private int mostFiles() {
@@ -84,8 +90,7 @@ final class RangeRead {
     }
 
     private CompletableFuture<Archived> readLog() {
-        return sources.manifest()
-                .logFiles(from, wanted.filter().topics(), mostFiles())
+        return orBounds(sources.manifest().logFiles(from, wanted.filter().topics(), mostFiles()), List.of())
                 .thenCompose(listing -> from < listing.logStart()
                         ? trimmed("the first position kept is " + listing.logStart())
                         : read(listing));
@@ -132,6 +137,14 @@ final class RangeRead {
 
     private CompletableFuture<Archived> read(Listing listing) {
         isLocal = from >= listing.localStart();
+        CompletableFuture<Archived> answer = listed.thenCompose(this::readFiles);
+        return needsFiles
+                ? answer
+                : sources.manifest()
+                        .unlessSilent(from, answer, late -> late.bytes().release());
+    }
+
+    private CompletableFuture<Archived> readFiles(Listing listing) {
         long end = Math.max(from, Math.min(listing.end(), request.to()));
         List<ArchiveFile> files = listing.files().stream()
                 .filter(file -> file.info().from() < end)

@@ -1,0 +1,102 @@
+package io.weft.testing.kafka;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.protocol.wire.Failure;
+import io.weft.testing.archive.KeptLog;
+import io.weft.testing.recovery.DamagedArchive;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Kafka's consumers get all that a fault of the archive has left within reach. */
+class KafkaArchiveFaultsTest {
+    private static final Failure AWAY = new Failure(Failure.Code.UNAVAILABLE, "the store is away");
+    private static final String CUT_OFF = "http://127.0.0.1:9";
+    private static final List<String> TOPICS =
+            IntStream.range(0, 12).mapToObj(i -> "old-" + i).toList();
+
+    private KeptLog log;
+
+    @Test
+    @ExpectedToFail("journal/bugs/backup-lost-file-hides-older-ones-from-kafka.md")
+    void aLostFileDoesNotHideTheOlderOnes() throws IOException {
+        log = new KeptLog(KeptLog.clusterOf(1, false));
+        DamagedArchive damaged = new DamagedArchive(log);
+        log.create("audit", KeptLog.FOR_EVER);
+        damaged.archive("audit", 100);
+
+        damaged.lose(damaged.archive("audit", 30));
+        damaged.recover();
+
+        assertThat(topicsWithRecords(List.of("audit"))).containsExactly("audit");
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/bucket-away-stalls-kafkas-other-partitions.md")
+    void aPartitionOnTheBrokersIsServedBesideOneInAStoreThatIsAway() {
+        fillBucket();
+        log.create("new", Map.of());
+        log.publish("new", 30);
+
+        log.world.objectStore().refuse(AWAY);
+
+        assertThat(topicsWithRecords(List.of(TOPICS.get(0), "new"))).containsExactly("new");
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/crash-one-node-cut-from-store-stops-kafka.md")
+    void oneNodeThatCannotReachTheStoreStopsNoConsumer() {
+        assertAllAreServedWith("archive.endpoint", CUT_OFF);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/use-added-node-lacks-archive-url.md")
+    void oneNodeWithoutTheStoresSettingsStopsNoConsumer() {
+        assertAllAreServedWith("archive.url", "");
+    }
+
+    private void assertAllAreServedWith(String key, String valueOnOneNode) {
+        fillBucket();
+        log.world.objectStore(CUT_OFF).refuse(AWAY);
+        log.cluster.stop(3);
+        log.cluster.set(3, key, valueOnOneNode).start(3);
+        log.cluster
+                .awaitHealthy()
+                .shards()
+                .forEach(shard -> log.cluster.await(log.weft.admin().move(shard.id(), 3)));
+        log.world.run(ofSeconds(10));
+
+        assertThat(topicsWithRecords(TOPICS)).containsAll(TOPICS);
+    }
+
+    private void fillBucket() {
+        log = new KeptLog(KeptLog.clusterOf(1, true).set("retention.bytes", "1MiB"));
+        TOPICS.forEach(topic -> log.create(topic, Map.of()));
+        TOPICS.forEach(topic -> log.publish(topic, 30));
+        log.publish("filler", 8000);
+        log.awaitArchive("the disks are trimmed", archive -> archive.localStart() >= 30L * TOPICS.size());
+    }
+
+    /** Those that give a consumer anything from offset 0, in a few fetches of them all. */
+    private Set<String> topicsWithRecords(List<String> topics) {
+        SimFetching.Connection consumer =
+                new SimFetching(log.cluster, 1).expectGaps().connect();
+        Map<TopicPartition, Long> offsets = new LinkedHashMap<>();
+        topics.forEach(topic -> offsets.put(new TopicPartition(topic, 0), 0L));
+        return IntStream.range(0, 3)
+                .mapToObj(attempt -> log.cluster.await(consumer.fetch(offsets, 30_000, 100)))
+                .flatMap(List::stream)
+                .filter(fetched -> !fetched.records().isEmpty())
+                .map(fetched -> fetched.partition().topic())
+                .collect(Collectors.toSet());
+    }
+}

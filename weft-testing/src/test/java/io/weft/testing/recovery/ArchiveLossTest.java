@@ -1,0 +1,155 @@
+package io.weft.testing.recovery;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.weft.testing.archive.KeptLog;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A recovery gives up only what is lost from both the log and the archive, and all readers agree on that. */
+class ArchiveLossTest {
+    private KeptLog log;
+    private DamagedArchive damaged;
+
+    @Test
+    void whatTheLogStillHasOfALostFileIsCopiedAgain() throws IOException {
+        start(false);
+        log.create("table", Map.of("compact", "true"));
+        log.publish("table", 100);
+        log.world.run(ofSeconds(30));
+
+        damaged.lose(damaged.files());
+        damaged.recover();
+
+        assertThat(log.read("table")).hasSize(100);
+        log.trimAll();
+        assertThat(log.read("table")).isEqualTo(log.sent());
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/backup-lost-page-drops-every-kept-topic.md")
+    void aLostPageOfTheManifestCostsNoFile() throws IOException {
+        start(false);
+        String[] topics = IntStream.range(0, 260).mapToObj(i -> "kept-" + i).toArray(String[]::new);
+        Stream.of(topics).forEach(topic -> log.create(topic, KeptLog.FOR_EVER));
+        Stream.of(topics).forEach(topic -> log.publish(topic, 1));
+        log.trimAll();
+        log.world.run(ofSeconds(10));
+
+        damaged.lose(List.of(Collections.max(damaged.pages())));
+        damaged.recover();
+
+        assertThat(log.read(topics).size()).isEqualTo(260);
+    }
+
+    @Test
+    void theStatusDoesNotCountFilesThatWereGivenUp() throws IOException {
+        start(false);
+        log.create("audit", KeptLog.FOR_EVER);
+
+        damaged.lose(damaged.archive("audit", 100));
+        damaged.recover();
+
+        assertThat(log.cluster.status().archive().bytes()).isZero();
+    }
+
+    @Test
+    void plansForDifferentFilesHaveDifferentIds() throws IOException {
+        List<String> ids = new ArrayList<>();
+        for (int lost = 0; lost < 2; lost++) {
+            start(false);
+            log.create("audit", KeptLog.FOR_EVER);
+            log.create("scratch", KeptLog.FOR_EVER);
+            damaged.lose(List.of(damaged.archive("audit", 50), damaged.archive("scratch", 50))
+                    .get(lost));
+            ids.add(damaged.plan().plan().id());
+        }
+
+        assertThat(ids).doesNotHaveDuplicates();
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/backup-given-up-message-comes-back.md")
+    void aTrimDoesNotChangeWhatARecoveryLeftOfAKeptTopic() throws IOException {
+        start(false);
+        log.create("audit", Map.of("retention.time", "unlimited", "index.keys", "true"));
+        loseFromTheLog("audit");
+        List<KeptLog.Sent> before = log.read("audit");
+
+        log.trimAll();
+
+        assertThat(log.read("audit")).isEqualTo(before);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/bucket-given-up-messages-come-back.md")
+    void theBucketAgreesWithTheBrokersOnWhatARecoveryLeft() throws IOException {
+        start(true);
+        loseFromTheLog("plain");
+        List<KeptLog.Sent> before = log.read("plain");
+
+        log.publish("filler", 8000);
+        log.awaitArchive("the disks are trimmed", archive -> archive.localStart() > 0);
+
+        assertThat(log.read("plain")).isEqualTo(before);
+    }
+
+    @Test
+    void aFileThatIsPartlyTrimmedLosesOnlyThatPart() throws IOException {
+        start(false);
+        log.create("audit", Map.of("retention.time", "unlimited", "index.keys", "true"));
+        log.publish("audit", 100);
+        log.world.run(ofSeconds(10));
+        List<Long> first = damaged.files();
+        log.publish("audit", 100);
+        log.cluster.await(log.weft.admin().trim(40));
+        log.world.run(ofSeconds(10));
+
+        damaged.lose(first);
+        damaged.recover();
+        log.trimAll();
+
+        assertThat(log.read("audit")).isEqualTo(log.sent().subList(40, 200));
+        assertThatThrownBy(() -> log.read(log.weft.reader().topics("audit").from(39)))
+                .hasStackTraceContaining("TrimmedException");
+    }
+
+    @Test
+    void wholeFilesStayIfTheLogHasLostMessagesToo() throws IOException {
+        start(false);
+        log.create("audit", Map.of("retention.time", "unlimited", "index.keys", "true"));
+        log.publish("audit", 1);
+        log.world.run(ofSeconds(10));
+        List<Long> lost = new ArrayList<>(damaged.files());
+        log.publish("audit", 1);
+        log.world.run(ofSeconds(10));
+        lost.addAll(damaged.batchesOf(log.sent().get(1)));
+
+        damaged.lose(lost);
+        damaged.recover();
+        log.trimAll();
+
+        assertThat(log.read("audit")).contains(log.sent().get(1));
+    }
+
+    private void loseFromTheLog(String topic) throws IOException {
+        log.publish(topic, 1);
+        log.awaitArchive("it is archived", archive -> archive.end() == 1);
+        damaged.lose(damaged.batchesOf(log.sent().get(0)));
+        damaged.recover();
+    }
+
+    private void start(boolean hasObjectStore) {
+        log = new KeptLog(KeptLog.clusterOf(1, hasObjectStore).set("retention.bytes", "1MiB"));
+        damaged = new DamagedArchive(log);
+    }
+}

@@ -1,0 +1,88 @@
+package io.weft.testing.recovery;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.testing.archive.KeptLog;
+import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.sim.SimDisk;
+import io.weft.testing.sim.SimMachine;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The voters of a cluster with kept topics are put back to old disks, while the brokers keep theirs. */
+class ArchiveRollbackTest {
+    private static final List<Integer> VOTERS = List.of(1, 2, 3);
+
+    private final SimCluster cluster = LossRecoveryTest.cluster(1);
+    private final Site site = new Site(cluster);
+
+    @Test
+    void aRollbackThatForgetsOnlyAnAdminsChangeIsFound() {
+        KeptLog log = new KeptLog(cluster);
+        log.create("audit", Map.of("retention.time", "1h"));
+        log.publish("audit", 100);
+        log.trimAll();
+        log.world.run(ofSeconds(120));
+        List<SimDisk.Backup> old = copyVoters();
+        log.set("audit", KeptLog.FOR_EVER);
+        log.world.run(ofSeconds(3));
+
+        cluster.machines().forEach(SimMachine::expectHalt);
+        restartOn(old);
+        log.world.run(ofSeconds(20));
+
+        assertThat(cluster.status().waitingFor()).contains("rolled back");
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/backup-rollback-destroys-archive-files.md")
+    void acceptingARollbackKeepsWhatWasCompactedSince() {
+        KeptLog log = acceptRollbackOfACompaction();
+
+        assertThat(log.read("table").size()).isEqualTo(100);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/bucket-old-root-log-lists-deleted-objects.md")
+    void aCompactedTopicInABucketCanBeReadAfterAnAcceptedRollback() {
+        cluster.set("archive.url", "s3://bucket/log");
+        KeptLog log = acceptRollbackOfACompaction();
+
+        log.publish("table", 100);
+        log.weft.admin().trim(cluster.status().end());
+        log.world.run(ofSeconds(30));
+
+        assertThat(cluster.status().archive().problem()).isEmpty();
+        assertThat(log.read("table").size()).isEqualTo(100);
+    }
+
+    private KeptLog acceptRollbackOfACompaction() {
+        KeptLog log = new KeptLog(cluster);
+        log.create("table", Map.of("compact", "true"));
+        log.publish("table", 100);
+        log.trimAll();
+        log.world.run(ofSeconds(20));
+        List<SimDisk.Backup> old = copyVoters();
+        log.send("table", "later", 10);
+        log.world.run(ofSeconds(40));
+
+        cluster.set("accept.root.loss", "true");
+        restartOn(old);
+        log.world.run(ofSeconds(20));
+        new DamagedArchive(log).recover();
+        return log;
+    }
+
+    private List<SimDisk.Backup> copyVoters() {
+        return VOTERS.stream().map(node -> site.disk(node).backUp()).toList();
+    }
+
+    private void restartOn(List<SimDisk.Backup> disks) {
+        site.killAll();
+        VOTERS.forEach(node -> site.disk(node).restore(disks.get(node - 1)));
+        cluster.ids().forEach(cluster::start);
+    }
+}

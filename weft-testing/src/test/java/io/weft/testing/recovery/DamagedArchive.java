@@ -1,0 +1,87 @@
+package io.weft.testing.recovery;
+
+import static java.time.Duration.ofSeconds;
+
+import io.weft.client.PlannedRecovery;
+import io.weft.core.store.StoredCopies;
+import io.weft.testing.archive.KeptLog;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+
+/** Finds and loses chosen segments of a cluster that uses the archive, and recovers it. */
+public final class DamagedArchive {
+    private static final Pattern COMPRESSED = Pattern.compile("(?s)^.{0,200}\\x28\\xb5\\x2f\\xfd");
+    private static final Pattern NAMING_A_FILE = Pattern.compile("[0-9a-f]{24}/[0-9a-f]{12}-");
+
+    private final KeptLog log;
+    private final Site site;
+
+    public DamagedArchive(KeptLog log) {
+        this.log = log;
+        this.site = new Site(log.cluster);
+    }
+
+    /** Publishes to a kept topic and trims the log. Returns the segments of the files that this has made. */
+    public List<Long> archive(String topic, int keys) throws IOException {
+        List<Long> before = files();
+        log.publish(topic, keys);
+        log.trimAll();
+        log.world.run(ofSeconds(5));
+        return files().stream().filter(segment -> !before.contains(segment)).toList();
+    }
+
+    /** The segments in which files begin. */
+    List<Long> files() throws IOException {
+        return segmentsWith(COMPRESSED);
+    }
+
+    List<Long> pages() throws IOException {
+        return segmentsWith(NAMING_A_FILE);
+    }
+
+    /** The segments of the log that have a message. */
+    List<Long> batchesOf(KeptLog.Sent message) throws IOException {
+        List<Long> files = files();
+        return segmentsWith(Pattern.compile(message.value(), Pattern.LITERAL)).stream()
+                .filter(segment -> !files.contains(segment))
+                .toList();
+    }
+
+    public void lose(List<Long> segments) throws IOException {
+        site.killAll();
+        for (int node : log.cluster.ids()) {
+            StoredCopies.lose(site.disk(node), segments);
+        }
+        log.cluster.ids().forEach(log.cluster::start);
+        log.cluster.awaitStatus(
+                "the loss is known", report -> report.waitingFor().contains("recover"));
+        log.world.run(ofSeconds(5));
+    }
+
+    PlannedRecovery plan() {
+        return log.cluster.await(site.client().admin().planRecovery(work -> {}));
+    }
+
+    public void recover() {
+        log.cluster.await(plan().accept());
+        log.cluster.awaitHealthy();
+        log.world.run(ofSeconds(20));
+        log.reconnect();
+    }
+
+    private List<Long> segmentsWith(Pattern bytes) throws IOException {
+        SortedSet<Long> found = new TreeSet<>();
+        for (int node : log.cluster.ids()) {
+            StoredCopies.on(site.disk(node)).forEach((segment, copy) -> {
+                if (bytes.matcher(copy.toString(StandardCharsets.ISO_8859_1)).find()) {
+                    found.add(segment);
+                }
+            });
+        }
+        return List.copyOf(found);
+    }
+}
