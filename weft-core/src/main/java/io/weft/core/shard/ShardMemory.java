@@ -26,6 +26,9 @@ final class ShardMemory {
     /** A node has its even part as owner and again as standby, and may have twice that until shards are balanced. */
     private static final int EVEN_PARTS = 4;
 
+    /** It is small, since a node that takes over has what several others have lent. */
+    private static final int LENT_PART = 8;
+
     private final SequencerContext context;
     private final BucketRange buckets;
     private final MemoryShare publishers;
@@ -74,8 +77,12 @@ final class ShardMemory {
                 : Integer.MAX_VALUE;
     }
 
+    /** A group lies in one bucket, so a narrow shard may pass its quota while little of the node's share is in use. */
     boolean hasRoomForGroups(int bytes, int percent) {
-        boolean fits = groupBytes() + bytes <= quota(groups) / 100 * percent;
+        long inShard = groupBytes() + bytes;
+        long inNode = groups.usedBytes() - countedGroupBytes + inShard;
+        boolean fits = inNode <= groups.limitBytes() / LENT_PART / 100 * percent
+                || (inShard <= quota(groups) / 100 * percent && inNode <= groups.limitBytes());
         if (!fits) {
             groups.noteShortage();
         }
