@@ -1,6 +1,7 @@
 package io.weft.kafka;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.kafka.topic.TopicTable;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -18,10 +19,12 @@ import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteReque
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
 import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ObjectSerializationCache;
+import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.ResponseHeader;
 
@@ -96,6 +99,30 @@ final class Apis {
             return delete.topics().stream().map(OffsetDeleteRequestTopic::name);
         }
         return Stream.of();
+    }
+
+    static boolean isUnawaited(AbstractRequest request) {
+        return request.data() instanceof ProduceRequestData produce && produce.acks() == 0;
+    }
+
+    /** Whether a write would be refused for what may have changed a moment ago. Readers just ask again. */
+    static boolean exceeds(TopicTable topics, ApiMessage request) {
+        if (request instanceof ProduceRequestData produce) {
+            for (TopicProduceData topic : produce.topicData()) {
+                for (PartitionProduceData data : topic.partitionData()) {
+                    if (!topics.takes(
+                            topic.name(),
+                            data.index(),
+                            data.records() == null ? 0 : data.records().sizeInBytes())) {
+                        return true;
+                    }
+                }
+            }
+        }
+        return request instanceof OffsetCommitRequestData commit
+                && commit.topics().stream()
+                        .anyMatch(topic -> topic.partitions().stream()
+                                .anyMatch(partition -> !topics.takes(topic.name(), partition.partitionIndex(), 0)));
     }
 
     /** What is reserved for a small request that reads stored groups, or 0 for any other. */

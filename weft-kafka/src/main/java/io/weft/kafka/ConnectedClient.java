@@ -9,6 +9,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.DuplexChannel;
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.Futures;
 import io.weft.kafka.common.Software;
@@ -92,31 +93,15 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
     /** Whether it has been answered since its login. */
     private boolean welcomed;
 
+    /** Whether this side has closed, and reads on until the client does. */
+    private boolean hungUp;
+
     private boolean aborted;
 
     /** Whether it takes no more requests, and closes once it has answered those that it has. */
     private boolean retiring;
 
     private boolean closed;
-
-    /** A request that has not been answered on the wire yet. */
-    private static final class Exchange {
-        final RequestHeader header;
-        final Framer.Request frame;
-        long parsedBytes;
-
-        @Nullable
-        ByteBuf response;
-
-        Exchange(RequestHeader header, Framer.Request frame) {
-            this.header = header;
-            this.frame = frame;
-        }
-
-        ByteBuf encode(ApiMessage body) {
-            return Apis.encode(header, header.apiVersion(), body);
-        }
-    }
 
     ConnectedClient(Channel channel, Lane lane, PartitionWriters writers, Login login) {
         this.channel = channel;
@@ -134,7 +119,7 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
                 new BatchOrigin(
                         lane.control().liveness::endBeforeAccept,
                         lane.control().liveness::settledEnd,
-                        () -> lane.loop().execute(this::retire)));
+                        () -> lane.loop().execute(this::onLateBatch)));
         this.fetchHandler = new FetchHandler(lane.fetching());
         this.dispatcher = new Dispatcher(lane, producer, fetchHandler);
     }
@@ -173,8 +158,8 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
         leftBytes = CONNECTION_BYTES + framer.unreadBytes();
         userAtClose = user();
         lane.unreadAtClose().count(userAtClose, leftBytes);
-        skimming = !waitsForNothing && !retiring && !aborted && mayLinger() && mayHaveUnseenSends();
-        if (skimming) {
+        skimming |= !waitsForNothing && !retiring && !aborted && mayLinger() && mayHaveUnseenSends();
+        if (skimming && !hungUp) {
             waitsForNothing = true;
             producer.abandon();
         }
@@ -213,6 +198,25 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
         endIfDrained();
     }
 
+    private void onLateBatch() {
+        if (waitsForNothing) {
+            hangUp();
+        } else {
+            retire();
+        }
+    }
+
+    /** With no acknowledgement, a close is the only way to tell of a failure. What was sent until the client sees it is still published. */
+    private void hangUp() {
+        if (!hungUp && !draining) {
+            LOG.info("Closing the Kafka connection of {}: a batch with acks=0 failed", channel.remoteAddress());
+            hungUp = true;
+            skimming = true;
+            producer.abandon();
+            ((DuplexChannel) channel).shutdownOutput();
+        }
+    }
+
     private void endIfDrained() {
         if (draining && (!waitsForNothing || (isIdle() && !framer.hasUnread()))) {
             lane.loop().execute(this::end);
@@ -239,7 +243,7 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
         return holding == null
                 && !retiring
                 && exchanges.size() < MAX_REQUESTS
-                && (draining || hasBegun || (channel.isWritable() && !responses.keepOthersWaiting()));
+                && (draining || hungUp || hasBegun || (channel.isWritable() && !responses.keepOthersWaiting()));
     }
 
     boolean isClosed() {
@@ -336,7 +340,7 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
     }
 
     private CompletableFuture<ByteBuf> answer(Exchange exchange, AbstractRequest request) {
-        boolean unawaited = isUnawaited(request);
+        boolean unawaited = Apis.isUnawaited(request);
         if (skimming && !unawaited) {
             return completedFuture(Unpooled.EMPTY_BUFFER);
         }
@@ -344,10 +348,6 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
         return completedFuture(request)
                 .thenCompose(parsed -> admit(exchange, parsed))
                 .exceptionally(thrown -> refusal(exchange, request, Futures.cause(thrown)));
-    }
-
-    private static boolean isUnawaited(AbstractRequest request) {
-        return request.data() instanceof ProduceRequestData produce && produce.acks() == 0;
     }
 
     private CompletableFuture<ByteBuf> admit(Exchange exchange, AbstractRequest request) {
@@ -363,14 +363,15 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
         return login.principal().thenCompose(principal -> {
             TopicTable topics = lane.control().topics;
             return Apis.topics(request.data())
-                            .allMatch(topic -> topics.isResolved(topic) || !TopicTable.maySee(principal, topic))
+                                    .allMatch(topic -> topics.isResolved(topic) || !TopicTable.maySee(principal, topic))
+                            && !Apis.exceeds(topics, request.data())
                     ? handle(exchange, principal, request)
                     : lane.after(topics.refresh()).thenCompose(done -> handle(exchange, principal, request));
         });
     }
 
     private CompletableFuture<ByteBuf> handle(Exchange exchange, Principal principal, AbstractRequest request) {
-        if (closed || (skimming && !isUnawaited(request))) {
+        if (closed || (skimming && !Apis.isUnawaited(request))) {
             return completedFuture(Unpooled.EMPTY_BUFFER);
         } else if (request.data() instanceof ProduceRequestData produce) {
             if (exchange.frame.pass() == null) {
@@ -411,12 +412,10 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
                 channel::close);
     }
 
-    /** With no acknowledgement, closing the connection is the only way to tell of a failure. */
-    private static ByteBuf silence(ProduceResponseData response) {
-        response.responses()
-                .forEach(topic -> topic.partitionResponses()
-                        .forEach(partition ->
-                                MalformedException.require(partition.errorCode() == 0, "a batch with acks=0 failed")));
+    private ByteBuf silence(ProduceResponseData response) {
+        if (Refusals.hasAny(response)) {
+            hangUp();
+        }
         return Unpooled.EMPTY_BUFFER;
     }
 

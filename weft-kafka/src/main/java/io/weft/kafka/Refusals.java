@@ -73,4 +73,10 @@ final class Refusals {
             default -> Errors.REQUEST_TIMED_OUT;
         };
     }
+
+    static boolean hasAny(ProduceResponseData response) {
+        return response.responses().stream()
+                .flatMap(topic -> topic.partitionResponses().stream())
+                .anyMatch(partition -> partition.errorCode() != 0);
+    }
 }

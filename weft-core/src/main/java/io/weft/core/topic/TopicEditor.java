@@ -262,7 +262,10 @@ final class TopicEditor {
                 Reason.PARTITIONS,
                 "the topic has " + topic.partitions() + " partitions, and their number can only rise");
         checkPartitions(partitions, partitions - topic.partitions());
-        return topic.withSpans(Stream.concat(topic.spans().stream(), Stream.of(new Topic.Span(root.end(), partitions)))
+        return topic.withSpans(Stream.concat(
+                        topic.spans().stream(),
+                        Stream.of(new Topic.Span(
+                                root.end(), partitions, root.view().hasFormat(5))))
                 .toList());
     }
 

@@ -59,18 +59,19 @@ public final class Listeners {
     /**
      * Only batches without a producer id must go there. For all else this is advice, which spreads the load.
      *
-     * <p>A topic's partitions lie evenly on a ring, and each goes to the nearest listener. So one moves only when its own
+     * <p>A topic's first {@code spaced} partitions lie evenly on a ring, later ones fall between them, and each goes to the nearest listener. So one moves only when its own
      * listener goes, or a nearer one comes.
      */
-    public Node leader(List<Node> among, String topic, int partition, int partitions) {
-        int place = topic.hashCode() * GOLDEN_STEP + (int) (((long) partition << Integer.SIZE) / partitions);
+    public Node leader(List<Node> among, String topic, int partition, int spaced) {
+        int place = topic.hashCode() * GOLDEN_STEP
+                + (partition < spaced ? (int) (((long) partition << Integer.SIZE) / spaced) : partition * GOLDEN_STEP);
         return Collections.min(
                 among, Comparator.comparingLong(node -> Math.abs((long) (node.id() * GOLDEN_STEP - place))));
     }
 
-    public boolean leads(String topic, int partition, int partitions) {
+    public boolean leads(String topic, int partition, int spaced) {
         List<Node> now = nodes;
-        return !now.isEmpty() && leader(now, topic, partition, partitions).id() == selfId;
+        return !now.isEmpty() && leader(now, topic, partition, spaced).id() == selfId;
     }
 
     /** Whether this is the first listener, which leads every partition for {@link KafkaJs}. */

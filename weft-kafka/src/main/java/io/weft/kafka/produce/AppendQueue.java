@@ -157,7 +157,7 @@ abstract class AppendQueue {
     /** Refuses the oldest batch. A client that still means it sends it again, on a new connection. */
     final void refuseAsLate() {
         Append append = queue.remove();
-        append.origin.retire.run();
+        append.origin.onLate(append.follows);
         append.fail(Errors.NOT_LEADER_OR_FOLLOWER, "this connection may have been left for a later one");
     }
 

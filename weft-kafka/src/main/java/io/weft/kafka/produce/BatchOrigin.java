@@ -1,5 +1,6 @@
 package io.weft.kafka.produce;
 
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
 /** The connection that a batch came on, as any loop may see it. */
@@ -8,6 +9,9 @@ public final class BatchOrigin {
     private final long logEnd;
 
     private final LongSupplier settledEnd;
+
+    /** What a batch followed that was refused as late. Those that lie unread behind it may be as old. */
+    private final AtomicLong lateEnd = new AtomicLong(Long.MAX_VALUE);
 
     /** Has the connection answer the requests that it has begun, and then close. */
     final Runnable retire;
@@ -42,6 +46,11 @@ public final class BatchOrigin {
      * neither elsewhere nor after a refusal, so the age of its connection does not count against it.
      */
     long follows(short acks) {
-        return acks == 0 ? Math.max(logEnd, settledEnd.getAsLong()) : logEnd;
+        return acks == 0 ? Math.max(logEnd, Math.min(lateEnd.get(), settledEnd.getAsLong())) : logEnd;
+    }
+
+    void onLate(long follows) {
+        lateEnd.accumulateAndGet(follows, Math::min);
+        retire.run();
     }
 }

@@ -116,7 +116,8 @@ final class PartitionWriter extends AppendQueue {
 
     private boolean leads(Append append) {
         return append.goesAnywhere
-                || listeners.leads(append.topic, append.partition, append.partitions)
+                || listeners.leads(
+                        append.topic, append.partition, context.topics().spacedPartitions(append.topic))
                 || (partition.clientId() != null && listeners.isHome());
     }
 

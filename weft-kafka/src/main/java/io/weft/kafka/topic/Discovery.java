@@ -110,10 +110,11 @@ public final class Discovery {
     /** Each is made as it is written, since a listing can have 200,000 and wait for its turn. */
     private List<MetadataResponsePartition> partitions(
             List<Node> nodes, @Nullable Node home, int epoch, String topic, int count) {
+        int spaced = table.spacedPartitions(topic);
         return new AbstractList<>() {
             @Override
             public MetadataResponsePartition get(int partition) {
-                Node node = home == null ? listeners.leader(nodes, topic, partition, count) : home;
+                Node node = home == null ? listeners.leader(nodes, topic, partition, spaced) : home;
                 List<Integer> leader = List.of(node.id());
                 return new MetadataResponsePartition()
                         .setPartitionIndex(partition)

@@ -84,6 +84,20 @@ public final class TopicTable {
         return topic == null ? 0 : topic.partitions();
     }
 
+    /** See {@link Topic#spacedPartitions}. */
+    public int spacedPartitions(String name) {
+        Topic topic = record(name);
+        return topic == null ? 0 : topic.spacedPartitions();
+    }
+
+    /** False if a topic that is known here lacks a partition, or takes fewer bytes. Refusing for that needs a {@link #refresh} first. */
+    public boolean takes(String name, int partition, int batchBytes) {
+        Topic topic = topic(name);
+        return topic == null
+                || (partition < topic.partitions()
+                        && batchBytes <= topic.settings().maxBatchBytes());
+    }
+
     /** False if no message of an earlier topic of this name can be in the log. */
     public boolean mayHaveBeenDeleted(String name) {
         Topic topic = topic(name);

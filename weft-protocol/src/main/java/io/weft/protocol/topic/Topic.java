@@ -1,6 +1,7 @@
 package io.weft.protocol.topic;
 
 import io.weft.protocol.batch.Topics;
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Sized;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,9 +37,17 @@ public record Topic(
     public static final long NO_BASE = Long.MAX_VALUE;
     public static final long NOT_DELETED = -1;
 
-    /** Messages from a position on fall into this many partitions. */
+    /**
+     * Messages from a position on fall into this many partitions.
+     *
+     * @param keepsLeaders whether the earlier partitions stay with their Kafka listeners, as they do from format 5 on
+     */
     @Sized
-    public record Span(long from, int partitions) {}
+    public record Span(long from, int partitions, @Added boolean keepsLeaders) {
+        public Span(long from, int partitions) {
+            this(from, partitions, false);
+        }
+    }
 
     public static Topic of(String name, long created, long base, int partitions, TopicSettings settings) {
         List<Span> spans = List.of(new Span(0, partitions));
@@ -83,6 +92,15 @@ public record Topic(
 
     public int partitions() {
         return spans.get(spans.size() - 1).partitions;
+    }
+
+    /** So many of its first partitions are spread evenly over Kafka's listeners. */
+    public int spacedPartitions() {
+        return spans.stream()
+                .filter(span -> !span.keepsLeaders)
+                .mapToInt(Span::partitions)
+                .max()
+                .orElseThrow();
     }
 
     /** Also those of the deleted topics of its name count. */

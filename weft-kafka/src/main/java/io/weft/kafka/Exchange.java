@@ -1,0 +1,25 @@
+package io.weft.kafka;
+
+import io.netty.buffer.ByteBuf;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.jspecify.annotations.Nullable;
+
+/** A request that has not been answered on the wire yet. */
+final class Exchange {
+    final RequestHeader header;
+    final Framer.Request frame;
+    long parsedBytes;
+
+    @Nullable
+    ByteBuf response;
+
+    Exchange(RequestHeader header, Framer.Request frame) {
+        this.header = header;
+        this.frame = frame;
+    }
+
+    ByteBuf encode(ApiMessage body) {
+        return Apis.encode(header, header.apiVersion(), body);
+    }
+}
