@@ -10,4 +10,4 @@ A topic with only `retention.bytes` had ten messages, 48 s old. Eight seconds af
 
 **Test.** `InheritedRetentionTest.theirMessagesAgeOnlyWhileItIsSet`.
 
-**Cost.** After the upgrade, and after the setting has been off, such topics keep their messages for up to one more period. Until an upgrade from 0.4 has ended, the old rule holds.
+**Cost.** After the setting has been off, such topics keep their messages for up to one more period. Until an upgrade from 0.4 has ended, the old rule holds.

@@ -228,7 +228,8 @@ public final class Node {
         UserTable users = root.add(new UserTable(host.settings()));
         users.setTopics(() -> topics.all().stream().map(Topic::name).toList());
         topics.limitOwners(root.add(new QuotaTable(root.state(), users)));
-        root.add(new TopicRetention(root.state(), topics, NodeSettings.address(host.settings())));
+        root.add(new TopicRetention(
+                root.state(), topics, catalog.retention()::clockMs, NodeSettings.address(host.settings())));
         root.add(new NodeKeys(root.state()));
         SettingsRegistry registry = root.add(new SettingsRegistry(root.state()));
         SummaryTable table = root.add(

@@ -207,7 +207,8 @@ public final class Retention {
         return floors.clone();
     }
 
-    long clockMs() {
+    /** For how long the log has aged under a {@code retention.time}. */
+    public long clockMs() {
         return clockMs;
     }
 

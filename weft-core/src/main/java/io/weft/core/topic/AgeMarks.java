@@ -77,6 +77,10 @@ final class AgeMarks {
         }
     }
 
+    void setLogLimitedFor(long timeMs) {
+        logLimitedSinceMs = Math.max(1, clockMs - timeMs);
+    }
+
     boolean isLogLimited() {
         return logLimitedSinceMs > 0;
     }

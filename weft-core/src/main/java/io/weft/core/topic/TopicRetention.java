@@ -23,6 +23,7 @@ import io.weft.protocol.wire.Wire;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * Raises the floors of topics that have a retention of their own. That hides messages in the log, and lets the archive drop them.
@@ -33,6 +34,7 @@ import java.util.concurrent.TimeUnit;
 public final class TopicRetention implements RootPart {
     private final RootState root;
     private final TopicRegistry topics;
+    private final LongSupplier logClockMs;
     private final String address;
     private AgeMarks marks = new AgeMarks();
 
@@ -48,7 +50,8 @@ public final class TopicRetention implements RootPart {
     record Shrink(String topic, long created, long bytes, long[] floors) {}
 
     /** {@code address} is this node's. */
-    public TopicRetention(RootState root, TopicRegistry topics, String address) {
+    public TopicRetention(RootState root, TopicRegistry topics, LongSupplier logClockMs, String address) {
+        this.logClockMs = logClockMs;
         this.root = root;
         this.topics = topics;
         this.address = address;
@@ -63,6 +66,14 @@ public final class TopicRetention implements RootPart {
     public void register(Requests requests) {
         requests.command(AgeTopics.class, this::age);
         requests.command(ShrinkTopics.class, this::shrink);
+    }
+
+    /** Format 4 did not note since when the log has had its {@code retention.time}, but the log's own clock runs only then. */
+    @Override
+    public void onFormatRaised(int format) {
+        if (format == 5 && logRetentionMs() != UNLIMITED) {
+            marks.setLogLimitedFor(logClockMs.getAsLong());
+        }
     }
 
     @Override

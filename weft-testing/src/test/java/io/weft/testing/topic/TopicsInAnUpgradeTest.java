@@ -14,11 +14,30 @@ import org.junit.jupiter.api.Test;
 
 /** One node still runs release 0.4, whose rules the root must follow. */
 class TopicsInAnUpgradeTest {
-    @Test
-    void onlyChangesThatThoseRulesGetWrongWaitForItsEnd() throws IOException {
-        SimCluster cluster = new StoredArchive("e084fb6b", StoredArchive.Kind.BROKERS).load();
+    private final SimCluster cluster = new StoredArchive("e084fb6b", StoredArchive.Kind.BROKERS).load();
+    private final KeptLog log;
+
+    TopicsInAnUpgradeTest() throws IOException {
         cluster.machine(3).speakRelease(4);
-        KeptLog log = new KeptLog(cluster);
+        log = new KeptLog(cluster);
+    }
+
+    @Test
+    void aSizedTopicKeepsTheAgeThatItsMessagesHad() {
+        cluster.await(log.weft.admin().changeSettings(Map.of("retention.time", "40s")));
+        log.create("own-sized", Map.of("retention.bytes", "1GB"));
+        log.publish("own-sized", 10);
+        log.world.run(ofSeconds(25));
+
+        endUpgrade();
+
+        assertThat(log.read("own-sized")).hasSize(10);
+        log.world.run(ofSeconds(20));
+        assertThat(log.read("own-sized")).isEmpty();
+    }
+
+    @Test
+    void onlyChangesThatThoseRulesGetWrongWaitForItsEnd() {
         Map<String, String> unlimited = Map.of("retention.bytes", "unlimited");
         log.create("own-sized", Map.of("retention.bytes", "1GB"));
         log.create("own-kept", KeptLog.FOR_EVER);
@@ -33,14 +52,18 @@ class TopicsInAnUpgradeTest {
         assertThatThrownBy(() -> cluster.await(log.weft.admin().deleteEmptyTopics(List.of("own-kept"))))
                 .hasMessageContaining("upgrade");
 
-        cluster.machine(3).kill();
-        cluster.machine(3).speakRelease(5);
-        cluster.start(3);
-        cluster.awaitHealthy();
+        endUpgrade();
         log.world.run(ofSeconds(3));
         log.set("own-sized", unlimited);
         assertThat(cluster.await(log.weft.admin().deleteEmptyTopics(List.of("own-kept", "own-sized"))))
                 .containsExactly("own-kept");
         assertThat(log.read("own-sized")).hasSize(10);
+    }
+
+    private void endUpgrade() {
+        cluster.machine(3).kill();
+        cluster.machine(3).speakRelease(5);
+        cluster.start(3);
+        cluster.awaitHealthy();
     }
 }
