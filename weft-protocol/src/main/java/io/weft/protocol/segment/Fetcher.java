@@ -301,8 +301,13 @@ public final class Fetcher {
             if (rounds > 0 && best.isAsked(this)) {
                 tryNext();
             } else {
-                best.ask(this, length);
+                best.ask(this, lengthToAsk());
             }
+        }
+
+        /** A replica sends nothing of a range that it lacks a part of. So a fetch that may end at any record asks for less and less. */
+        private int lengthToAsk() {
+            return end == 0 ? length : Math.max(Records.HEADER_BYTES, length >> (3 * Math.min(rounds, 10)));
         }
     }
 
