@@ -6,6 +6,7 @@ import io.weft.core.consensus.Change.Piece;
 import io.weft.core.consensus.Change.Term;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** All that a voter knows: its term, a snapshot, and the entries after it. It is immutable. */
 record Image(int term, Base base, List<Piece> snapshot, List<Entry> entries) {
@@ -85,6 +86,32 @@ record Image(int term, Base base, List<Piece> snapshot, List<Entry> entries) {
         changes.addAll(snapshot);
         changes.addAll(entries);
         return changes;
+    }
+
+    /** What a worse log of the same descent lacks of this one, or null if it would need the snapshot. */
+    @Nullable
+    List<Change> changesSince(Image worse) {
+        long last = base.index() + entries.size();
+        long worseLast = worse.base.index() + worse.entries.size();
+        long least = Math.max(base.index(), worse.base.index());
+        long shared = Math.min(last, worseLast);
+        while (shared >= least && termAt(shared) != worse.termAt(shared)) {
+            shared--;
+        }
+        if (shared < least
+                || (shared == last && last < worseLast)
+                || !worse.summary().isFormed()) {
+            return null;
+        }
+        List<Change> changes = new ArrayList<>(List.of(new Term(term)));
+        changes.addAll(entries.subList(Math.toIntExact(shared - base.index()), entries.size()));
+        return changes;
+    }
+
+    private int termAt(long index) {
+        return index == base.index()
+                ? base.term()
+                : entries.get(Math.toIntExact(index - base.index() - 1)).term();
     }
 
     Image withTermAtLeast(int least) {

@@ -8,11 +8,8 @@ import io.weft.core.host.Disk;
 import io.weft.core.host.StoredRecords;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.record.Records;
-import io.weft.protocol.wire.MalformedException;
 import io.weft.protocol.wire.Wire;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,22 +28,21 @@ import org.jspecify.annotations.Nullable;
 final class LogFile {
     static final int HEADROOM_BYTES = 4 << 20;
 
-    private static final int VERSION = 1;
+    static final int VERSION = 1;
     private static final String PREFIX = "log-";
     private static final String SPARE = "spare";
     private static final String UNREAD = "unread";
     private static final int GROWTH_BYTES = 256 << 10;
     private static final int LEAST_HEADROOM_BYTES = HEADROOM_BYTES / 4 * 3;
 
-    private static final byte[] ZEROS = new byte[64 << 10];
-
     /**
      * What a folder held. A damaged log gives the part before the damage, if that is an image at all.
      *
      * @param hasBadBlock whether a part of the file cannot be read, which need not be one with records
      * @param isUnread whether that part may have records, so that the log may go further than the image
+     * @param end where its records end
      */
-    record Found(@Nullable Image image, boolean damaged, boolean hasBadBlock, boolean isUnread) {}
+    record Found(@Nullable Image image, boolean damaged, boolean hasBadBlock, boolean isUnread, long salt, int end) {}
 
     /** The spare has failed, and is gone. The call can be made again, and then makes a new one. */
     static final class BadSpareException extends IOException {
@@ -67,9 +63,9 @@ final class LogFile {
     }
 
     /** All before {@code syncedEnd} was synced before the file got its name. */
-    private record Header(int version, long salt, long syncedEnd, String cluster) {}
+    record Header(int version, long salt, long syncedEnd, String cluster) {}
 
-    private record Page(long salt, List<Change> changes) {}
+    record Page(long salt, List<Change> changes) {}
 
     private final Disk folder;
     private final LogGrowth growth;
@@ -88,6 +84,7 @@ final class LogFile {
     private volatile long end;
     private volatile long size;
     private volatile long fillBytes;
+    private boolean isResumed;
 
     /** Writes an image to the spare, with no room after it. {@link #publish} follows. */
     LogFile(Disk folder, String cluster, Image image) throws IOException {
@@ -122,6 +119,47 @@ final class LogFile {
         }
     }
 
+    private LogFile(Disk folder, LogGrowth growth, String cluster, Found found, List<Change> changes)
+            throws IOException {
+        String name = last(logs(folder));
+        this.growth = growth;
+        this.folder = folder;
+        this.cluster = cluster;
+        this.salt = found.salt;
+        this.mostFillBytes = HEADROOM_BYTES;
+        this.isResumed = true;
+        this.file = folder.openExisting(name);
+        try {
+            size = file.size();
+            end = found.end;
+            // Only the last record may be torn, and a killed process may have left its own unsynced.
+            file.sync();
+            folder.syncFolder();
+            for (int from = 0;
+                    from < changes.size();
+                    from += Change.page(changes, from).size()) {
+                writePages(Change.page(changes, from));
+                file.sync();
+            }
+            imageEnd = end;
+            blocks = folder.openBlocks(name);
+        } catch (IOException e) {
+            file.close();
+            throw e;
+        }
+    }
+
+    /**
+     * Goes on in the folder's log, for a voter that has no room for a new one. It is null unless that is sound, and appends can
+     * make it as good as the image, which must be of the same descent. {@link #publish} then has nothing to do.
+     */
+    static @Nullable LogFile resume(Disk folder, LogGrowth growth, String cluster, Image image) throws IOException {
+        Found found = read(folder, cluster);
+        List<Change> changes =
+                found.image == null || found.damaged || found.hasBadBlock ? null : image.changesSince(found.image);
+        return changes == null ? null : new LogFile(folder, growth, cluster, found, changes);
+    }
+
     /** For one that may have a bad block. No image may be on its way. */
     static void deleteSpare(Disk folder) throws IOException {
         folder.delete(SPARE);
@@ -134,6 +172,9 @@ final class LogFile {
 
     /** With {@code keepsOld}, the log that it replaces is put aside, in the place of any that was before. */
     void publish(List<Change> changes, boolean keepsOld) throws IOException {
+        if (isResumed) {
+            return;
+        }
         end = imageEnd;
         try {
             writePages(changes);
@@ -317,81 +358,13 @@ final class LogFile {
     static Found read(Disk folder, String cluster) throws IOException {
         List<String> logs = logs(folder);
         if (logs.isEmpty()) {
-            return new Found(null, false, false, false);
+            return new Found(null, false, false, false, 0, 0);
         }
         try (Disk.File file = folder.openExisting(last(logs))) {
             int size = Math.toIntExact(file.size());
             ByteBuf bytes = Unpooled.buffer(size);
-            return parse(bytes, StoredRecords.readAroundBadBlocks(file, last(logs), bytes, size), cluster);
+            return LogParser.parse(bytes, StoredRecords.readAroundBadBlocks(file, last(logs), bytes, size), cluster);
         }
-    }
-
-    private static Found parse(ByteBuf bytes, int readable, String cluster) throws IOException {
-        boolean hasBadBlock = readable < bytes.writerIndex();
-        Found nothing = new Found(null, true, hasBadBlock, hasBadBlock);
-        Records records = new Records();
-        // At this place, a zeroed length and checksum make an intact, empty record.
-        if (!isRecord(records, bytes, 0, 0) || !payload(bytes, 0).isReadable()) {
-            return nothing;
-        }
-        int version = bytes.getInt(Records.HEADER_BYTES);
-        if (version != VERSION) {
-            throw new IOException("it has format " + version + ". Run the version of Weft that wrote it");
-        }
-        Header header;
-        try {
-            header = Wire.read(payload(bytes, 0), Header.class);
-        } catch (MalformedException e) {
-            // A misdirected write can leave a segment's header here, which is an intact record too.
-            return nothing;
-        }
-        if (!header.cluster.equals(cluster)) {
-            throw new IOException("it belongs to cluster '" + header.cluster + "'. Check cluster.id and the folder");
-        }
-        List<Change> changes = new ArrayList<>();
-        int offset = Records.claimedLength(bytes, 0);
-        for (; isRecord(records, bytes, offset, header.salt); offset += Records.claimedLength(bytes, offset)) {
-            changes.addAll(Wire.read(payload(bytes, offset), Page.class).changes);
-        }
-        if (offset < header.syncedEnd) {
-            return nothing;
-        }
-        boolean damaged = false;
-        int searchEnd = Math.min(zerosFrom(bytes), bytes.writerIndex() - Records.HEADER_BYTES - Long.BYTES + 1);
-        for (int at = offset + 1; !damaged && at < searchEnd; at++) {
-            damaged = bytes.getLong(at + Records.HEADER_BYTES) == header.salt
-                    && isRecord(records, bytes, at, header.salt);
-        }
-        boolean isUnread = hasBadBlock && (damaged || readable <= endOfBadRecord(bytes, offset, header.salt));
-        return new Found(Image.of(changes), damaged || isUnread, hasBadBlock, isUnread);
-    }
-
-    /** The log is known to end at a bad record only if all of that could be read, and so could the place of the next. */
-    private static long endOfBadRecord(ByteBuf bytes, int offset, long salt) {
-        boolean hasBegun = bytes.writerIndex() - offset >= Records.HEADER_BYTES + Long.BYTES
-                && bytes.getLong(offset + Records.HEADER_BYTES) == salt;
-        return (long) offset
-                + (hasBegun ? Math.max(Disk.BLOCK_BYTES, Records.claimedLength(bytes, offset)) : Disk.BLOCK_BYTES);
-    }
-
-    /** An offset from which there are only zeros, where no record starts. */
-    private static int zerosFrom(ByteBuf bytes) {
-        ByteBuffer zeros = ByteBuffer.wrap(ZEROS);
-        int from = bytes.writerIndex();
-        while (from >= ZEROS.length
-                && bytes.nioBuffer(from - ZEROS.length, ZEROS.length).equals(zeros)) {
-            from -= ZEROS.length;
-        }
-        return from;
-    }
-
-    private static boolean isRecord(Records records, ByteBuf bytes, int offset, long key) {
-        return bytes.writerIndex() - offset >= Records.HEADER_BYTES
-                && records.isIntact(bytes, offset, Records.claimedLength(bytes, offset), key, offset);
-    }
-
-    private static ByteBuf payload(ByteBuf bytes, int offset) {
-        return bytes.slice(offset, Records.claimedLength(bytes, offset)).skipBytes(Records.HEADER_BYTES);
     }
 
     private static List<String> logs(Disk folder) throws IOException {

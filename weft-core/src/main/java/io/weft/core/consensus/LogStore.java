@@ -62,6 +62,9 @@ final class LogStore {
     /** Whether it may have records that this process has not read. */
     private boolean isUnread;
 
+    /** Whether the log that this process found may be appended to, should there be no room for its first new one. */
+    private volatile boolean mayResume = true;
+
     private long spareBytes;
     private boolean growing;
     private long nextGrowthNs;
@@ -116,6 +119,11 @@ final class LogStore {
         }
     }
 
+    /** Notes that the folder's log is of a descent that has been given up. */
+    void onSuperseded() {
+        mayResume = false;
+    }
+
     void deleteRoster() {
         Work<Boolean> delete = () -> {
             RosterFile.delete(folder());
@@ -159,7 +167,7 @@ final class LogStore {
         rewriting = true;
         sinceImage = new ArrayList<>();
         long salt = loop.random().nextLong() ^ loop.wallMs();
-        run(() -> prepare(salt, image), file -> {
+        run(() -> prepareOrResume(salt, image), file -> {
             prepared = file;
             waiting.add(() -> {
                 rewriting = false;
@@ -173,6 +181,20 @@ final class LogStore {
             });
             flush();
         });
+    }
+
+    private LogFile prepareOrResume(long salt, Image image) throws IOException {
+        boolean isFirst = mayResume;
+        mayResume = false;
+        try {
+            return prepare(salt, image);
+        } catch (LogFile.NoRoomException e) {
+            LogFile resumed = isFirst ? LogFile.resume(folder(), growth, cluster, image) : null;
+            if (resumed == null) {
+                throw e;
+            }
+            return resumed;
+        }
     }
 
     private LogFile prepare(long salt, Image image) throws IOException {

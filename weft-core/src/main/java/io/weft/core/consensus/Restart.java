@@ -436,6 +436,7 @@ final class Restart {
                 LOG.warn(
                         "Node {} drops its root's log, which a later recovery or the voters' latest disks have replaced",
                         self.node());
+                context.store().onSuperseded();
                 ended = true;
                 image = null;
                 roster = null;
