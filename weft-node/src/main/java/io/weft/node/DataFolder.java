@@ -1,6 +1,7 @@
 package io.weft.node;
 
 import io.weft.core.host.Disk;
+import io.weft.core.store.DiskLoops;
 import io.weft.core.view.Upgrade;
 import io.weft.protocol.time.Times;
 import java.io.File;
@@ -45,22 +46,61 @@ final class DataFolder implements AutoCloseable {
     private final FileChannel lock;
     private final String owner;
 
+    private final Path path;
+    private final Calls calls;
+
+    /** Makes the calls that do not go through a {@link Disk}, perhaps within a time limit. */
+    interface Calls {
+        Calls UNTIMED = new Calls() {};
+
+        default <T> T make(DiskLoops.Work<T> call) throws IOException {
+            return call.run();
+        }
+
+        default void run(Step step) throws IOException {
+            step.run();
+        }
+    }
+
+    interface Step {
+        void run() throws IOException;
+    }
+
     DataFolder(Path path, String clusterId, int node) throws IOException {
-        disk = new FileDisk(path);
+        this(path, clusterId, node, Calls.UNTIMED);
+    }
+
+    DataFolder(Path path, String clusterId, int node, Calls calls) throws IOException {
+        this.path = path;
+        this.calls = calls;
+        disk = calls.make(() -> new FileDisk(path));
         owner = clusterId + ".node" + node;
-        lock = FileChannel.open(path.resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        lock = calls.make(
+                () -> FileChannel.open(path.resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE));
         try {
-            takeLock(path);
-            mark(path, clusterId, node);
+            calls.run(this::takeLock);
+            calls.run(() -> mark(clusterId, node));
             awaitEarlierWrites(path.toFile());
         } catch (IOException e) {
-            lock.close();
+            close();
             throw e;
         }
     }
 
+    Path path() {
+        return path;
+    }
+
+    Calls calls() {
+        return calls;
+    }
+
     /** Has the releases before a format refuse the folder, since it may now hold what they would misread. */
     void shutOutEarlierReleases(int format) throws IOException {
+        calls.run(() -> raiseMark(format));
+    }
+
+    private void raiseMark(int format) throws IOException {
         for (int version : VERSIONS) {
             if (version < format && VERSIONS.contains(format) && disk.list().contains(markOf(version))) {
                 disk.rename(markOf(version), markOf(format));
@@ -71,10 +111,10 @@ final class DataFolder implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        lock.close();
+        calls.run(lock::close);
     }
 
-    private void takeLock(Path path) throws IOException {
+    private void takeLock() throws IOException {
         String inUse = path + " is in use by another node. Stop that one, or set another data.dir";
         try {
             for (int tries = 1; lock.tryLock() == null; tries++) {
@@ -89,18 +129,18 @@ final class DataFolder implements AutoCloseable {
     }
 
     /** It leaves out any folder below that has a lock of its own, since a running node may hold that one. */
-    private static void awaitEarlierWrites(File folder) {
-        for (File entry : Objects.requireNonNullElse(folder.listFiles(), new File[0])) {
+    private void awaitEarlierWrites(File folder) throws IOException {
+        for (File entry : calls.make(() -> Objects.requireNonNullElse(folder.listFiles(), new File[0]))) {
             // Closing any descriptor of the lock file would give up the lock.
-            if (entry.isFile() && !entry.getName().equals(LOCK)) {
-                RingBlockFile.awaitEarlierWrites(entry.toPath());
-            } else if (!Files.isSymbolicLink(entry.toPath()) && !new File(entry, LOCK).exists()) {
+            if (calls.make(entry::isFile) && !entry.getName().equals(LOCK)) {
+                calls.run(() -> RingBlockFile.awaitEarlierWrites(entry.toPath()));
+            } else if (calls.make(() -> !Files.isSymbolicLink(entry.toPath()) && !new File(entry, LOCK).exists())) {
                 awaitEarlierWrites(entry);
             }
         }
     }
 
-    private void mark(Path path, String clusterId, int node) throws IOException {
+    private void mark(String clusterId, int node) throws IOException {
         for (String name : disk.list()) {
             Matcher mark = MARK.matcher(name);
             if (!mark.matches()) {

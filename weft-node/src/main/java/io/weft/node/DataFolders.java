@@ -5,26 +5,22 @@ import io.weft.core.host.DataDisk;
 import io.weft.core.host.Disk;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Settings;
+import io.weft.node.DataFolder.Calls;
 import io.weft.node.watch.Metrics;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** All the {@link DataFolder}s of a process. It does without a disk that cannot be used, unless that is the last one or the root's own. */
 final class DataFolders implements AutoCloseable {
     static final String REVOKED_KEYS = "revoked-keys";
+    static final String ROOT = "root";
 
     private static final Logger LOG = LoggerFactory.getLogger(DataFolders.class);
-    private static final String ROOT = "root";
 
     private final Settings settings;
     private final List<DataFolder> taken = new ArrayList<>();
@@ -33,15 +29,23 @@ final class DataFolders implements AutoCloseable {
     private final Disk root;
 
     DataFolders(Configuration configuration, MeterRegistry metrics) throws IOException {
+        this(configuration, metrics, DataDisk.CALL_LIMIT);
+    }
+
+    DataFolders(Configuration configuration, MeterRegistry metrics, Duration limit) throws IOException {
         settings = configuration.settings();
         List<Path> paths = configuration.dataPaths();
-        List<Path> usable = new ArrayList<>();
+        List<HomeFolder.Candidate> usable = new ArrayList<>();
         for (Path path : paths) {
             Metrics.watchDisk(metrics, disks.isEmpty() ? "data" : "data" + (disks.size() + 1), path);
             try {
-                Disk disk = paths.size() == 1 ? take(path) : TimedDisk.of(take(path), DataDisk.CALL_LIMIT);
-                disks.add(new DataDisk(path.toString(), disk));
-                usable.add(path);
+                TimedDisk timed = paths.size() == 1 ? null : new TimedDisk(limit);
+                Calls calls = timed == null ? Calls.UNTIMED : timed.limit(Calls.class, Calls.UNTIMED);
+                DataFolder folder = take(path, calls);
+                Disk disk = calls.make(() -> new FileDisk(path));
+                usable.add(new HomeFolder.Candidate(folder, calls.make(() -> HomeFolder.lastAtHomeMs(path))));
+                disks.add(new DataDisk(
+                        path.toString(), timed == null ? TimedReads.of(disk, limit) : timed.limit(Disk.class, disk)));
             } catch (IOException e) {
                 disks.add(new DataDisk(path.toString(), null));
                 if (e instanceof DataFolder.RefusedException || (usable.isEmpty() && disks.size() == paths.size())) {
@@ -50,12 +54,13 @@ final class DataFolders implements AutoCloseable {
                 LOG.error("Cannot use {}: {}", path, e.toString());
             }
         }
-        home = new FileDisk(Collections.max(usable, Comparator.comparingLong(DataFolders::lastAtHomeMs)));
+        home = new FileDisk(HomeFolder.choose(usable));
         if (settings.get(ProcessSettings.ROOT_DIR).isEmpty()) {
             root = home.folder(ROOT);
         } else {
             Path path = configuration.path(ProcessSettings.ROOT_DIR);
-            root = take(path).folder(ROOT);
+            take(path, Calls.UNTIMED);
+            root = new FileDisk(path).folder(ROOT);
             Metrics.watchDisk(metrics, ROOT, path);
         }
     }
@@ -64,7 +69,7 @@ final class DataFolders implements AutoCloseable {
         return List.copyOf(disks);
     }
 
-    /** The data folder for what a node has only once. It is the one that had that last, so the order of the list may change, or else the first. */
+    /** See {@link HomeFolder}. */
     Disk home() {
         return home;
     }
@@ -87,21 +92,10 @@ final class DataFolders implements AutoCloseable {
         }
     }
 
-    private Disk take(Path path) throws IOException {
-        taken.add(new DataFolder(path, settings.get(NodeSettings.CLUSTER_ID), settings.get(NodeSettings.NODE_ID)));
-        return new FileDisk(path);
-    }
-
-    private static long lastAtHomeMs(Path folder) {
-        return lastWrittenMs(
-                Stream.of(ROOT, REVOKED_KEYS).map(name -> folder.resolve(name).toFile()));
-    }
-
-    private static long lastWrittenMs(Stream<File> entries) {
-        return entries.mapToLong(entry -> entry.isFile()
-                        ? entry.lastModified()
-                        : lastWrittenMs(Arrays.stream(Objects.requireNonNullElse(entry.listFiles(), new File[0]))))
-                .max()
-                .orElse(Long.MIN_VALUE);
+    private DataFolder take(Path path, Calls calls) throws IOException {
+        DataFolder folder =
+                new DataFolder(path, settings.get(NodeSettings.CLUSTER_ID), settings.get(NodeSettings.NODE_ID), calls);
+        taken.add(folder);
+        return folder;
     }
 }

@@ -15,6 +15,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,13 +26,25 @@ final class TimedDisk {
     private final Duration limit;
     private final Set<Future<?>> givenUp = ConcurrentHashMap.newKeySet();
 
-    private TimedDisk(Duration limit) {
-        this.limit = limit;
+    private final Consumer<TimedDisk> onGivenUp;
+
+    TimedDisk(Duration limit) {
+        this(limit, hung -> {});
     }
 
-    /** The limit also holds for the folders, files and readers that come from it. */
-    static Disk of(Disk disk, Duration limit) {
-        return (Disk) new TimedDisk(limit).wrap(Disk.class, disk);
+    TimedDisk(Duration limit, Consumer<TimedDisk> onGivenUp) {
+        this.limit = limit;
+        this.onGivenUp = onGivenUp;
+    }
+
+    /** Limits the methods of an interface that declare an exception, and those of the folders and files that they return. */
+    <T> T limit(Class<T> type, T target) {
+        return type.cast(wrap(type, target));
+    }
+
+    boolean hangs() {
+        givenUp.removeIf(Future::isDone);
+        return !givenUp.isEmpty();
     }
 
     private Object wrap(Class<?> type, Object target) {
@@ -63,8 +76,7 @@ final class TimedDisk {
     }
 
     private @Nullable Object call(Object target, Method method, Object[] arguments, Runnable onEnd) throws Throwable {
-        givenUp.removeIf(Future::isDone);
-        boolean hangs = !givenUp.isEmpty();
+        boolean hangs = hangs();
         Future<Object> call = ThreadedBlockFile.THREADS.submit(() -> {
             try {
                 return hangs && !method.getName().equals("close") ? null : method.invoke(target, arguments);
@@ -75,7 +87,7 @@ final class TimedDisk {
         try {
             if (!hangs) {
                 Object result = call.get(limit.toNanos(), TimeUnit.NANOSECONDS);
-                return result instanceof Disk || result instanceof Disk.Reader
+                return method.getReturnType().isInterface() && (result instanceof Disk || result instanceof Disk.Reader)
                         ? wrap(method.getReturnType(), result)
                         : result;
             }
@@ -83,6 +95,7 @@ final class TimedDisk {
             throw e.getCause() instanceof InvocationTargetException thrown ? thrown.getTargetException() : e;
         } catch (TimeoutException e) {
             givenUp.add(call);
+            onGivenUp.accept(this);
         }
         throw new IOException("the disk has not answered for " + limit.toSeconds() + " s");
     }

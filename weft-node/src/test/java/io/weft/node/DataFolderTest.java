@@ -55,9 +55,13 @@ class DataFolderTest {
     }
 
     private DataFolders take(String dataDir) throws IOException {
+        return new DataFolders(configuration(path, dataDir), new SimpleMeterRegistry());
+    }
+
+    static Configuration configuration(Path folder, String dataDir) {
         Settings settings = new Settings(Map.of(
                 "cluster.id", "ours", "node.id", "1", "faults", "0", "seeds", "127.0.0.1:7400", "data.dir", dataDir));
-        return new DataFolders(new Configuration(settings, path), new SimpleMeterRegistry());
+        return new Configuration(settings, folder);
     }
 
     /** They take no mark of a later format. */

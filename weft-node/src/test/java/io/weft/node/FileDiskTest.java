@@ -137,7 +137,7 @@ class FileDiskTest {
     void aTimedDiskFailsEveryCallWhileOneHangs() throws Exception {
         Path pipe = folder.resolve("pipe");
         assumeTrue(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor() == 0);
-        Disk disk = TimedDisk.of(new FileDisk(folder), Duration.ofSeconds(2));
+        Disk disk = new TimedDisk(Duration.ofSeconds(2)).limit(Disk.class, new FileDisk(folder));
         try (Disk.File file = disk.open("file")) {
             file.write(0, Unpooled.copyLong(7));
             assertThatThrownBy(() -> disk.openUncached("missing")).isInstanceOf(FileNotFoundException.class);
