@@ -56,7 +56,7 @@ public final class FolderCheck {
         Origin origin = Objects.requireNonNull(Origin.of(cluster.view()));
         onDisk(() -> {
             Origin mark = FolderMark.read(folder);
-            if (store.size() == 0 || (mark != null && mark.isSameAs(origin))) {
+            if (store.isEmpty() || (mark != null && mark.isSameAs(origin))) {
                 checkForRollback(origin, true);
             } else if (mark != null || origin.marked()) {
                 refuse(mark == null ? UNMARKED : mark.describe(), origin);

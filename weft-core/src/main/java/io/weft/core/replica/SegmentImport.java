@@ -36,7 +36,7 @@ public final class SegmentImport {
     }
 
     public boolean isEmpty() {
-        return store.size() == 0;
+        return store.disks().stream().allMatch(DiskStore::isEmpty);
     }
 
     /** The copy is durable when this returns. */

@@ -131,6 +131,27 @@ final class CopyTable {
         copy.readableBytes = Math.max(copy.readableBytes, span.end());
     }
 
+    /** Replaces the spans of a copy from before this process. They are in rising order, and none of their extents is closed. */
+    synchronized void setSpans(Copy copy, List<CopySpan> spans) {
+        for (int i = copy.spans.size() - 1; i >= 0; i--) {
+            resize(copy, i, 0, 0);
+        }
+        int end = 0;
+        for (CopySpan span : spans) {
+            if (span.end() > end) {
+                addSpan(copy, span);
+                end = span.end();
+            }
+        }
+    }
+
+    /** Lets an extent get spans again. It must not have gone back to the pool. */
+    synchronized void reopen(Extent extent) {
+        extent.closed = false;
+        extent.freed = false;
+        sparse.remove(extent);
+    }
+
     synchronized void onAppenderClosed(Copy copy) {
         if (!copy.sealed) {
             copy.keptBytes = copy.readableBytes;

@@ -19,6 +19,7 @@ import org.slf4j.LoggerFactory;
 final class DiskHealth {
     private static final Logger LOG = LoggerFactory.getLogger(DiskHealth.class);
     private static final String FILE = "write-test";
+    private static final String NEW_FILE = "create-test";
     private static final int TICKS_BETWEEN_TESTS = 10;
     private static final int TICKS_FOR_A_STALL = 4;
     private static final int TICKS_FOR_A_HANG = 60;
@@ -99,16 +100,37 @@ final class DiskHealth {
             file.write(0, Unpooled.wrappedBuffer(new byte[1]));
             file.sync();
         } catch (IOException e) {
-            if (!mayTakeSpace || space.measure() >= LEAST_FREE_BYTES) {
+            if (!mayTakeSpace || folder.freeBytes() >= LEAST_FREE_BYTES) {
                 doubted = true;
                 // The fault may be a bad block under that one file, so the next test takes a new one.
                 forgetFile();
                 throw e;
             }
         }
+        if (doubted || space.takesNoFiles()) {
+            space.setTakesNoFiles(!takesANewFile());
+        }
         space.measure();
         doubted = false;
         mark.keep();
+    }
+
+    /** Overwriting takes neither an inode nor anything of a user's quota. */
+    private boolean takesANewFile() {
+        try (Disk.File file = folder.open(NEW_FILE)) {
+            file.write(0, Unpooled.wrappedBuffer(new byte[1]));
+            return true;
+        } catch (IOException e) {
+            if (!space.takesNoFiles()) {
+                LOG.warn(
+                        "The disk of {} takes no new file, so it counts as full. Check its inodes and quota: {}",
+                        name,
+                        e.toString());
+            }
+            return false;
+        } finally {
+            StoreFiles.delete(folder, NEW_FILE);
+        }
     }
 
     private void forgetFile() {

@@ -69,12 +69,13 @@ public final class DiskSet implements SegmentStore {
     /**
      * Begins to tend and to watch the disks, once their folders are known to be this cluster's. Call it on the loop that owns {@code keeper}.
      *
-     * @param onHealthChange runs there whenever a disk is found to work or not to work
+     * @param onHealthChange runs there whenever a disk is found to work or not to work, or to hold more than its start could read
      * @param onSuspect hears, on any loop, of a copy that should be checked at once
      */
     public void start(Loop loop, DiskLoops keeper, Runnable onHealthChange, LongConsumer onSuspect) {
         DiskLoops testers = new DiskLoops(host, loop, "store-probe", disks.size());
         for (DiskStore disk : disks) {
+            disk.onFound(onHealthChange);
             disk.start(loop, keeper, onSuspect);
             disk.health().watch(loop, testers, host.metrics().timer("weft.store.sync", "use", "test"), onHealthChange);
         }

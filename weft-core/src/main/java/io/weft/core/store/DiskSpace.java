@@ -25,6 +25,7 @@ final class DiskSpace {
     private long unmeasuredBytes;
 
     private volatile long measuredBytes;
+    private volatile boolean takesNoFiles;
 
     DiskSpace(Disk disk, ExtentPool pool, Settings settings) {
         this.disk = disk;
@@ -36,6 +37,16 @@ final class DiskSpace {
     /** Has the next claim ask the disk, which others fill too. */
     synchronized void forgetMeasure() {
         unmeasuredBytes = 0;
+    }
+
+    /** A disk on which no file can be made, as for lack of inodes, counts as having no free space. */
+    void setTakesNoFiles(boolean refuses) {
+        takesNoFiles = refuses;
+        forgetMeasure();
+    }
+
+    boolean takesNoFiles() {
+        return takesNoFiles;
     }
 
     /** Whether batches are being refused. */
@@ -91,7 +102,7 @@ final class DiskSpace {
 
     /** Asks the disk for its free space. */
     long measure() throws IOException {
-        long freeBytes = disk.freeBytes();
+        long freeBytes = takesNoFiles ? 0 : disk.freeBytes();
         measuredBytes = freeBytes;
         return freeBytes;
     }

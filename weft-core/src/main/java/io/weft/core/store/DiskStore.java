@@ -12,7 +12,6 @@ import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.time.Times;
-import io.weft.protocol.wire.Done;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -45,8 +44,10 @@ public final class DiskStore implements SegmentStore {
     private final CopyTable table;
     private final CopyFiles files;
     private final Deletions deletions;
+    private final FolderScan scan;
     private final AtomicLong lastFileNumber;
     private volatile @Nullable Evacuator evacuator;
+    private Runnable onFound = () -> {};
 
     /** Reads the folder. */
     DiskStore(Host host, String name, Disk folder) throws IOException {
@@ -69,7 +70,8 @@ public final class DiskStore implements SegmentStore {
                         .mapToLong(SegmentFiles::number)
                         .max()
                         .orElse(0));
-        new FolderScan(folder, table).run(names);
+        this.scan = new FolderScan(folder, table);
+        scan.run(names);
         space.measure();
     }
 
@@ -96,17 +98,35 @@ public final class DiskStore implements SegmentStore {
 
     private void retryLater(Loop loop, DiskLoops keeper) {
         loop.schedule(Times.LONG_RETRY_NS, () -> {
-            if (isSound() && deletions.haveFailed()) {
-                keeper.submit(this::retry, done -> retryLater(loop, keeper), failure -> retryLater(loop, keeper));
+            if (isSound() && (deletions.haveFailed() || scan.hasUnread())) {
+                keeper.submit(
+                        this::retry,
+                        found -> {
+                            if (found) {
+                                onFound.run();
+                            }
+                            retryLater(loop, keeper);
+                        },
+                        failure -> retryLater(loop, keeper));
             } else {
                 retryLater(loop, keeper);
             }
         });
     }
 
-    private Done retry() {
+    private boolean retry() throws IOException {
         deletions.retry();
-        return new Done();
+        return scan.retry();
+    }
+
+    /** Sets who hears, on the loop of {@link #start}, that a file has been read which the start could not read. */
+    void onFound(Runnable listener) {
+        onFound = listener;
+    }
+
+    /** Whether it is known to have no copy. */
+    public boolean isEmpty() {
+        return size() == 0 && !scan.hasUnread();
     }
 
     /** Takes the cluster's settings as they are now. */
@@ -209,7 +229,12 @@ public final class DiskStore implements SegmentStore {
     @Override
     public Import beginImport(long segment, Use use) throws IOException {
         mark.keep();
-        return new FileImport(segment, use, SegmentFiles.openName(lastFileNumber.incrementAndGet()));
+        try {
+            return new FileImport(segment, use, SegmentFiles.openName(lastFileNumber.incrementAndGet()));
+        } catch (IOException e) {
+            health.doubt();
+            throw e;
+        }
     }
 
     @Override
@@ -260,6 +285,7 @@ public final class DiskStore implements SegmentStore {
         space.claim(0, use);
         if (health.isDoubted()) {
             health.test();
+            space.claim(0, use);
         }
     }
 
@@ -321,7 +347,12 @@ public final class DiskStore implements SegmentStore {
         @Override
         public void write(int offset, ByteBuf records) throws IOException {
             space.claim(records.readableBytes(), use);
-            file.write((long) SegmentFiles.HEADER_BYTES + offset, records);
+            try {
+                file.write((long) SegmentFiles.HEADER_BYTES + offset, records);
+            } catch (IOException e) {
+                health.doubt();
+                throw e;
+            }
         }
 
         @Override

@@ -27,7 +27,7 @@ final class ExtentScan {
     private final Extent extent;
     private final ByteBuf window = Unpooled.buffer(0);
     private int windowStart;
-    private boolean readAll = true;
+    private int firstUnread = Integer.MAX_VALUE;
 
     ExtentScan(Disk.Reader file, Extent extent) {
         this.file = file;
@@ -62,7 +62,12 @@ final class ExtentScan {
 
     /** Whether {@link #entries} could read every block that it tried. */
     boolean hasReadAll() {
-        return readAll;
+        return firstUnread == Integer.MAX_VALUE;
+    }
+
+    /** Where the first block is that it could not. */
+    int firstUnread() {
+        return firstUnread;
     }
 
     private void moveWindowTo(int position) {
@@ -72,8 +77,9 @@ final class ExtentScan {
             try {
                 file.read(windowStart, window.clear().ensureWritable(length), length);
             } catch (IOException e) {
-                readAll &= StoredRecords.readAroundBadBlocks(file, extent.name, windowStart, window.clear(), length)
-                        == length;
+                int readable =
+                        StoredRecords.readAroundBadBlocks(file, extent.name, windowStart, window.clear(), length);
+                firstUnread = readable < length ? Math.min(firstUnread, windowStart + readable) : firstUnread;
             }
         }
     }

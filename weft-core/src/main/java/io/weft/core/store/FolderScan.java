@@ -1,13 +1,19 @@
 package io.weft.core.store;
 
+import io.netty.buffer.Unpooled;
 import io.weft.core.host.Disk;
 import io.weft.core.store.RunIndex.Run;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,16 +22,26 @@ import org.slf4j.LoggerFactory;
  * Finds the copies in a folder at a start. It blocks, and writes no block.
  *
  * <p>A name does not show that a file is good, so each file of a segment is a copy, and several are {@link Rivals}. What the log has
- * belongs to each partial file, or else is a copy by itself. A file that cannot be read is left alone, and what it holds is missing.
+ * belongs to each partial file, or else is a copy by itself. A file that cannot be read is left alone, and what it holds is missing
+ * until a {@link #retry} succeeds.
  */
 final class FolderScan {
     private static final Logger LOG = LoggerFactory.getLogger(FolderScan.class);
+    private static final Comparator<CopySpan> IN_ORDER =
+            Comparator.comparingInt(CopySpan::start).thenComparingInt(CopySpan::end);
 
     private final Disk folder;
     private final CopyTable table;
     private final Map<Long, List<CopySpan>> spans = new LinkedHashMap<>();
-    private final List<Extent> extents = new ArrayList<>();
+    /** Those that are kept from being freed until the end of this scan. */
+    private final Set<Extent> extents = new LinkedHashSet<>();
+
     private final List<Extent> unsynced = new ArrayList<>();
+
+    private final Map<String, Unread> unread = new ConcurrentSkipListMap<>();
+
+    /** Where reading a file failed, and the extent that has what could be read of it, if any. */
+    private record Unread(int offset, @Nullable Extent extent) {}
 
     FolderScan(Disk folder, CopyTable table) {
         this.folder = folder;
@@ -36,7 +52,34 @@ final class FolderScan {
         for (String name : names.stream().filter(SegmentFiles::isSealedName).toList()) {
             addCopy(SegmentFiles.number(name), name).sealed = true;
         }
-        Map<String, Long> owners = JournalReplay.owners(folder, names);
+        scan(names, JournalReplay.owners(folder, names));
+    }
+
+    boolean hasUnread() {
+        return !unread.isEmpty();
+    }
+
+    /** Scans the files again that can now be read where they failed, and says whether it got further. For the keeper's disk loop. */
+    boolean retry() throws IOException {
+        Map<String, Unread> before = Map.copyOf(unread);
+        List<String> names =
+                unread.keySet().stream().filter(this::isReadableNow).toList();
+        if (!names.isEmpty()) {
+            scan(names, JournalReplay.owners(folder, folder.list()));
+        }
+        return !unread.equals(before);
+    }
+
+    private boolean isReadableNow(String name) {
+        try (Disk.Reader file = folder.openUncached(name)) {
+            file.read(Objects.requireNonNull(unread.get(name)).offset, Unpooled.buffer(1), 1);
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    private void scan(List<String> names, Map<String, Long> owners) throws IOException {
         for (String name : names) {
             try {
                 if (SegmentFiles.isOpenName(name)) {
@@ -47,15 +90,17 @@ final class FolderScan {
             } catch (SegmentFiles.LaterVersionException e) {
                 throw e;
             } catch (IOException e) {
-                LOG.warn(
-                        "Cannot read the file {}, so what it holds will be made again from the others: {}",
-                        name,
-                        e.toString());
+                if (unread.putIfAbsent(name, new Unread(0, null)) == null) {
+                    LOG.warn("Cannot read the file {}, so what it holds is missing for now: {}", name, e.toString());
+                }
             }
         }
         names.stream().filter(SegmentFiles::isPartName).forEach(name -> addFile(SegmentFiles.number(name), name));
         spans.forEach(this::addSpans);
         extents.forEach(table::onClosed);
+        spans.clear();
+        extents.clear();
+        unsynced.clear();
     }
 
     private void addOpenFile(String name, Map<String, Long> owners) throws IOException {
@@ -65,6 +110,7 @@ final class FolderScan {
         }
         // Under an earlier release, a power cut may have garbled the header with the rest of its block.
         addFile(segment == SegmentFiles.NO_SEGMENT ? owners.getOrDefault(name, segment) : segment, name);
+        unread.remove(name);
     }
 
     private void addFile(long segment, String name) {
@@ -86,7 +132,7 @@ final class FolderScan {
     private void addExtent(String name) throws IOException {
         try (Disk.File file = folder.openExisting(name);
                 Disk.Reader medium = folder.openUncached(name)) {
-            Extent extent = new Extent(Extent.keyIn(name), file.size());
+            Extent extent = extentOf(name, file.size());
             ExtentScan scan = new ExtentScan(medium, extent);
             RunIndex index = scan.footer();
             extent.hasFooter = index != null;
@@ -96,14 +142,37 @@ final class FolderScan {
                 extent.stays = !scan.hasReadAll();
                 sync(file, extent);
             }
-            extents.add(extent);
+            if (!scan.hasReadAll()) {
+                unread.put(name, new Unread(scan.firstUnread(), extent));
+            }
             for (long segment : index.segments()) {
                 collectSpans(
                         extent,
                         index.runs(segment, 0, Integer.MAX_VALUE),
                         spans.computeIfAbsent(segment, absent -> new ArrayList<>()));
             }
+        } catch (IOException e) {
+            // Only closing can fail once the extent has been taken, and it must not be taken twice.
+            if (extents.stream().noneMatch(extent -> extent.name.equals(name))) {
+                throw e;
+            }
         }
+    }
+
+    /** Copies may have spans in an extent that was read in part, so it stays the same object. */
+    private Extent extentOf(String name, long fileBytes) {
+        Unread before = unread.remove(name);
+        Extent extent =
+                before == null || before.extent == null ? new Extent(Extent.keyIn(name), fileBytes) : before.extent;
+        hold(extent);
+        extent.stays = false;
+        extent.index = null;
+        return extent;
+    }
+
+    private void hold(Extent extent) {
+        table.reopen(extent);
+        extents.add(extent);
     }
 
     /** A killed process's last commit may be readable and not durable, and the bytes that it carries over replace others. */
@@ -135,7 +204,7 @@ final class FolderScan {
     }
 
     private void addSpans(long segment, List<CopySpan> found) {
-        found.sort(Comparator.comparingInt(CopySpan::start).thenComparingInt(CopySpan::end));
+        found.sort(IN_ORDER);
         for (int i = 1; i < found.size(); i++) {
             found.get(i - 1).extent().stays |= unsynced.contains(found.get(i).extent());
         }
@@ -148,16 +217,14 @@ final class FolderScan {
 
     private static boolean isPartial(Copy copy) {
         String name = copy.fileName;
-        return name == null || SegmentFiles.isPartName(name);
+        return !copy.sealed && !copy.writtenHere && (name == null || SegmentFiles.isPartName(name));
     }
 
     private void giveSpans(Copy copy, List<CopySpan> found) {
-        int end = 0;
-        for (CopySpan span : found) {
-            if (span.end() > end) {
-                table.addSpan(copy, span);
-                end = span.end();
-            }
-        }
+        List<CopySpan> all = Stream.concat(table.spans(copy).stream(), found.stream())
+                .sorted(IN_ORDER)
+                .toList();
+        all.forEach(span -> hold(span.extent()));
+        table.setSpans(copy, all);
     }
 }

@@ -37,6 +37,7 @@ public final class SimDisk {
     private double garbledShare;
     private boolean forgets;
     private boolean failsBadWrites;
+    private boolean lacksInodes;
     private boolean completesFailedCalls;
     private BiPredicate<Operation, String> fails = (operation, path) -> false;
     long deleteNs;
@@ -89,6 +90,11 @@ public final class SimDisk {
     public void takeAllFreeSpace(boolean taking) {
         capacityBytes = taking || greedy ? usedBytes() : capacityBytes;
         greedy = taking;
+    }
+
+    /** While it lacks them no file can be made, though it has free bytes. */
+    public void lackInodes(boolean lacks) {
+        lacksInodes = lacks;
     }
 
     /** Cuts the power in the middle of a task, just before a later write, sync or change of names. -1 calls it off. */
@@ -286,6 +292,13 @@ public final class SimDisk {
             changesUntilPowerCut = 0;
         }
         return cutsPowerNow();
+    }
+
+    void requireInode() throws IOException {
+        if (lacksInodes) {
+            failed = true;
+            throw new IOException("No space left on device");
+        }
     }
 
     void requireWritable(String path, SimFile file, long offset, int bytes) throws IOException {

@@ -77,6 +77,7 @@ final class SimFolder implements Disk {
         SimFile existing = files.get(name);
         SimFile file = existing == null ? new SimFile() : existing;
         if (existing == null) {
+            disk.requireInode();
             change(names -> names.put(name, file));
         }
         return new Handle(name, file, true);

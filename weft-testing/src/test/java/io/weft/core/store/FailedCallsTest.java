@@ -3,6 +3,7 @@ package io.weft.core.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.testing.sim.SimDisk.Operation;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -68,6 +69,31 @@ class FailedCallsTest {
         lone.disk.failWhere((operation, path) -> false);
         lone.idle(10_000);
 
+        lone.assertConfirmedBytesAreThere();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void extentsThatAStartCouldNotReadJoinTheOthersLater(int first) {
+        lone.start();
+        lone.append(40, 100_000, 1, 2);
+        lone.append(200, 100, 1, 2, 3);
+        List<String> extents = lone.disk.paths().stream()
+                .filter(path -> path.endsWith(".extent"))
+                .toList();
+        lone.disk.failWhere((operation, path) -> operation == Operation.READ && extents.indexOf(path) % 3 == first);
+        lone.restart();
+        lone.idle(5000);
+
+        lone.disk.failWhere((operation, path) -> false);
+        lone.idle(5000);
+
+        lone.assertConfirmedBytesAreThere();
+        lone.seal(1, 2, 3);
+        lone.delete(1);
+        lone.append(40, 100_000, 4);
+        lone.idle(10_000);
+        lone.restart();
         lone.assertConfirmedBytesAreThere();
     }
 
