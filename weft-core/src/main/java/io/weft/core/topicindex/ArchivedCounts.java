@@ -2,6 +2,7 @@ package io.weft.core.topicindex;
 
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topicindex.Lookup;
+import io.weft.protocol.topicindex.Numbering;
 import io.weft.protocol.topicindex.Place;
 import java.util.List;
 import java.util.Optional;
@@ -12,10 +13,11 @@ public interface ArchivedCounts {
     /**
      * Seeks the first message from a position on with which a count passes a lookup's test, which then stays passed.
      *
+     * @param numbering it overrides the files' offsets
      * @param edge an exact count that passes
      * @param endBytes those of the count at the log's end
      */
-    record Sought(Topic topic, Lookup lookup, long from, Place edge, long endBytes) {
+    record Sought(Topic topic, Numbering numbering, Lookup lookup, long from, Place edge, long endBytes) {
         /** Or {@link Lookup#WHOLE_TOPIC}. */
         public int partition() {
             return lookup.partition();
@@ -40,11 +42,11 @@ public interface ArchivedCounts {
         }
 
         public Sought from(long position) {
-            return new Sought(topic, lookup, position, edge, endBytes);
+            return new Sought(topic, numbering, lookup, position, edge, endBytes);
         }
 
         public Sought countBelow(int partition, long position) {
-            return new Sought(topic, Lookup.atPosition(partition, position), position, edge, endBytes);
+            return new Sought(topic, numbering, Lookup.atPosition(partition, position), position, edge, endBytes);
         }
     }
 

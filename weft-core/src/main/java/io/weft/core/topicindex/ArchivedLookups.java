@@ -46,7 +46,11 @@ final class ArchivedLookups {
     private ArchiveBounds bounds = ArchiveBounds.in(ClusterView.EMPTY);
 
     private record Asked(
-            long topicVersion, int partition, @Nullable Slots slots, long position) {}
+            long topicVersion,
+            Numbering ofFiles,
+            int partition,
+            @Nullable Slots slots,
+            long position) {}
 
     ArchivedLookups(Cluster cluster, ArchivedCounts archive, long memoryBytes) {
         this.cluster = cluster;
@@ -81,12 +85,15 @@ final class ArchivedLookups {
         lookups.stream()
                 .filter(lookup -> lowest(lookup, topic) < localStart)
                 .forEach(lookup -> all.addAll(edges(lookup)));
-        CompletableFuture<Answer> local = index.apply(new Question(question.topic(), all));
-        CompletableFuture<Long> start = all.size() > lookups.size()
-                        && topic.settings().outlivesLog()
-                ? remembered(
-                        starts, new Asked(topic.version(), 0, null, localStart), () -> archive.keptFrom(topic.name()))
-                : completedFuture(logStart);
+        CompletableFuture<Answer> local = index.apply(new Question(question.topic(), all))
+                .thenApply(answer -> answer.numberingFiles(cluster.view().hasFormat(5)));
+        CompletableFuture<Long> start =
+                all.size() > lookups.size() && topic.settings().outlivesLog()
+                        ? remembered(
+                                starts,
+                                new Asked(topic.version(), Numbering.DENSE, 0, null, localStart),
+                                () -> archive.keptFrom(topic.name()))
+                        : completedFuture(logStart);
         return local.thenCompose(answer -> start.thenCompose(keptFrom -> {
             Iterator<Place> edges = answer.places().listIterator(lookups.size());
             List<CompletableFuture<Place>> found = new ArrayList<>();
@@ -98,7 +105,7 @@ final class ArchivedLookups {
                         Math.max(lowest(lookup, topic), Math.min(logStart, Math.max(keptFrom, topic.lowestFloor())));
                 found.add(
                         lowest(lookup, topic) < localStart
-                                ? new Search(topic, answer.numbering(), lookup, from, keptFrom, above)
+                                ? new Search(topic, answer, lookup, from, keptFrom, above)
                                         .run(edges.next(), edges.next())
                                 : completedFuture(above));
             }
@@ -147,6 +154,7 @@ final class ArchivedLookups {
     private final class Search {
         private final Topic topic;
         private final Numbering numbering;
+        private final Numbering ofFiles;
         private final Lookup lookup;
         private final long from;
         private final long keptFrom;
@@ -154,9 +162,10 @@ final class ArchivedLookups {
         /** What the index has found, which looks only above the edge. */
         private final Place above;
 
-        Search(Topic topic, Numbering numbering, Lookup lookup, long from, long keptFrom, Place above) {
+        Search(Topic topic, Answer local, Lookup lookup, long from, long keptFrom, Place above) {
             this.topic = topic;
-            this.numbering = numbering;
+            this.numbering = local.numbering();
+            this.ofFiles = local.numberingOfFiles();
             this.lookup = lookup;
             this.from = Math.max(from, topic.firstCreated());
             this.keptFrom = keptFrom;
@@ -176,7 +185,7 @@ final class ArchivedLookups {
                         ? place
                         : completedFuture(Place.ofCount(Place.BOUND, 0));
             }
-            Sought sought = new Sought(topic, lookup, from, edge, other.bytes());
+            Sought sought = new Sought(topic, ofFiles, lookup, from, edge, other.bytes());
             return sought.isBeyond(edge)
                     ? onLoop(archive.find(sought)).thenApply(found -> found.orElse(above))
                     : completedFuture(above);
@@ -187,8 +196,8 @@ final class ArchivedLookups {
                     ? completedFuture(Optional.empty())
                     : remembered(
                             places,
-                            new Asked(topic.version(), lookup.partition(), null, from),
-                            () -> archive.find(new Sought(topic, lookup, from, edge, 0)));
+                            new Asked(topic.version(), ofFiles, lookup.partition(), null, from),
+                            () -> archive.find(new Sought(topic, ofFiles, lookup, from, edge, 0)));
             return found.thenApply(place -> place.orElse(edge).at(from, numbering));
         }
 
@@ -203,12 +212,12 @@ final class ArchivedLookups {
                 return completedFuture(bound);
             }
             Supplier<CompletableFuture<List<Long>>> ends =
-                    () -> archive.slotEnds(new Sought(topic, lookup, from, edge, 0));
+                    () -> archive.slotEnds(new Sought(topic, ofFiles, lookup, from, edge, 0));
             return isBySlot
                     ? onLoop(ends.get()).thenApply(each -> ending(bound, Collections.max(each), each))
                     : remembered(
                                     starts,
-                                    new Asked(topic.version(), 0, slots, from),
+                                    new Asked(topic.version(), ofFiles, 0, slots, from),
                                     () -> ends.get()
                                             .thenApply(each -> slots.stream()
                                                     .mapToLong(each::get)

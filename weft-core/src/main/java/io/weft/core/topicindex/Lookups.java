@@ -76,7 +76,8 @@ final class Lookups {
         long start = state.start();
         if (topic == null || !topic.name().equals(question.topic())) {
             List<Place> nothing = Collections.nCopies(question.lookups().size(), Place.ofCount(through, 0));
-            return completedFuture(new Answer(-1, start, start, through, plan.countedFrom(), Numbering.DENSE, nothing));
+            return completedFuture(
+                    new Answer(-1, start, start, through, plan.countedFrom(), Numbering.DENSE, nothing, false));
         }
         if (question.lookups().stream().anyMatch(lookup -> lookup.partition() >= 0)) {
             tail.noteRecent(recentBatches);
@@ -90,8 +91,8 @@ final class Lookups {
                         : countBetween(topic, numbering, lookup, lookup.slots(), search))
                 .toList();
         return Steps.<Place>all(places)
-                .thenApply(found ->
-                        new Answer(topic.version(), start, start, through, plan.countedFrom(), numbering, found));
+                .thenApply(found -> new Answer(
+                        topic.version(), start, start, through, plan.countedFrom(), numbering, found, false));
     }
 
     /** Samples count by partition and by slot, but not by both. So they only give a bound, and a replay does the rest. */
@@ -239,7 +240,7 @@ final class Lookups {
         }
 
         /**
-         * One past the last message that was not counted. A floor has it from before an upgrade. After a forced trim the worst is
+         * One past the last message that was not counted. A floor has it from before an upgrade. After a forced trim, or the loss of the counts, the worst is
          * assumed, so that no offset falls and no consumer passes a loss untold.
          */
         private long endOfUncounted() {
@@ -250,7 +251,8 @@ final class Lookups {
         private Place toPlace(Found found) {
             Count count = found.below();
             long uncounted = lookup.slots() == null ? Math.min(found.position(), endOfUncounted()) : 0;
-            boolean isLast = uncounted > count.lastEnd() && numbering.isByPosition(uncounted - 1);
+            boolean mayLackCount = uncounted == plan.skippedTo() && count.messages() == 0;
+            boolean isLast = uncounted > count.lastEnd() && (mayLackCount || numbering.isByPosition(uncounted - 1));
             long lastEnd = isLast ? uncounted : count.lastEnd();
             long afterLast = isLast ? uncounted : count.offsetAfterLast(numbering);
             long offset = numbering.offsetAt(found.position(), afterLast);

@@ -251,12 +251,11 @@ final class Fetch implements ArchiveWalk.Owner<PartitionResponse> {
         });
     }
 
-    /** Whether the index has found that compaction, and no trim, took every record from its offset on. */
+    /** Whether the index has found no record from its offset on, although that is in range. Compaction leaves such ends. */
     private static boolean hasOnlyDroppedAhead(PartitionResponse partition) {
-        Place found = partition.extent.found();
-        return partition.isDone()
-                && found.position() >= partition.until
-                && found.offsetAfterLast() <= partition.nextOffset();
+        return !partition.isWholeLog()
+                && partition.isDone()
+                && partition.extent.found().position() >= partition.until;
     }
 
     /** A consumer that has left a compacted topic's files stays in the log for as long as that has its records. */
@@ -371,6 +370,7 @@ final class Fetch implements ArchiveWalk.Owner<PartitionResponse> {
     /** The log and the index can differ for a moment, while one has heard of a recovery and the other has not. */
     private static boolean agrees(PartitionResponse partition, PartitionExtent extent) {
         return extent.latest() == PartitionExtent.UNKNOWN
+                || !extent.isEndCounted()
                 || partition.takenEnd() != extent.end().lastEnd()
                 || partition.nextOffset() == extent.latest();
     }

@@ -72,8 +72,12 @@ abstract class Partition {
     /** Takes what it can of a block that has only its own records, at these offsets. */
     final void pass(Block block, long[] offsets) {
         int row = 0;
-        for (; row < block.count() && take(block, row, offsets[row]); row++) {
-            moveTo(block.position(row) + 1, offsets[row] + 1);
+        for (; row < block.count(); row++) {
+            long offset = extent.ofFiles().offsetOfStored(block.position(row), offsets[row]);
+            if (!take(block, row, offset)) {
+                break;
+            }
+            moveTo(block.position(row) + 1, offset + 1);
         }
         stopped = row < block.count();
     }

@@ -2,6 +2,7 @@ package io.weft.kafka.offset;
 
 import io.weft.client.Bounds;
 import io.weft.protocol.topic.Topic;
+import io.weft.protocol.topicindex.AskPlaces.Answer;
 import io.weft.protocol.topicindex.Numbering;
 import io.weft.protocol.topicindex.Place;
 import org.jspecify.annotations.Nullable;
@@ -14,16 +15,65 @@ import org.jspecify.annotations.Nullable;
  * @param start where its kept records begin
  * @param end how far it is known
  * @param found the answer to the query's lookup, or else the start
+ * @param ofFiles what to apply to the offsets in the archive's files
+ * @param former the offsets that would be in range if a recovery or a forced trim had not renumbered its records
+ * @param isEndCounted otherwise the index has lost the count, and the last record may have a lower offset than the end says
  */
 public record PartitionExtent(
-        @Nullable Topic topic, Numbering numbering, long logStart, Place start, Place end, Place found) {
+        @Nullable Topic topic,
+        Numbering numbering,
+        long logStart,
+        Place start,
+        Place end,
+        Place found,
+        Numbering ofFiles,
+        Range former,
+        boolean isEndCounted) {
     /** Stands for an offset that the index cannot tell, as during an upgrade. */
     public static final long UNKNOWN = -1;
 
     static final Numbering BY_POSITION = new Numbering(new long[] {0, Long.MAX_VALUE});
 
+    /** Both offsets belong to it. */
+    public record Range(long earliest, long latest) {
+        static final Range NONE = new Range(0, -1);
+    }
+
     /** Two extents with equal schemes put every record into the same partition, at the same offset. */
     public record Scheme(long created, int partitions, Numbering numbering) {}
+
+    PartitionExtent(@Nullable Topic topic, Numbering numbering, long logStart, Place start, Place end, Place found) {
+        this(topic, numbering, logStart, start, end, found, Numbering.DENSE, Range.NONE, true);
+    }
+
+    static PartitionExtent counted(Topic topic, Answer answer, Place start, Place end, Place found) {
+        Range former = formerRange(topic, answer, start, end.messages() - start.messages());
+        return new PartitionExtent(
+                topic,
+                answer.numbering(),
+                answer.start(),
+                start,
+                end,
+                found,
+                answer.numberingOfFiles(),
+                former,
+                end.lastEnd() != answer.countedFrom());
+    }
+
+    private static Range formerRange(Topic topic, Answer answer, Place start, long kept) {
+        long lastLost = start.lastEnd() - 1;
+        boolean isCounted = topic.firstCreated() >= answer.countedFrom();
+        if (start.formerOffset() > 0) {
+            return new Range(start.formerOffset(), start.formerOffset() + kept);
+        } else if (!answer.numbering().isByPosition(lastLost)) {
+            // Where a recovery has lost the counts, the index only assumes its last lost record.
+            return !isCounted && start.messages() == 0 ? new Range(0, start.offsetAfterLast()) : Range.NONE;
+        }
+        // Before a topic's first range, its offsets counted its records.
+        return isCounted && topic.base() == 0 && answer.numbering().baseAt(lastLost) == 0
+                ? new Range(start.messages(), start.messages() + kept)
+                : Range.NONE;
+    }
 
     /** One whose offsets are positions, and of which nothing else is known. */
     static PartitionExtent byPosition(@Nullable Topic topic, Bounds log, long floor, long earliest, long latest) {
@@ -50,9 +100,9 @@ public record PartitionExtent(
         return start.position() == Place.BOUND ? UNKNOWN : start.mostOffset();
     }
 
-    /** Whether it surely has lost a record at or after an offset. */
+    /** Whether it surely has lost a record at or after an offset, which may be from before its records were renumbered. */
     public boolean hasLostFrom(long offset) {
-        return offset < start.offsetAfterLast();
+        return offset < start.offsetAfterLast() && (offset < former.earliest || offset > former.latest);
     }
 
     /** One past its last record, or {@link #UNKNOWN}. */

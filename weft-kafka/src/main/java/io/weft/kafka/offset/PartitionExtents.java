@@ -196,13 +196,7 @@ public final class PartitionExtents {
             Place end = places.next();
             extents.put(
                     query,
-                    new PartitionExtent(
-                            topic,
-                            answer.numbering(),
-                            answer.start(),
-                            start,
-                            end,
-                            query.lookup == null ? start : places.next()));
+                    PartitionExtent.counted(topic, answer, start, end, query.lookup == null ? start : places.next()));
         }
     }
 

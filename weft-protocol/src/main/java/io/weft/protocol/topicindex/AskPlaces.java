@@ -1,5 +1,6 @@
 package io.weft.protocol.topicindex;
 
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Sized;
 import io.weft.protocol.wire.Tag;
@@ -36,6 +37,7 @@ public record AskPlaces(long atLeast, List<Question> questions) implements Reque
      * @param countedFrom messages below this position may have been trimmed without being counted
      * @param numbering it holds below {@code through}
      * @param places one for each lookup
+     * @param numbersFiles whether the numbering overrides the offsets in the archive's files. It does once every node applies it
      */
     @Sized
     public record Answer(
@@ -45,9 +47,20 @@ public record AskPlaces(long atLeast, List<Question> questions) implements Reque
             long through,
             long countedFrom,
             Numbering numbering,
-            List<Place> places) {
+            List<Place> places,
+            @Added boolean numbersFiles) {
         public Answer with(long newStart, long newKeptFrom, List<Place> newPlaces) {
-            return new Answer(topicVersion, newStart, newKeptFrom, through, countedFrom, numbering, newPlaces);
+            return new Answer(
+                    topicVersion, newStart, newKeptFrom, through, countedFrom, numbering, newPlaces, numbersFiles);
+        }
+
+        public Answer numberingFiles(boolean does) {
+            return new Answer(topicVersion, start, keptFrom, through, countedFrom, numbering, places, does);
+        }
+
+        /** What to apply to offsets from files. */
+        public Numbering numberingOfFiles() {
+            return numbersFiles ? numbering : Numbering.DENSE;
         }
     }
 

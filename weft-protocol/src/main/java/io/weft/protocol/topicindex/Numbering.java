@@ -22,6 +22,11 @@ public record Numbering(long[] ranges) {
         return isByPosition(position) ? position : Math.max(next, baseAt(position));
     }
 
+    /** The offset of a record that was stored with one, perhaps before a range came to cover it. */
+    public long offsetOfStored(long position, long stored) {
+        return isByPosition(position) ? position : stored;
+    }
+
     public boolean isByPosition(long position) {
         for (int i = 0; i < ranges.length; i += 2) {
             if (position >= ranges[i] && position < ranges[i + 1]) {
@@ -60,6 +65,14 @@ public record Numbering(long[] ranges) {
         all[below + 1] = above > below ? Math.max(to, ranges[above - 1]) : to;
         System.arraycopy(ranges, above, all, below + 2, ranges.length - above);
         return new Numbering(all);
+    }
+
+    public Numbering plus(Numbering more) {
+        Numbering all = this;
+        for (int i = 0; i < more.ranges.length; i += 2) {
+            all = all.plus(more.ranges[i], more.ranges[i + 1]);
+        }
+        return all;
     }
 
     /** Without the ranges that had ended by a position. */

@@ -15,6 +15,7 @@ import java.util.List;
  * @param slotEnds for {@link Lookup#bySlot}, each slot's {@code lastEnd}. It may be empty if all are 0
  * @param offsetBound if it is above {@code offsetAfterLast}, the place lies among messages that compaction has dropped. Its counts and
  *     ends are then lower bounds, and {@code offsetAfterLast} may really be this high
+ * @param formerOffset if not 0, the {@code offsetAfterLast} that a file has from before its records were numbered by position
  */
 @Sized
 public record Place(
@@ -26,13 +27,27 @@ public record Place(
         long offsetAfterLast,
         long latestMs,
         List<Long> slotEnds,
-        @Added long offsetBound) {
+        @Added long offsetBound,
+        @Added long formerOffset) {
     /** The position of a place whose count is not exact. See {@link Lookup#between}, {@link Lookup#inSlots} and {@link Lookup#startIfKnown}. */
     public static final long BOUND = -1;
 
     public Place(
             long position, long offset, long messages, long bytes, long lastEnd, long offsetAfterLast, long latestMs) {
         this(position, offset, messages, bytes, lastEnd, offsetAfterLast, latestMs, List.of(), 0);
+    }
+
+    public Place(
+            long position,
+            long offset,
+            long messages,
+            long bytes,
+            long lastEnd,
+            long offsetAfterLast,
+            long latestMs,
+            List<Long> slotEnds,
+            long offsetBound) {
+        this(position, offset, messages, bytes, lastEnd, offsetAfterLast, latestMs, slotEnds, offsetBound, 0);
     }
 
     /** Whether no further message can lie below it. */
@@ -56,7 +71,8 @@ public record Place(
                 offsetAfterLast,
                 latestMs,
                 slotEnds,
-                Math.min(offsetBound, later.offsetAfterLast));
+                Math.min(offsetBound, later.offsetAfterLast),
+                formerOffset);
     }
 
     /** The same count at another position. */
@@ -70,7 +86,24 @@ public record Place(
                 offsetAfterLast,
                 latestMs,
                 slotEnds,
-                offsetBound);
+                offsetBound,
+                formerOffset);
+    }
+
+    /** A stored count under a numbering that may have gained ranges since. Those reach to the end of all that was stored. */
+    public Place renumbered(Numbering now) {
+        boolean hasMoved = lastEnd > offsetAfterLast && now.isByPosition(lastEnd - 1);
+        return new Place(
+                position,
+                now.offsetOfStored(position, offset),
+                messages,
+                bytes,
+                lastEnd,
+                hasMoved ? lastEnd : offsetAfterLast,
+                latestMs,
+                slotEnds,
+                offsetBound,
+                hasMoved ? offsetAfterLast : formerOffset);
     }
 
     public static Place ofOffset(long position, long offset) {

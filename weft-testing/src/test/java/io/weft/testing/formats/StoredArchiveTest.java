@@ -9,6 +9,7 @@ import io.weft.testing.sim.SimMachine;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -54,11 +55,41 @@ class StoredArchiveTest {
 
     /** After a forced trim or a recovery, release 0.4 hid messages that it still had, so more may be found there. */
     private static void assertWhole(Kind kind, List<String> found, List<String> pinned) {
-        assertThat(firstAbsent(pinned, found)).as("missing").isEmpty();
+        List<String> expected = kind == Kind.RECOVERED ? withoutFalseEnds(pinned, found) : pinned;
+        assertThat(firstAbsent(expected, found)).as("missing").isEmpty();
         if (kind == Kind.BROKERS || kind == Kind.BUCKET) {
             assertThat(firstAbsent(found, pinned)).as("unexpected").isEmpty();
             assertThat(found).isEqualTo(pinned);
         }
+    }
+
+    /**
+     * Where a recovery had lost the counts, release 0.4 said that partitions end at 0 although the bucket had their records. They must now
+     * all have one end, and Kafka's consumers must get every message of their topics.
+     */
+    private static List<String> withoutFalseEnds(List<String> pinned, List<String> found) {
+        List<String> falseEnds =
+                pinned.stream().filter(line -> line.matches("kafka \\S+ end 0")).toList();
+        Set<String> ends = new HashSet<>();
+        for (String line : falseEnds) {
+            String partition = line.split(" ", -1)[1];
+            String topic = partition.substring(0, partition.lastIndexOf('-'));
+            List<String> end = words(found, "kafka " + partition + " end ", 3);
+            assertThat(end).hasSize(1);
+            ends.addAll(end);
+            assertThat(firstAbsent(words(pinned, "topic " + topic + " ", 2), words(found, "kafka " + topic + "-", 3)))
+                    .as("what Kafka's consumers miss of " + topic)
+                    .isEmpty();
+        }
+        assertThat(ends).hasSizeLessThanOrEqualTo(1);
+        return pinned.stream().filter(line -> !falseEnds.contains(line)).toList();
+    }
+
+    private static List<String> words(List<String> lines, String prefix, int word) {
+        return lines.stream()
+                .filter(line -> line.startsWith(prefix))
+                .map(line -> line.split(" ", -1)[word])
+                .toList();
     }
 
     private static List<String> firstAbsent(List<String> lines, List<String> from) {

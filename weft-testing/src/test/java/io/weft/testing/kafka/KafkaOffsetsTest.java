@@ -467,7 +467,7 @@ class KafkaOffsetsTest {
     }
 
     /** Shards that still run replace their lost checkpoints, which outdates a plan. An operator then makes another. */
-    private static void recover(SimCluster cluster) {
+    static void recover(SimCluster cluster) {
         Weft operator = cluster.client("operator");
         for (int plans = 1; ; plans++) {
             PlannedRecovery planned = cluster.await(operator.admin().planRecovery(work -> {}));

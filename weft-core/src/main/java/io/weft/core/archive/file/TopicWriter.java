@@ -62,9 +62,7 @@ final class TopicWriter {
 
     void update(Topic latest, Numbering more, List<Place> before) {
         topic = latest;
-        for (int i = 0; i < more.ranges().length; i += 2) {
-            numbering = numbering.plus(more.ranges()[i], more.ranges()[i + 1]);
-        }
+        numbering = numbering.plus(more);
         before.stream().skip(partitions.size()).forEach(place -> partitions.add(new Partition(place)));
     }
 

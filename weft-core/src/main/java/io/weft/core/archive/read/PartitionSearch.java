@@ -41,9 +41,9 @@ final class PartitionSearch {
         this.opened = opened;
         this.sought = sought;
         this.partition = sought.partition();
-        this.numbering = opened.page().numbering();
+        this.numbering = opened.page().numbering().plus(sought.numbering());
         this.before = opened.page().before().get(partition);
-        this.after = opened.page().after().get(partition);
+        this.after = opened.page().after().get(partition).renumbered(sought.numbering());
         this.runs = opened.page().runs().stream()
                 .filter(run -> run.partition() == partition)
                 .toList();
@@ -65,7 +65,7 @@ final class PartitionSearch {
 
     private CompletableFuture<Place> inBlock(RowCache cache, Footer.Block block, Place known) {
         if (sought.isForPosition() && block.first() >= sought.from() && gapBytes == 0) {
-            return completedFuture(known.at(sought.from(), numbering));
+            return completedFuture(known.renumbered(sought.numbering()).at(sought.from(), numbering));
         }
         return cache.with(
                 List.of(Section.of(opened.file(), opened.footer(), List.of(block))),
@@ -79,7 +79,7 @@ final class PartitionSearch {
         for (int row = rows.find(partition, 0); ; row++) {
             Place below = count.at(rows.position(row), numbering);
             count.add(rows, row, body);
-            Place with = count.at(rows.position(row) + 1, numbering);
+            Place with = count.at(rows.position(row) + 1, numbering).renumbered(sought.numbering());
             if (row == last || isBeyond(with)) {
                 return place(below, new Next(rows.position(row), with.offsetAfterLast() - 1, with.messages() - 1));
             }
@@ -87,11 +87,12 @@ final class PartitionSearch {
     }
 
     private boolean isBeyond(Place count) {
-        return sought.isBeyond(count, count.bytes() + gapBytes);
+        return sought.isBeyond(count.renumbered(sought.numbering()), count.bytes() + gapBytes);
     }
 
-    /** The place of {@code next}, with the count below what is sought. {@code known} is the count where the gap before it begins. */
-    private Place place(Place known, Next next) {
+    /** The place of {@code next}, with the count below what is sought. {@code stored} is the count where the gap before it begins. */
+    private Place place(Place stored, Next next) {
+        Place known = stored.renumbered(sought.numbering());
         long gone = Math.max(0, next.ordinal - known.messages());
         long first = Math.max(known.lastEnd(), opened.file().info().from());
         long end = Math.min(next.position, after.lastEnd());
@@ -118,7 +119,8 @@ final class PartitionSearch {
                 offsetAfterLast,
                 known.latestMs(),
                 List.of(),
-                offsetBound);
+                offsetBound,
+                known.formerOffset() == 0 ? 0 : known.formerOffset() + least);
     }
 
     private static long within(long value, long least, long most) {

@@ -178,7 +178,9 @@ final class PlaceSearch {
     private Place ofSought(List<Place> partitions) {
         return sought.partition() < 0
                 ? sum(partitions)
-                : sought.partition() < partitions.size() ? partitions.get(sought.partition()) : Place.ofCount(0, 0);
+                : sought.partition() < partitions.size()
+                        ? partitions.get(sought.partition()).renumbered(sought.numbering())
+                        : Place.ofCount(0, 0);
     }
 
     /** In a whole topic, only a position is found exactly. For a time, the file's beginning is a place from which to read on. */

@@ -1,0 +1,24 @@
+# Renumbered offsets
+
+## The problem
+
+A forced trim or a recovery voids the index's counts, and the records up to the log's end take their positions as offsets. [Dense offsets](dense-offsets.md) assumed that this only repeats records.
+Independent tests showed two ways in which it skipped them. Files kept the earlier offsets, so a commit meant different records in the log and in the archive. And hidden records were renumbered too, which lifted the earliest offset above valid commits.
+
+## Options
+
+| Option | Why it lost or won |
+| --- | --- |
+| Rewrite the files | It takes long, and the offsets would differ meanwhile |
+| Keep the counts, and renumber only topics that lost some | It would spare most renumbering, but not all, and not what 0.4 has done. It has not been tried |
+| **Apply the root's numbering wherever a file is read** | Chosen. A new range reaches the log's end, so a stored offset is either right or inside a range |
+
+Old nodes do not apply it, so it begins with format 5. The indexer's answer says whether it does, so a listener never mixes the two.
+
+## Earlier commits
+
+An offset below the earliest stays in range if a kept record had it before. A file has those earlier offsets. In the log they are the count of records, if the topic has been counted from its beginning and this is its first range.
+
+Where a recovery has lost the counts themselves, every lower offset stays in range.
+
+Otherwise they are not known, and such a commit is out of range. That is so for a topic without files after a forced trim, where any record up to the trim may have been lost.

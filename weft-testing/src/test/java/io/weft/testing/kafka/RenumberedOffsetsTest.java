@@ -1,0 +1,223 @@
+package io.weft.testing.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.Duration.ofSeconds;
+import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
+import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIMESTAMP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.weft.client.GroupInfo.Offset;
+import io.weft.client.KafkaGroups;
+import io.weft.core.store.StoredCopies;
+import io.weft.testing.archive.KeptLog;
+import io.weft.testing.archive.KeptLog.Sent;
+import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.kafka.SimFetching.Fetched;
+import io.weft.testing.kafka.SimFetching.Seen;
+import io.weft.testing.sim.SimDisk;
+import io.weft.testing.sim.SimMachine;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Forced trims and recoveries give records their positions as offsets. A consumer that goes on from any offset then skips nothing. */
+class RenumberedOffsetsTest {
+    private static final TopicPartition PARTITION = new TopicPartition("t", 0);
+    private static final Map<String, String> COPIED_SOON = Map.of("retention.time", "unlimited", "index.keys", "true");
+    private static final List<Integer> VOTERS = List.of(1, 2, 3);
+    private static final List<Integer> BROKERS = List.of(4, 5);
+
+    private final SimCluster cluster = new SimCluster(1, 1);
+    private KeptLog log;
+    private SimFetching listener;
+
+    @Test
+    void afterAForcedTrimARecordHasOneOffsetInTheLogAndInItsFile() {
+        archiveAfterOthers(COPIED_SOON);
+        cluster.await(log.weft.admin().forceTrim(10));
+        List<Seen> inLog = consume(0);
+        log.trimAll();
+
+        assertThat(fetch(inLog.get(20).offset()).records()).startsWith(inLog.get(20));
+        assertThat(consume(0)).isEqualTo(inLog);
+    }
+
+    @Test
+    void afterAForcedTrimAQuietCompactedTopicIsRead() {
+        archiveAfterOthers(Map.of("compact", "true"));
+        cluster.await(log.weft.admin().forceTrim(10));
+
+        assertThat(consume(0)).extracting(Seen::position).isEqualTo(positions());
+    }
+
+    @Test
+    void afterAForcedTrimAnOlderCommitAboveAFloorInAFileStaysInRange() {
+        archiveAfterOthers(COPIED_SOON);
+        cluster.await(listener.deleteRecords(PARTITION, 5));
+        cluster.await(log.weft.admin().forceTrim(10));
+        log.trimAll();
+
+        assertThat(consume(10))
+                .extracting(Seen::position)
+                .containsAll(positions().subList(10, 100));
+        assertThat(fetch(4).error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+    }
+
+    @Test
+    void afterARecoveryARecordHasOneOffsetInTheLogAndInItsFile() throws IOException {
+        loseEarlierMessages(COPIED_SOON, () -> {});
+        List<Seen> inLog = consume(0);
+        log.publish("t", 1);
+        log.trimAll();
+
+        assertThat(fetch(inLog.get(10).offset()).records()).startsWith(inLog.get(10));
+    }
+
+    @Test
+    void afterARecoveryAnOlderCommitAboveTheFloorStaysInRange() throws IOException {
+        loseEarlierMessages(Map.of(), () -> cluster.await(listener.deleteRecords(PARTITION, 5)));
+        long earliest = offsetAt(EARLIEST_TIMESTAMP);
+
+        assertThat(consume(10))
+                .extracting(Seen::position)
+                .containsAll(positions().subList(10, 30));
+        assertThat(List.of(fetch(4), fetch(earliest - 1))).allMatch(lost -> lost.error() == Errors.OFFSET_OUT_OF_RANGE);
+    }
+
+    @Test
+    void afterARecoveryThatLosesTheIndexConsumersGetWhatIsInTheBucket() {
+        cluster.set("archive.url", "s3://bucket/log").set("retention.bytes", "1MiB");
+        start();
+        create(KeptLog.FOR_EVER);
+        log.publish("t", 100);
+        log.publish("other", 8000);
+        log.awaitArchive("only the bucket has them", archive -> archive.localStart() > 100 && archive.end() == 8100);
+        BROKERS.forEach(id -> cluster.machine(id).cutPower());
+        BROKERS.forEach(id -> cluster.machine(id).disk().wipe());
+        BROKERS.forEach(cluster::start);
+        recover();
+
+        assertThat(consume(offsetAt(EARLIEST_TIMESTAMP), Math.min(100, offsetAt(LATEST_TIMESTAMP))))
+                .extracting(Seen::position)
+                .isEqualTo(positions());
+        assertThat(cluster.await(log.weft.admin().deleteEmptyTopics(List.of("t"))))
+                .isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/backup-forgotten-commit-skips-new-topic.md")
+    void aCommitInATopicThatARollbackHasForgottenSkipsNothing() {
+        start();
+        log.publish("other", 1000);
+        commit(new TopicPartition("other", 0), 1);
+        log.trimAll();
+        log.world.run(ofSeconds(12));
+        List<SimDisk.Backup> old =
+                VOTERS.stream().map(id -> cluster.machine(id).disk().backUp()).toList();
+        create(Map.of());
+        log.publish("t", 50);
+        commit(PARTITION, 50);
+        log.world.run(ofSeconds(90));
+        cluster.machines().forEach(SimMachine::kill);
+        VOTERS.forEach(id -> cluster.machine(id).disk().restore(old.get(id - 1)));
+        BROKERS.forEach(id -> cluster.set(id, "accept.root.loss", "true"));
+        cluster.ids().forEach(cluster::start);
+        recover();
+        create(Map.of());
+        log.publish("t", 80);
+
+        assertThat(consume(cluster.await(listener.committed("g", PARTITION)))).hasSize(80);
+    }
+
+    private void start() {
+        VOTERS.forEach(id -> cluster.set(id, "roles", "root,sequencer"));
+        BROKERS.forEach(id -> cluster.addNode("broker"));
+        log = new KeptLog(cluster);
+    }
+
+    private void create(Map<String, String> settings) {
+        cluster.await(log.weft.admin().topics().create("t", 1, settings));
+        listener = new SimFetching(cluster, 1);
+    }
+
+    private void archiveAfterOthers(Map<String, String> settings) {
+        start();
+        create(settings);
+        log.publish("other", 30);
+        log.publish("t", 100);
+        log.world.run(ofSeconds(15));
+    }
+
+    /** The brokers lose the segment of another topic's messages, and keep the topic's 30 later ones. */
+    private void loseEarlierMessages(Map<String, String> settings, Runnable beforeTheLoss) throws IOException {
+        start();
+        create(settings);
+        log.publish("other", 1000);
+        log.publish("t", 30);
+        log.world.run(ofSeconds(15));
+        beforeTheLoss.run();
+        cluster.machines().forEach(SimMachine::kill);
+        ByteBuf first = Unpooled.copiedBuffer(log.sent("other").get(0).value(), UTF_8);
+        for (int id : BROKERS) {
+            SimDisk disk = cluster.machine(id).disk();
+            Map<Long, ByteBuf> copies = StoredCopies.on(disk);
+            copies.values().removeIf(bytes -> ByteBufUtil.indexOf(first, bytes) < 0);
+            StoredCopies.lose(disk, copies.keySet());
+        }
+        cluster.ids().forEach(cluster::start);
+        recover();
+    }
+
+    private void recover() {
+        cluster.awaitStatus("the loss is known", report -> report.waitingFor().contains("weft admin recover"));
+        log.world.run(ofSeconds(15));
+        KafkaOffsetsTest.recover(cluster);
+        cluster.awaitHealthy();
+        log.reconnect();
+        listener = new SimFetching(cluster, 1);
+    }
+
+    private void commit(TopicPartition partition, long offset) {
+        String name = partition.topic() + "/" + partition.partition();
+        cluster.await(log.weft
+                .groups()
+                .commitOffsetsAsync("g", 1, Map.of(KafkaGroups.IDLE, new Offset(0, ""), name, new Offset(offset, ""))));
+    }
+
+    private List<Long> positions() {
+        return log.sent("t").stream().map(Sent::position).toList();
+    }
+
+    private List<Seen> consume(long from) {
+        return consume(from, offsetAt(LATEST_TIMESTAMP));
+    }
+
+    private List<Seen> consume(long from, long to) {
+        List<Seen> all = new ArrayList<>();
+        for (long next = from; next < to; ) {
+            Fetched fetched = fetch(next);
+            assertThat(fetched.error()).isEqualTo(Errors.NONE);
+            assertThat(fetched.next()).as("it gets on").isGreaterThan(next);
+            all.addAll(fetched.records());
+            next = fetched.next();
+        }
+        return all;
+    }
+
+    private Fetched fetch(long offset) {
+        return cluster.await(listener.connect().fetch(Map.of(PARTITION, offset), 1 << 20, 2000))
+                .get(0);
+    }
+
+    private long offsetAt(long timeMs) {
+        return cluster.await(listener.connect().list(PARTITION, timeMs)).offset();
+    }
+}
