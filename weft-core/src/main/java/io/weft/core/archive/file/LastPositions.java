@@ -2,14 +2,14 @@ package io.weft.core.archive.file;
 
 import java.nio.ByteBuffer;
 
-/** The last position of each key, by 128 bits of its {@link KeyHash}. It is a table with linear probing. */
+/** The last position of each key, by 128 bits of its {@link KeyDigester}. It is a table with linear probing. */
 final class LastPositions {
     /** The most that a key takes, also while the table grows. */
     static final int KEY_BYTES = 96;
 
     private static final int SLOT_WORDS = 3;
 
-    private final KeyHash keys = new KeyHash();
+    private final KeyDigester keys = new KeyDigester();
 
     /** For each slot: the hash, and one past the position, or 0 if it is free. */
     private long[] slots = new long[SLOT_WORDS << 6];

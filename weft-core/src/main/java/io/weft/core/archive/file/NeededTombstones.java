@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 final class NeededTombstones {
     private static final int PROBES = 6;
 
-    private final KeyHash hash = new KeyHash();
+    private final KeyDigester hash = new KeyDigester();
     private final int bits;
     private final long salt;
     private final BitSet expired;

@@ -7,10 +7,10 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 
 /** Hashes keys so that nobody can find a collision. It is for one thread. */
-final class KeyHash {
+final class KeyDigester {
     private final MessageDigest sha;
 
-    KeyHash() {
+    KeyDigester() {
         try {
             sha = MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException e) {
