@@ -6,6 +6,7 @@ import io.weft.protocol.group.GroupMessages;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
@@ -101,6 +102,13 @@ public final class KafkaGroups {
         Map<String, Offset> named = new TreeMap<>();
         offsets.forEach(offset -> named.put(offset.name(), new Offset(offset.offset(), offset.note())));
         return named;
+    }
+
+    /** The topic of an offset that is a partition's, unless that is the whole log. */
+    public static Optional<String> topicOf(String name) {
+        return PARTITION.matcher(name).matches() && !name.equals(WHOLE_LOG_PARTITION)
+                ? Optional.of(name.substring(0, name.indexOf('/')))
+                : Optional.empty();
     }
 
     public static Map<String, Long> partitionOffsets(Map<String, Offset> offsets) {

@@ -29,6 +29,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -376,27 +377,16 @@ final class Group {
     boolean hasOwnOffsets() {
         boolean isKafkas = has(KafkaGroups.IDLE) || has(KafkaGroups.ROSTER);
         return offsets.size()
-                > offsetsThatArePositions().size()
+                > LogOffsets.among(offsets.values()).size()
                         + offsets.values().stream()
                                 .filter(offset -> isKafkas && offset.name().startsWith("#") && !Dropped.isMark(offset))
                                 .count();
     }
 
-    /** Brings back to a position all that is beyond it. */
-    void cutAt(long position) {
+    /** Brings back to a position all that is beyond it, and Kafka's offsets to the highest of their topics. */
+    void cutAt(long position, ToLongFunction<String> highestOffset) {
         Arrays.setAll(positions, slot -> Math.min(position, positions[slot]));
-        offsetsThatArePositions().stream()
-                .filter(offset -> offset.offset() > position)
-                .forEach(offset -> setOffset(new Offset(offset.name(), position, offset.note()), changedAt));
-    }
-
-    private List<Offset> offsetsThatArePositions() {
-        List<Offset> all = List.copyOf(offsets.values());
-        Map<String, Long> partitions = KafkaGroups.partitionOffsets(KafkaGroups.byName(all));
-        return all.stream()
-                .filter(offset ->
-                        Dropped.isMark(offset) || PassedFloors.isMark(offset) || partitions.containsKey(offset.name()))
-                .toList();
+        LogOffsets.lowered(offsets.values(), position, highestOffset).forEach(offset -> setOffset(offset, changedAt));
     }
 
     void commit(CommitOffsets commit) {

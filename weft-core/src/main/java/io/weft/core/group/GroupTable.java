@@ -31,6 +31,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -222,7 +223,7 @@ public final class GroupTable implements Tenant.State<GroupTable> {
     }
 
     @Override
-    public List<String> cutAt(long position) {
+    public List<String> cutAt(long position, ToLongFunction<String> highestOffset) {
         List<String> dropped = new ArrayList<>();
         for (String name : List.copyOf(groups.keySet())) {
             Group group = Objects.requireNonNull(groups.get(name));
@@ -233,7 +234,7 @@ public final class GroupTable implements Tenant.State<GroupTable> {
                 dropped.add(name);
             } else {
                 group.beginChange(++revision);
-                group.cutAt(position);
+                group.cutAt(position, highestOffset);
             }
         }
         return dropped;

@@ -4,13 +4,17 @@ import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.GivenUp;
 import io.weft.core.catalog.SurvivingCopies;
 import io.weft.core.epoch.Granted;
+import io.weft.core.host.Steps;
 import io.weft.core.index.EpochSalvage;
 import io.weft.core.shard.CheckpointRecord.Place;
 import io.weft.core.shard.Checkpoints.Checkpoint;
 import io.weft.core.timeline.Lineage;
 import io.weft.core.view.ClusterView;
 import io.weft.protocol.front.Buckets;
+import io.weft.protocol.publish.ListTopics;
 import io.weft.protocol.segment.RecordRef;
+import io.weft.protocol.topic.Topic;
+import io.weft.protocol.topic.TopicFollower;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +23,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A root that has gone back to an old log names checkpoints that have since been replaced and deleted. This finds the later
@@ -34,6 +39,9 @@ final class ForgottenCheckpoints {
     private final SurvivingCopies surviving;
     private final ClusterView view;
     private final Checkpoints.Latest latest;
+
+    /** Null before the root has a table of topics, when offsets are positions. */
+    private @Nullable TopicFollower topics;
 
     /** By bucket: the lost checkpoints for which others are wanted. */
     private final Map<Integer, Checkpoint> lost = new TreeMap<>();
@@ -64,7 +72,27 @@ final class ForgottenCheckpoints {
                 .scanOldCheckpoints(latest.oldestSegment(), (ref, payload) -> offer(lineage, ref, payload))
                 .thenCompose(scanned -> best.isEmpty()
                         ? CompletableFuture.completedFuture(null)
-                        : log.walk(fromEpoch, GivenUp.NOTHING, new GenerationEnds()));
+                        : log.walk(fromEpoch, GivenUp.NOTHING, new GenerationEnds())
+                                .thenCompose(walked -> readTopics()));
+    }
+
+    /** A root that has the table refuses to list names in the earlier way. */
+    private CompletableFuture<Void> readTopics() {
+        CompletableFuture<Void> read = new CompletableFuture<>();
+        surviving.cluster().askRoot(new ListTopics(true), names -> read.complete(null), refusal -> {
+            topics = new TopicFollower(surviving.cluster()::askRoot);
+            topics.sync(() -> read.complete(null), Steps.failing(read));
+        });
+        return read;
+    }
+
+    /** After a recovery, older topics count on from the log's end. One that was not there below the position begins at its base. */
+    private long highestOffset(String name, long position) {
+        if (topics == null) {
+            return position;
+        }
+        Topic topic = topics.topic(name);
+        return topic == null ? 0 : topic.firstCreated() < position ? position : Math.min(position, topic.base());
     }
 
     boolean has(int bucket) {
@@ -93,7 +121,9 @@ final class ForgottenCheckpoints {
         CheckpointRecord.load(
                 found.payload.duplicate(), new Checkpoints.Run(bucket, bucket + 1, found.checkpoint), buckets);
         return forgottenMessages(bucket) > 0 && buckets.get(bucket).hasTenantState()
-                ? buckets.get(bucket).tenantState().cutAt(countedEnd(bucket))
+                ? buckets.get(bucket)
+                        .tenantState()
+                        .cutAt(countedEnd(bucket), topic -> highestOffset(topic, countedEnd(bucket)))
                 : List.of();
     }
 

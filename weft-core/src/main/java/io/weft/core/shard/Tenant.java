@@ -7,6 +7,7 @@ import io.weft.protocol.net.Routes;
 import io.weft.protocol.wire.Failure;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,8 +48,10 @@ public interface Tenant<S extends Tenant.State<S>> {
         /**
          * For a recovery: this state knows of messages from a position on that have been forgotten. It goes back to there, and
          * drops and names what cannot.
+         *
+         * @param highestOffset for a topic, the highest offset that passes no later message
          */
-        List<String> cutAt(long position);
+        List<String> cutAt(long position, ToLongFunction<String> highestOffset);
 
         /**
          * Runs about every 100 ms on the owner alone, for timeouts, except while the root does not confirm it. Soft state

@@ -26,7 +26,6 @@ import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Forced trims and recoveries give records their positions as offsets. A consumer that goes on from any offset then skips nothing. */
 class RenumberedOffsetsTest {
@@ -113,7 +112,6 @@ class RenumberedOffsetsTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/backup-forgotten-commit-skips-new-topic.md")
     void aCommitInATopicThatARollbackHasForgottenSkipsNothing() {
         start();
         log.publish("other", 1000);
