@@ -36,8 +36,8 @@ final class ArchivePinner {
             "unsized", Map.of("retention.bytes", "unlimited"),
             "table", Map.of("compact", "true"),
             "purged", Map.of("compact", "true", "delete.retention.ms", "1000"),
-            "suspended", Map.of("kafka.cleanup.policy", "compact", "retention.time", "10s"),
-            "both", Map.of("kafka.cleanup.policy", "compact,delete")));
+            "suspended", Map.of("compact", "true", "kafka.cleanup.policy", "compact", "retention.time", "10s"),
+            "both", Map.of("compact", "true", "kafka.cleanup.policy", "compact,delete")));
 
     private final Kind kind;
     private final KeptLog log;
