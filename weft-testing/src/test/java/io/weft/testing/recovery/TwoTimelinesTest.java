@@ -180,6 +180,8 @@ class TwoTimelinesTest {
 
     @Test
     void norIfNoBrokerHasRunSinceTheRollback() {
+        // Two voters commit without the third, and node 1 must have the late entries too.
+        cluster.world().run(ofSeconds(1));
         site.killAll();
         List<SimDisk.Backup> latest = copyVoters();
         startVotersOn(old);
