@@ -270,7 +270,8 @@ public final class Catalog implements RootPart {
 
     /** For one leader's term. */
     public ExcessWatch watchExcess() {
-        return new ExcessWatch(root, closed, retention, freeSpace);
+        return new ExcessWatch(
+                root, closed, retention, freeSpace, () -> root.view().hasBrokerDown() || underReplicatedSegments() > 0);
     }
 
     @Override

@@ -9,11 +9,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 
 /**
  * The leader's judgement of which brokers are over their {@code retention.bytes} by an excess that others can take. Nothing is trimmed
- * for those while the {@link Rebalancer} moves it. That ends if the excess stops falling, or grows well beyond what it was.
+ * for those while the {@link Rebalancer} moves it. That ends if the excess stops falling although all brokers are up and repair is done,
+ * or grows well beyond what it was.
  */
 public final class ExcessWatch {
     /** Room below this fraction of a limit is the usual slack of a log that is being trimmed. */
@@ -23,12 +25,16 @@ public final class ExcessWatch {
     private final ClosedSegments closed;
     private final Retention retention;
     private final FreeSpace freeSpace;
+    private final BooleanSupplier movesWait;
     private final Map<Integer, Excess> excesses = new HashMap<>();
 
     private record Excess(long bytes, long mostBytes, long leastBytes, long fellNs) {
-        Excess next(long nowBytes, long nowNs) {
-            return new Excess(
-                    nowBytes, mostBytes, Math.min(leastBytes, nowBytes), nowBytes < leastBytes ? nowNs : fellNs);
+        Excess next(long nowBytes, long nowNs, BooleanSupplier movesWait) {
+            boolean isExcused = nowBytes < leastBytes
+                    || (nowNs - fellNs > Times.HOUSEKEEPING_NS
+                            && nowNs - fellNs < Times.FORGET_NS
+                            && movesWait.getAsBoolean());
+            return new Excess(nowBytes, mostBytes, Math.min(leastBytes, nowBytes), isExcused ? nowNs : fellNs);
         }
 
         boolean isFalling(long nowNs) {
@@ -36,7 +42,13 @@ public final class ExcessWatch {
         }
     }
 
-    ExcessWatch(RootState root, ClosedSegments closed, Retention retention, FreeSpace freeSpace) {
+    ExcessWatch(
+            RootState root,
+            ClosedSegments closed,
+            Retention retention,
+            FreeSpace freeSpace,
+            BooleanSupplier movesWait) {
+        this.movesWait = movesWait;
         this.root = root;
         this.closed = closed;
         this.retention = retention;
@@ -66,14 +78,14 @@ public final class ExcessWatch {
         } else {
             // Segments that are open on it still close.
             Excess first = new Excess(bytes, 2 * bytes + 2 * (limit / SLACK_SHARE), bytes, nowNs);
-            excesses.put(node, excesses.getOrDefault(node, first).next(bytes, nowNs));
+            excesses.put(node, excesses.getOrDefault(node, first).next(bytes, nowNs, movesWait));
         }
     }
 
-    /** A broker that has yet to report its disks to this leader is judged by its limit. */
+    /** A broker that is away, or has yet to report its disks to this leader, is judged by its limit. */
     private double roomOfOthers() {
         List<Member> brokers = root.view().members().values().stream()
-                .filter(member -> member.takes(Role.BROKER))
+                .filter(member -> member.has(Role.BROKER))
                 .toList();
         if (brokers.size() <= root.faults() + 1) {
             return 0;

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weft.core.store.StoredCopies;
 import java.io.IOException;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -32,15 +31,20 @@ class OneBrokersLimitTest {
         assertThat(heldBytes(fullest)).isLessThan(2 << 20);
     }
 
-    @Test
-    void theLogIsTrimmedIfThoseWithRoomHoldTheSameSegments() throws IOException {
-        rig.cluster.stop(6);
+    @ParameterizedTest
+    @ValueSource(ints = {3, 100})
+    void theMovesWaitForABrokerThatIsAway(int seconds) throws IOException {
         int fullest = fill();
+        int other = fullest == 6 ? 5 : 6;
+        rig.cluster.stop(other);
 
         rig.set("retention.bytes." + fullest, "1MiB");
-        rig.run(5_000);
+        rig.run(seconds * 1_000L);
+        rig.cluster.start(other);
+        rig.run(120_000);
 
-        assertThat(rig.cluster.status().start()).isGreaterThan(6_000);
+        assertThat(rig.cluster.status().start()).isZero();
+        assertThat(heldBytes(fullest)).isLessThan(2 << 20);
     }
 
     private int fill() throws IOException {

@@ -1,0 +1,11 @@
+# A restart of one broker, while another's excess was being moved, deleted the whole log
+
+**Fixed.** An independent test of [the fix for one broker's limit](operator-one-brokers-limit-trims-whole-log.md) found it: all 100,000 messages went within 3 s of a SIGTERM.
+
+**Cause.** Only brokers that were up counted as having room, so a passing outage was taken for proof that nobody could take the excess.
+
+**Fix.** Brokers that are away count, and the minute of patience stands still while one is, or while repair holds the moves up. The bound on the excess's growth still applies, so a broker that never returns fills no disk.
+
+**Test.** `OneBrokersLimitTest.theMovesWaitForABrokerThatIsAway`. It replaces a case of the first fix which asked for that very trim.
+
+**Cost.** While a broker with room is away, the others can hold about a quarter more than their limits.
