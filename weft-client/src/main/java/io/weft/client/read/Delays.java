@@ -152,11 +152,11 @@ final class Delays {
         return judged.lateEchoes(2 * Math.max(recentNs, busyNs(address))) > SAMPLES / 2;
     }
 
-    /** How late two of the other servers have been lately. */
+    /** How late two of the other servers have been lately, beyond the margin that any echo may take. */
     private long busyNs(String address) {
         return worst.entrySet().stream()
                 .filter(entry -> !entry.getKey().equals(address))
-                .map(entry -> entry.getValue().delayNs)
+                .map(entry -> Math.max(0, entry.getValue().delayNs - MARGIN_NS))
                 .sorted(Comparator.reverseOrder())
                 .skip(1)
                 .findFirst()
