@@ -8,4 +8,6 @@
 
 **Test.** `OneBrokersLimitTest.theMovesWaitForABrokerThatIsAway`. It replaces a case of the first fix which asked for that very trim.
 
-**Cost.** While a broker with room is away, the others can hold about a quarter more than their limits.
+**What failed.** With that rule for every excess, a log at its limit outgrew its disks while a broker was dead, as `RepairRoomTest` showed. So it holds only for an excess that begins at over a quarter of the limit, which no load brings at once. A smaller one is still trimmed if those with room are away.
+
+**Cost.** A broker stays over a lowered limit for as long as one with room is away.

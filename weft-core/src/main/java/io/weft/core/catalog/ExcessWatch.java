@@ -26,15 +26,19 @@ public final class ExcessWatch {
     private final Retention retention;
     private final FreeSpace freeSpace;
     private final BooleanSupplier movesWait;
+    private final Map<Integer, Long> limits = new HashMap<>();
     private final Map<Integer, Excess> excesses = new HashMap<>();
 
-    private record Excess(long bytes, long mostBytes, long leastBytes, long fellNs) {
+    /** @param isSudden whether it is more than a load brings at once, and so comes from a lowered limit. Only such a one waits out a fault */
+    private record Excess(boolean isSudden, long bytes, long mostBytes, long leastBytes, long fellNs) {
         Excess next(long nowBytes, long nowNs, BooleanSupplier movesWait) {
             boolean isExcused = nowBytes < leastBytes
-                    || (nowNs - fellNs > Times.HOUSEKEEPING_NS
-                            && nowNs - fellNs < Times.FORGET_NS
+                    || (isSudden
+                            && nowNs - fellNs > Times.HOUSEKEEPING_NS
+                            && isFalling(nowNs)
                             && movesWait.getAsBoolean());
-            return new Excess(nowBytes, mostBytes, Math.min(leastBytes, nowBytes), isExcused ? nowNs : fellNs);
+            return new Excess(
+                    isSudden, nowBytes, mostBytes, Math.min(leastBytes, nowBytes), isExcused ? nowNs : fellNs);
         }
 
         boolean isFalling(long nowNs) {
@@ -57,6 +61,7 @@ public final class ExcessWatch {
 
     /** Notes the present excesses, and returns the brokers for which nothing should be trimmed. */
     public Set<Integer> spared(long nowNs) {
+        limits.keySet().retainAll(root.view().members().keySet());
         excesses.keySet().retainAll(root.view().members().keySet());
         root.view().members().keySet().forEach(node -> note(node, nowNs));
         if (excesses.isEmpty()
@@ -73,19 +78,25 @@ public final class ExcessWatch {
     private void note(int node, long nowNs) {
         long limit = retention.limitOf(node);
         long bytes = closed.batchBytesOn(node) - limit;
+        Long earlierLimit = limits.put(node, limit);
+        if (earlierLimit != null && earlierLimit != limit) {
+            excesses.remove(node);
+        }
         if (bytes <= 0) {
             excesses.remove(node);
         } else {
             // Segments that are open on it still close.
-            Excess first = new Excess(bytes, 2 * bytes + 2 * (limit / SLACK_SHARE), bytes, nowNs);
+            long openBytes = 2 * (limit / SLACK_SHARE);
+            Excess first = new Excess(bytes > openBytes, bytes, 2 * bytes + openBytes, bytes, nowNs);
             excesses.put(node, excesses.getOrDefault(node, first).next(bytes, nowNs, movesWait));
         }
     }
 
     /** A broker that is away, or has yet to report its disks to this leader, is judged by its limit. */
     private double roomOfOthers() {
+        boolean waits = excesses.values().stream().anyMatch(Excess::isSudden);
         List<Member> brokers = root.view().members().values().stream()
-                .filter(member -> member.has(Role.BROKER))
+                .filter(member -> waits ? member.has(Role.BROKER) : member.takes(Role.BROKER))
                 .toList();
         if (brokers.size() <= root.faults() + 1) {
             return 0;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weft.core.store.StoredCopies;
 import java.io.IOException;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -45,6 +46,18 @@ class OneBrokersLimitTest {
 
         assertThat(rig.cluster.status().start()).isZero();
         assertThat(heldBytes(fullest)).isLessThan(2 << 20);
+    }
+
+    @Test
+    void aLimitMayBeLoweredAgainMeanwhile() throws IOException {
+        int fullest = fill();
+
+        rig.set("retention.bytes." + fullest, String.valueOf(heldBytes(fullest) - (1 << 20)));
+        rig.run(250);
+        rig.set("retention.bytes." + fullest, "512KiB");
+        rig.run(120_000);
+
+        assertThat(rig.cluster.status().start()).isZero();
     }
 
     private int fill() throws IOException {
