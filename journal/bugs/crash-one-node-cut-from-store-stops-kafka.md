@@ -8,4 +8,4 @@ Found by an independent test of crashes. Kafka's consumer got nothing in 75 s, w
 
 **What a fix needs.** Lookups in files through another node's archive service.
 
-**Test.** `KafkaArchiveFaultsTest.oneNodeThatCannotReachTheStoreStopsNoConsumer`, which is expected to fail.
+**Test.** `KafkaArchiveFaultsTest.oneNodeThatCannotReachTheStoreStopsNoConsumer` and `oneNodeWithoutTheStoresSettingsStopsNoConsumer`, which are expected to fail.

@@ -1,11 +1,13 @@
 # A node added with the settings that `weft admin add` prints stops Kafka's consumers of archived topics
 
-**Open.** The node has no store, and its indexer asks no other node.
+**Fixed.** `weft admin add` prints the store's settings.
 
 Found by an independent test of the manual. 3 of 24 topics could not be read.
 
-**Cause.** `weft admin add` prints neither of the store's settings.
+**Cause.** It printed neither `archive.url` nor `archive.endpoint`.
 
-**What a fix needs.** Both settings in its output. Printing only the URL was tried and undone: without the endpoint, the node looks for the bucket at Amazon.
+**Fix.** It prints both, from the leader's own. Printing only the URL was tried and undone: without the endpoint, the node looks for the bucket at Amazon.
 
-**Test.** `KafkaArchiveFaultsTest.oneNodeWithoutTheStoresSettingsStopsNoConsumer`, which is expected to fail.
+**Test.** `StoreFaultsTest.theStatusHasTheStoresSettingsForANewNode`.
+
+**Cost and limits.** A node that is started without them [still stops consumers](crash-one-node-cut-from-store-stops-kafka.md).

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +75,8 @@ final class AdminCommand {
                             .map(Status.Node::address)
                             .collect(Collectors.joining(",")));
             System.out.println("data.dir=node" + newId);
+            Optional.ofNullable(report.archive())
+                    .ifPresent(archive -> archive.nodeSettings().forEach(System.out::println));
             if (server.credentials().tls() != null) {
                 String name = "node-" + newId;
                 System.out.printf("tls.ca=ca.pem%ntls.cert=%s.pem%ntls.key=%s.key%n", name, name);

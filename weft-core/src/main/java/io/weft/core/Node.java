@@ -240,7 +240,7 @@ public final class Node {
         TopicIndex index = root.add(new TopicIndex(root.state(), catalog));
         root.add(new InheritedTotals(root.state(), table));
         root.add(new TrimNotes(root.state()));
-        ArchiveRegistry archive = root.add(new ArchiveRegistry(root.state(), catalog, topics));
+        ArchiveRegistry archive = root.add(new ArchiveRegistry(root.state(), catalog, topics, host.settings()));
         archive.laterParts().forEach(root::add);
         root.add(new Trims(root.state(), catalog, index, lags, archive, table::trimCommand));
         root.add(new Recovery(host, agent, root, catalog, checkpoints, log, index, archive, groups()));

@@ -22,11 +22,13 @@ import io.weft.core.archive.JobMessages.Surveyed;
 import io.weft.core.archive.JobMessages.Swept;
 import io.weft.core.catalog.Catalog;
 import io.weft.core.catalog.GivenUp;
+import io.weft.core.host.Settings;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.Refusal;
 import io.weft.core.root.Requests;
 import io.weft.core.root.RootPart;
 import io.weft.core.root.RootState;
+import io.weft.core.segment.StoreSettings;
 import io.weft.core.topic.TopicRegistry;
 import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.Member;
@@ -65,6 +67,7 @@ public final class ArchiveRegistry implements RootPart {
     final TidyClock tidyClock = new TidyClock(this);
     final Ownership ownership = new Ownership(this);
     final Adoption adoption = new Adoption(this);
+    private final Settings settings;
 
     /** With an object store, the whole log's files reach up to here. */
     private long logEnd;
@@ -91,7 +94,9 @@ public final class ArchiveRegistry implements RootPart {
             Leases.SavedLeases leases,
             @Added long givenUpEnd) {}
 
-    public ArchiveRegistry(RootState root, Catalog catalog, TopicRegistry topics) {
+    /** Only the status reads the settings. */
+    public ArchiveRegistry(RootState root, Catalog catalog, TopicRegistry topics, Settings settings) {
+        this.settings = settings;
         this.root = root;
         this.catalog = catalog;
         this.topics = topics;
@@ -212,7 +217,19 @@ public final class ArchiveRegistry implements RootPart {
                 planner.archivers(),
                 planner.problem(),
                 holds.describe(),
-                adoption.isUnderWay());
+                adoption.isUnderWay(),
+                nodeSettings());
+    }
+
+    /** Both or neither: without its endpoint, a URL is Amazon's. */
+    private List<String> nodeSettings() {
+        return settings.get(StoreSettings.ARCHIVE_URL)
+                        .equals(ArchiveBounds.in(root.view()).url())
+                ? Stream.of(StoreSettings.ARCHIVE_URL, StoreSettings.ARCHIVE_ENDPOINT)
+                        .filter(setting -> !settings.get(setting).isEmpty())
+                        .map(setting -> setting.key() + "=" + settings.get(setting))
+                        .toList()
+                : List.of();
     }
 
     @Override

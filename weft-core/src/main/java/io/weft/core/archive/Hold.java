@@ -20,7 +20,7 @@ record Hold(long id, long number, Kind kind, long lastGeneration, SegmentHold se
     enum Kind {
         COPYING("a backup that is being made"),
         BACKUP("a backup"),
-        ENDING("earlier backups, for up to a week more"),
+        ENDING("that and earlier backups, for up to eight more days"),
         SHARED("a copy of this cluster, or its state before a rollback or a recovery");
 
         final String purpose;

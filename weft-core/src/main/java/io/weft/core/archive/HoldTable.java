@@ -222,7 +222,7 @@ final class HoldTable implements RootPart {
                         "the backup was silent for five minutes, or its hold was released: run it again"));
     }
 
-    /** Those that end on the same day become one, so that frequent backups leave few. */
+    /** Those that end on the same day become one, so that frequent backups leave few. It has a new id, or releasing one would end all. */
     private void endLater(Hold hold) {
         if (!hasObjectStore()) {
             end(hold);
@@ -230,7 +230,15 @@ final class HoldTable implements RootPart {
             List<Hold> joined = those(each -> each.equals(hold) || each.endHour() == endOfWeek());
             long generation =
                     joined.stream().mapToLong(this::lastNeededBy).max().orElseThrow();
-            put(joined.get(0).as(Hold.Kind.ENDING, generation, endOfWeek()));
+            long id = joined.size() == 1 ? hold.id() : hold.number();
+            put(new Hold(
+                    id,
+                    joined.get(0).number(),
+                    Hold.Kind.ENDING,
+                    generation,
+                    SegmentHold.NONE,
+                    hold.wallMs(),
+                    endOfWeek()));
             joined.stream().skip(1).forEach(this::end);
         }
     }

@@ -114,9 +114,22 @@ public final class Backup {
     private CompletableFuture<Optional<BackupLease>> begin() {
         return ask(new BeginBackup(run))
                 .thenApply(Optional::of)
-                .exceptionallyCompose(thrown -> Steps.cause(thrown).equals(Request.TOO_NEW)
-                        ? completedFuture(Optional.empty())
-                        : failedFuture(thrown));
+                .exceptionallyCompose(
+                        thrown -> Steps.cause(thrown).equals(Request.TOO_NEW) ? withoutLease() : failedFuture(thrown));
+    }
+
+    /** A segment that goes makes the backup fail. An object would go unnoticed, afterwards. */
+    private CompletableFuture<Optional<BackupLease>> withoutLease() {
+        return ask(new Status()).thenApply(report -> {
+            Status.Archive archive = report.archive();
+            if (report.rootLeader() == 0) {
+                throw stopped("the cluster waits for " + report.waitingFor());
+            } else if (archive != null && !archive.url().isEmpty()) {
+                throw stopped(
+                        "the cluster cannot hold the object store's files until its upgrade has ended: finish that, or use the earlier release's command");
+            }
+            return Optional.empty();
+        });
     }
 
     /** If this fails, the cluster only keeps more than it must, and its status shows that. */

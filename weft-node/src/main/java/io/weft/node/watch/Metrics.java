@@ -104,7 +104,7 @@ public final class Metrics {
             }
             constant(registry, "weft.log.local.start", Tags.empty(), report.localStart());
             Status.Archive archive = Objects.requireNonNullElse(
-                    report.archive(), new Status.Archive("", 0, 0, 0, List.of(), "", List.of(), false));
+                    report.archive(), new Status.Archive("", 0, 0, 0, List.of(), "", List.of(), false, List.of()));
             constant(registry, "weft.archive.end", Tags.empty(), archive.end());
             constant(registry, "weft.archive.bytes", Tags.empty(), archive.bytes());
             constant(

@@ -96,6 +96,7 @@ public record Status() implements Request<Status.Report> {
      * @param problem why it has not got on for some seconds, or empty
      * @param holds why files stay that the cluster itself may not need, the oldest first
      * @param adopting whether it still needs files of the cluster that it was restored from
+     * @param nodeSettings the lines for the object store in a node's settings, if the leader has them
      */
     @Sized
     public record Archive(
@@ -106,7 +107,8 @@ public record Status() implements Request<Status.Report> {
             List<Integer> archivers,
             String problem,
             @Added List<Hold> holds,
-            @Added boolean adopting) {}
+            @Added boolean adopting,
+            @Added List<String> nodeSettings) {}
 
     /** A reason to keep the files that the object store had at a time of day. {@code purpose} is for people. */
     @Sized

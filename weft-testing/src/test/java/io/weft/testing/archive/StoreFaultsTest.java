@@ -170,6 +170,15 @@ class StoreFaultsTest {
         assertThat(log.archive().end()).isEqualTo(12);
     }
 
+    @Test
+    void theStatusHasTheStoresSettingsForANewNode() {
+        KeptLog log = new KeptLog(cluster.set("archive.endpoint", OTHER));
+
+        assertThat(log.awaitArchive("it has a store", archive -> !archive.url().isEmpty())
+                        .nodeSettings())
+                .containsExactly("archive.url=s3://bucket/log", "archive.endpoint=" + OTHER);
+    }
+
     private GroupInfo groupAt(KeptLog log, String group, String topic, long position) {
         cluster.await(cluster.await(log.weft.reader().topics(topic).group(group).openAsync())
                 .closeAsync());

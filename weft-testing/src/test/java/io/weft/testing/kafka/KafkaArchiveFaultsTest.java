@@ -59,7 +59,7 @@ class KafkaArchiveFaultsTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/use-added-node-lacks-archive-url.md")
+    @ExpectedToFail("journal/bugs/crash-one-node-cut-from-store-stops-kafka.md")
     void oneNodeWithoutTheStoresSettingsStopsNoConsumer() {
         assertAllAreServedWith("archive.url", "");
     }

@@ -9,7 +9,10 @@ import io.weft.protocol.admin.RecoveryMessages.Snapshot;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.wire.Failure;
 import io.weft.testing.archive.KeptLog;
+import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.formats.StoredArchive;
 import io.weft.testing.sim.SimMachine;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -206,6 +209,43 @@ class BackupHoldsTest {
         log.world.objectStore().files().keySet().removeAll(originals);
         restore(log, "second");
         assertThat(log.read("table")).isEqualTo(log.sent("table"));
+    }
+
+    @Test
+    void releasingAReplacedBackupLeavesTheLaterOnesOfThatDay() {
+        KeptLog log = backedUpTable();
+        Status.Hold first = holds(log).get(0);
+        Set<String> ofFirst = objects(log);
+        overwrite(log);
+        new Site(log.cluster).backUp("backup");
+        List<String> ofSecond =
+                objects(log).stream().filter(name -> !ofFirst.contains(name)).toList();
+        overwrite(log);
+        new Site(log.cluster).backUp("backup");
+
+        release(log, first);
+
+        assertThat(objects(log)).containsAll(ofSecond);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void duringAnUpgradeOnlyABackupThatNeedsNoHoldIsMade(boolean hasObjectStore) throws IOException {
+        SimCluster cluster = new StoredArchive(
+                        "e084fb6b", hasObjectStore ? StoredArchive.Kind.BUCKET : StoredArchive.Kind.BROKERS)
+                .load();
+        cluster.machine(3).speakRelease(4);
+        KeptLog log = new KeptLog(cluster);
+        log.publish("plain", 10);
+        log.world.run(ofSeconds(10));
+        assertThat(cluster.node(1).format()).isEqualTo(4);
+
+        if (hasObjectStore) {
+            assertThatThrownBy(() -> new Site(cluster).backUp("backup")).hasMessageContaining("upgrade");
+        } else {
+            assertThat(new Site(cluster).backUp("backup").end())
+                    .isEqualTo(cluster.status().end());
+        }
     }
 
     private static List<Status.Hold> holds(KeptLog log) {

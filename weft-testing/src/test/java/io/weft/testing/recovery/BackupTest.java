@@ -14,6 +14,7 @@ import io.weft.protocol.admin.RecoveryMessages.SegmentCopy;
 import io.weft.protocol.admin.RecoveryMessages.Snapshot;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.net.History;
+import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
 import io.weft.testing.cluster.NamedUser;
 import io.weft.testing.cluster.SimCluster;
@@ -194,6 +195,31 @@ class BackupTest {
         site.cluster.world().runUntil("it ends", ofSeconds(400), backup::isDone);
 
         assertThat(backup.join().end()).isEqualTo(400);
+    }
+
+    /** The loop runs each task before its caller can go on, as another thread may. */
+    @Test
+    void aBackupLeavesAllItsWorkToItsLoop() {
+        SimCluster cluster = new SimCluster(10, 0).start();
+        Loop loop = cluster.clientMachine("vault").newLoop();
+        boolean[] isCaller = {true};
+        Loop quick = (Loop) Proxy.newProxyInstance(
+                Loop.class.getClassLoader(), new Class<?>[] {Loop.class}, (proxy, method, arguments) -> {
+                    Object result = method.invoke(loop, arguments);
+                    if (isCaller[0]) {
+                        assertThat(method.getName()).isEqualTo("execute");
+                        isCaller[0] = false;
+                        cluster.world().run(Duration.ofMillis(1));
+                        isCaller[0] = true;
+                    }
+                    return result;
+                });
+
+        CompletableFuture<Snapshot> backup =
+                Backup.take(quick, List.of(cluster.machine(1).address()), History.FIRST_MET, folder(cluster));
+        isCaller[0] = false;
+
+        assertThat(cluster.await(backup).end()).isZero();
     }
 
     /** A user with every right. */
