@@ -158,7 +158,9 @@ public final class ReaderBuilder {
 
     /** Starts at the first message that was ordered at or after a time, or at the end if there is none yet. */
     public ReaderBuilder from(Instant time) {
-        this.from = (log, named, bounds) -> log.positionFor(time, named);
+        this.from = (log, inGroup, named, bounds) -> hasPosition(inGroup)
+                .thenCompose(
+                        has -> has ? CompletableFuture.completedFuture(bounds.start()) : log.positionFor(time, named));
         this.fromKept = true;
         return this;
     }
@@ -252,7 +254,7 @@ public final class ReaderBuilder {
                                     : found);
                     return new Bounds(found.start(), found.end());
                 })
-                .thenCompose(bounds -> first.find(log, floors.topics(), bounds)
+                .thenCompose(bounds -> first.find(log, options.group(), floors.topics(), bounds)
                         .thenCompose(asked -> begin(home, options, floors, asked, kept, given))
                         .thenCompose(begun -> options.group().isEmpty()
                                 ? CompletableFuture.completedFuture(begun)
@@ -304,17 +306,19 @@ public final class ReaderBuilder {
                 : Weft.start(home.loop(), ResumePoint.find(home, filter, position, slot -> position, given))
                         .thenApply(found -> found < bounds.start() ? bounds.check(position) : found);
         // Should the group be deleted just now, a start that has been trimmed still fails, at the first poll.
-        return options.group().isEmpty()
-                ? resumed.get()
-                : weft.groups()
-                        .hasPositionAsync(options.group())
-                        .thenCompose(has -> has
-                                ? CompletableFuture.completedFuture(Math.min(position, bounds.end()))
-                                : resumed.get());
+        return hasPosition(options.group())
+                .thenCompose(has ->
+                        has ? CompletableFuture.completedFuture(Math.min(position, bounds.end())) : resumed.get());
+    }
+
+    private CompletableFuture<Boolean> hasPosition(String inGroup) {
+        return inGroup.isEmpty()
+                ? CompletableFuture.completedFuture(false)
+                : weft.groups().hasPositionAsync(inGroup);
     }
 
     private static Start at(ToLongFunction<Bounds> position) {
-        return (log, named, bounds) -> CompletableFuture.completedFuture(position.applyAsLong(bounds));
+        return (log, inGroup, named, bounds) -> CompletableFuture.completedFuture(position.applyAsLong(bounds));
     }
 
     private static void check(boolean valid, String message) {
@@ -324,6 +328,6 @@ public final class ReaderBuilder {
     }
 
     private interface Start {
-        CompletableFuture<Long> find(Log log, List<String> named, Bounds bounds);
+        CompletableFuture<Long> find(Log log, String inGroup, List<String> named, Bounds bounds);
     }
 }

@@ -75,8 +75,8 @@ public final class NodeProcess {
         host.listen(gate);
         KafkaRole.startIfSet(host, configuration, gate, node);
         Site site = new Site(host, host.metrics(), node);
-        host.serveHttp(
-                new HttpHandler(site, new MessagesApi(host, node), gate, host::admitHttp, exposure(configuration)));
+        host.serveHttp(new HttpHandler(
+                site, new MessagesApi(host, node), host.historyGate(), gate, host::admitHttp, exposure(configuration)));
         Loop chores = host.newLoop("chores");
         node.onFormat(chores, format -> shutOutEarlierReleases(host, format));
         SeedCheck.start(host, chores, node);

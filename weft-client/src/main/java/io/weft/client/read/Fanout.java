@@ -96,10 +96,6 @@ final class Fanout {
         position = chunk.endPosition();
         for (Member member : matched) {
             give(member, chunk.part(member.position, member.batches, member.count));
-            if (!member.fed) {
-                member.fed = fed.add(member);
-                waking.request();
-            }
         }
         matched.clear();
         chunk.onSpread();
@@ -140,5 +136,9 @@ final class Fanout {
         member.count = 0;
         member.position = position;
         member.subscription.onPart(part);
+        if (!member.fed) {
+            member.fed = fed.add(member);
+            waking.request();
+        }
     }
 }

@@ -23,6 +23,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslHandler;
 import io.weft.node.watch.Answer;
+import io.weft.protocol.memory.MemoryShare;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -36,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 final class Exchange {
     private static final Duration IDLE = Deadline.PATIENCE.multipliedBy(12);
     private static final String JSON = "application/json";
+    private static final String LINES = "application/x-ndjson";
     private static final String CONTENT_POLICY =
             "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:;"
                     + " frame-ancestors 'none'";
@@ -47,6 +49,7 @@ final class Exchange {
     private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
     private final CompletableFuture<Boolean> superseded = new CompletableFuture<>();
     private Consumer<HttpContent> bodyReader = content -> {};
+    private @Nullable HeldBody held;
     private boolean keepAlive;
     private boolean received;
     private State state = State.UNANSWERED;
@@ -157,6 +160,14 @@ final class Exchange {
         }
     }
 
+    /** For a stream whose lines do not show where it ends. */
+    void holdIfUnchunked(MemoryShare memory) {
+        if (request.protocolVersion().equals(HttpVersion.HTTP_1_0)) {
+            held = new HeldBody(memory);
+            whenEnded(held::free);
+        }
+    }
+
     /** Until then, an error gets a status of its own. */
     void beginStream() {
         if (state != State.UNANSWERED) {
@@ -168,12 +179,25 @@ final class Exchange {
         } else {
             answerHeaders.set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
         }
-        channel.writeAndFlush(head(HttpResponseStatus.OK, "application/x-ndjson"));
+        if (held == null) {
+            channel.writeAndFlush(head(HttpResponseStatus.OK, LINES));
+        }
     }
 
     ChannelFuture stream(ByteBuf bytes) {
         beginStream();
-        return channel.writeAndFlush(new DefaultHttpContent(bytes));
+        if (held == null) {
+            return channel.writeAndFlush(new DefaultHttpContent(bytes));
+        }
+        try {
+            held.add(bytes);
+            return channel.newSucceededFuture();
+        } catch (ApiException refusal) {
+            held = null;
+            state = State.UNANSWERED;
+            answerHeaders.clear();
+            throw refusal;
+        }
     }
 
     void endStream() {
@@ -230,6 +254,15 @@ final class Exchange {
     }
 
     private void finish(HttpContent last) {
+        if (held != null) {
+            ByteBuf lines = held.whole();
+            int missing = last instanceof LastHttpContent ? 0 : 1;
+            answerHeaders.setInt(
+                    HttpHeaderNames.CONTENT_LENGTH,
+                    lines.readableBytes() + last.content().readableBytes() + missing);
+            channel.write(head(HttpResponseStatus.OK, LINES));
+            channel.write(new DefaultHttpContent(lines));
+        }
         state = State.ANSWERED;
         deadline.closeAfter(Deadline.PATIENCE);
         setReading(true);

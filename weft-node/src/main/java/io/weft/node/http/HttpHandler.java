@@ -20,6 +20,8 @@ import io.weft.client.WeftException;
 import io.weft.node.watch.Answer;
 import io.weft.node.watch.Site;
 import io.weft.protocol.memory.MemoryShare;
+import io.weft.protocol.memory.MemoryUse;
+import io.weft.protocol.net.HistoryGate;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.netty.Gate;
@@ -46,6 +48,7 @@ public final class HttpHandler implements Consumer<Channel> {
 
     private final Site site;
     private final MessagesApi api;
+    private final HistoryGate histories;
     private final Gate gate;
     private final Places places;
     private final Exposure exposure;
@@ -64,9 +67,10 @@ public final class HttpHandler implements Consumer<Channel> {
         Failure take(Channel channel, Principal user);
     }
 
-    public HttpHandler(Site site, MessagesApi api, Gate gate, Places places, Exposure exposure) {
+    public HttpHandler(Site site, MessagesApi api, HistoryGate histories, Gate gate, Places places, Exposure exposure) {
         this.site = site;
         this.api = api;
+        this.histories = histories;
         this.gate = gate;
         this.places = places;
         this.exposure = exposure;
@@ -144,12 +148,22 @@ public final class HttpHandler implements Consumer<Channel> {
                                 } else {
                                     exchange.attempt(() -> onApiLoop(exchange, principal, () -> {
                                         exchange.keepAlive();
+                                        guardAnswer(exchange);
                                         call.accept(principal);
                                     }));
                                 }
                             },
                             exchange.channel().eventLoop());
         });
+    }
+
+    /** No answer may pass for one of another history, or for whole if it is not. */
+    private void guardAnswer(Exchange exchange) {
+        Query query = new Query(exchange.request().uri());
+        HistoryCheck.apply(histories.history(), query, exchange);
+        if (!query.flag("follow") && !query.flag("bookmark")) {
+            exchange.holdIfUnchunked(api.memory(MemoryUse.HTTP_LINES));
+        }
     }
 
     private void onApiLoop(Exchange exchange, Principal user, Runnable task) {

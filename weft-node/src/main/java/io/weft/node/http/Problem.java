@@ -14,6 +14,7 @@ enum Problem {
     TIMEOUT(408),
     CONFLICT(409),
     TRIMMED(410),
+    OTHER_HISTORY(412),
     TOO_LARGE(413),
     WRONG_ENCODING(415),
     KEY_REUSED(422),

@@ -7,16 +7,24 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** A URL's parameters. One that is unknown is refused, since a misspelt condition must not become a plain publish. */
 final class Query {
     private final Map<String, List<String>> values;
 
-    Query(String uri, String... known) {
+    /** For a look before it is known which parameters the request may have. */
+    Query(String uri) {
         // Each character stands for one byte, so that a key can be any bytes.
         values = new QueryStringDecoder(uri, ISO_8859_1, true, Integer.MAX_VALUE, true).parameters();
+    }
+
+    Query(String uri, String... own) {
+        this(uri);
+        List<String> known =
+                Stream.concat(Stream.of(own), Stream.of(HistoryCheck.PARAMETER)).toList();
         for (String name : values.keySet()) {
-            if (!List.of(known).contains(name)) {
+            if (!known.contains(name)) {
                 throw Problem.INVALID.because("there is no parameter '" + name + "': use " + String.join(", ", known));
             }
         }

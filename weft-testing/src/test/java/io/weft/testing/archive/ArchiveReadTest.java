@@ -283,6 +283,16 @@ class ArchiveReadTest {
     }
 
     @Test
+    void norAGroupThatHasAPositionAndSoNeedsNoTime() {
+        KeptLog log = start(1, true);
+        fillAndAwaitTrim(log);
+        ReaderBuilder member = log.weft.reader().topics("audit").group("g");
+        log.read(member.fromEnd());
+        log.world.objectStore().refuse(new Failure(Failure.Code.UNAVAILABLE, "the store is away"));
+        assertThat(log.read(member.from(Instant.EPOCH))).isEmpty();
+    }
+
+    @Test
     void rightsApplyAndARareTopicReadsLittle() {
         KeptLog log = start(1, true);
         for (int round = 0; round < 60; round++) {

@@ -10,6 +10,8 @@ import io.weft.cli.local.LocalCluster;
 import io.weft.client.Publisher;
 import io.weft.client.Weft;
 import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
 import java.net.http.HttpHeaders;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -139,6 +142,60 @@ class GoingOnTest {
         } finally {
             running.set(false);
             load.join();
+        }
+    }
+
+    @Test
+    void anAnswerOverHttp10HasALengthOrIsRefused() throws IOException {
+        publish("old", "k", "v");
+        String lines = user.get("topic=old").body();
+        assertThat(overHttp10("topic=old"))
+                .contains("content-length: " + lines.length() + "\r\n")
+                .endsWith(lines);
+
+        IntStream.range(0, 18).forEach(i -> publish("old", "k", "v".repeat(500_000)));
+
+        assertThat(overHttp10("topic=old"))
+                .startsWith("HTTP/1.1 400")
+                .contains("use HTTP/1.1")
+                .doesNotContain("weft-end");
+        assertThat(overHttp10("topic=old&bookmark=true").lines())
+                .last()
+                .asString()
+                .startsWith("{\"from\"");
+    }
+
+    @Test
+    void andAnErrorLeavesItShortOfThatLength() throws IOException {
+        long first = publish("stays", "k", "v");
+        publish("goes", "k", "v");
+        weft.admin().topics().delete("goes").join();
+
+        String[] answer = overHttp10("topic=stays&topic=goes&from=" + first).split("\r\n\r\n");
+
+        assertThat(answer[1].lines()).hasSize(2).last().asString().contains("trimmed");
+        assertThat(answer[0].lines()).contains("content-length: " + (answer[1].length() + 1));
+    }
+
+    @Test
+    void aRequestCanRequireTheHistoryOfItsPosition() {
+        assertThat(user.get("topic=own").headers().firstValue("Weft-History")).contains(weft.history());
+        String other = "topic=own&history=0123456789abcdef-0";
+
+        assertThat(List.of(user.get(other), user.post(other, "{}")))
+                .allMatch(answer -> answer.statusCode() == 412 && answer.body().contains("other_history"));
+        assertThat(user.get("history=x").statusCode()).isEqualTo(400);
+        assertThat(user.post("topic=own&history=" + weft.history(), "{}").statusCode())
+                .isEqualTo(200);
+        assertThat(user.get("topic=own&history=" + weft.history()).body().lines())
+                .hasSize(1);
+    }
+
+    private static String overHttp10(String query) throws IOException {
+        URI node = URI.create("http://" + cluster.node(1).address());
+        try (Socket socket = new Socket(node.getHost(), node.getPort())) {
+            socket.getOutputStream().write(("GET /v1/messages?" + query + " HTTP/1.0\r\n\r\n").getBytes(UTF_8));
+            return new String(socket.getInputStream().readAllBytes(), UTF_8);
         }
     }
 

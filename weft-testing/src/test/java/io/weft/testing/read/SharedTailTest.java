@@ -6,6 +6,7 @@ import io.weft.protocol.batch.Routing;
 import io.weft.protocol.wire.Failure;
 import io.weft.testing.sim.SimMachine;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -34,6 +35,21 @@ class SharedTailTest {
         scene.assertRead(topic, 0, sent -> sent.topic().equals("topic-7"));
         scene.assertReadAll(all);
         assertThat(all.bytesReceived()).isLessThan(scene.end() * 1024 * 12 / 10);
+    }
+
+    @Test
+    void aReaderIsWokenWhenOthersMessagesHaveMovedIt() {
+        Scene scene = new Scene(1, 0).start();
+        App quiet = scene.sibling("app", reader -> reader.topics("quiet"));
+        scene.sibling("app", reader -> reader);
+        scene.run(3_000);
+        List<Long> news = new ArrayList<>();
+        quiet.polling(false).reader.onNews(() -> news.add(scene.end()));
+
+        scene.publish(1);
+        scene.run(1_000);
+
+        assertThat(news).isNotEmpty();
     }
 
     @Test
