@@ -155,6 +155,7 @@ final class ConditionalCalls {
                 .filter(call -> nowNs - call.startNs >= call.timeoutNs)
                 .toList()
                 .forEach(OpenCall::timeOut);
+        open.stream().filter(call -> call.refusal != null).toList().forEach(OpenCall::endIfRefused);
         askAgain();
         sender().onTick(nowNs);
         searches.dropUnwanted();
@@ -212,6 +213,10 @@ final class ConditionalCalls {
         /** Whether it is searching below its shard's floor. */
         private boolean belowFloor;
 
+        /** Why it fails, once its copies have been answered or have had their time. */
+        private @Nullable Failure refusal;
+
+        private long refusedNs;
         private boolean ended;
 
         OpenCall(ConditionalBatch messages, int reservedBytes) {
@@ -281,6 +286,10 @@ final class ConditionalCalls {
 
         @Override
         public void onBelowFloor(long floor) {
+            if (refusal != null) {
+                endIfRefused();
+                return;
+            }
             waiting.add(this);
             if (!belowFloor) {
                 belowFloor = true;
@@ -297,8 +306,21 @@ final class ConditionalCalls {
                         },
                         () -> {
                             endSearchBelowFloor();
-                            unlessCreatedAfter(from, () -> fail(tooOld(from)));
+                            unlessCreatedAfter(from, () -> refuse(tooOld(from)));
                         });
+            }
+        }
+
+        private void refuse(Failure cause) {
+            refusal = cause;
+            refusedNs = loop.nowNs();
+            waiting.remove(this);
+            endIfRefused();
+        }
+
+        void endIfRefused() {
+            if (refusal != null && (!batch.mayBeOrdered() || loop.nowNs() - refusedNs > Times.REQUEST_NS)) {
+                fail(refusal);
             }
         }
 
@@ -409,7 +431,7 @@ final class ConditionalCalls {
             if (belowFloor && !waiting.remove(this)) {
                 askAgain();
             }
-            sender().withdraw(batch);
+            sender().forget(batch);
             batch.release();
             room.release(reservedBytes);
             closeIfDrained();

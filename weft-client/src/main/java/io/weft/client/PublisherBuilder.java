@@ -24,6 +24,7 @@ public final class PublisherBuilder {
     private int keptOutcomes;
     private @Nullable Boolean stopAtLoss;
     private boolean ownConnections;
+    private boolean timesFromProgress;
     private int spread = 3;
     private Compression compression = Compression.NONE;
     private int batchBytes = 128 << 10;
@@ -144,6 +145,12 @@ public final class PublisherBuilder {
         return this;
     }
 
+    /** For Weft's own use: every delivery timeout begins again whenever a batch is ordered, so waiting behind others loses nothing. */
+    public PublisherBuilder timeFromProgress() {
+        this.timesFromProgress = true;
+        return this;
+    }
+
     /** Opens a publisher, or throws {@link WeftException}. */
     public Publisher open() {
         return weft.await(openAsync());
@@ -167,7 +174,8 @@ public final class PublisherBuilder {
                 bufferBytes,
                 lingerNs,
                 deliveryTimeoutNs,
-                giveUpTimeoutNs));
+                giveUpTimeoutNs,
+                timesFromProgress));
         PublishLoop home = weft.nextPublishLoop();
         return Weft.start(
                 home.loop(),

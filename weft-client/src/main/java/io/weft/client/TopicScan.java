@@ -46,6 +46,11 @@ public final class TopicScan {
         asStored = true;
     }
 
+    /** Begins with whatever the topic keeps, also below its range, so what it does not find may have been there. */
+    public void readWhatIsKept() {
+        builder.fromStart();
+    }
+
     public void readOnly(byte[] key) {
         builder.key(key);
     }

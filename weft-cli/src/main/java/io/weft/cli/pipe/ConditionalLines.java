@@ -3,6 +3,8 @@ package io.weft.cli.pipe;
 import io.weft.client.ConditionalBatch;
 import io.weft.client.PublishException;
 import io.weft.client.Weft;
+import io.weft.protocol.batch.BatchBuilder;
+import io.weft.protocol.batch.Batches;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
@@ -16,6 +18,7 @@ final class ConditionalLines implements LineTaker {
     private final LineSender.Format format;
     private final long unchangedSince;
     private final Duration timeout;
+    private final InputWindow window;
     private final Map<ByteBuffer, CompletableFuture<?>> open = new ConcurrentHashMap<>();
 
     ConditionalLines(Weft weft, Receipts receipts, LineSender.Format format, long unchangedSince, Duration timeout) {
@@ -24,6 +27,7 @@ final class ConditionalLines implements LineTaker {
         this.format = format;
         this.unchangedSince = unchangedSince;
         this.timeout = timeout;
+        this.window = new InputWindow(timeout);
     }
 
     @Override
@@ -54,6 +58,9 @@ final class ConditionalLines implements LineTaker {
     private void publish(byte[] key, byte[] value, Receipts.Receipt receipt) {
         ByteBuffer name = ByteBuffer.wrap(key);
         open.getOrDefault(name, CompletableFuture.completedFuture(null)).join();
+        int bytes = Batches.HEADER_BYTES + BatchBuilder.overheadBytes(format.topic()) + key.length + value.length;
+        window.take(bytes);
+        receipt.whenDone(() -> window.onAnswered(bytes));
         try {
             CompletableFuture<?> call = weft.publishIf(new ConditionalBatch(format.topic(), key, unchangedSince)
                             .add(value)

@@ -78,7 +78,10 @@ public final class PublishCommand implements Callable<Integer> {
     @Option(names = "--max-bytes", paramLabel = "N", description = "The largest message. Default: 1048576.")
     private int maxBytes = 1 << 20;
 
-    @Option(names = "--timeout", paramLabel = "SECONDS", description = "When to give up on a line. Default: 30.")
+    @Option(
+            names = "--timeout",
+            paramLabel = "SECONDS",
+            description = "How long a line waits while none is acknowledged. Default: 30.")
     private int timeoutSeconds = 30;
 
     @Override
@@ -135,6 +138,7 @@ public final class PublishCommand implements Callable<Integer> {
                 .batchBytes(name == null ? BATCH_BYTES : NAMED_BATCH_BYTES)
                 .maxMessageBytes(maxBytes)
                 .deliveryTimeout(Duration.ofSeconds(timeoutSeconds))
+                .timeFromProgress()
                 .giveUpTimeout(Duration.ofSeconds(timeoutSeconds));
         return name == null ? builder : builder.name(name);
     }

@@ -62,7 +62,9 @@ final class Deadlines {
     }
 
     void onDelivered(Batch batch, long nowNs) {
-        if (batch.isPart && (batch.state == State.ORDERED || nowNs < timeoutNs(batch))) {
+        if (batch.state == State.ORDERED
+                ? batch.isPart || options.timesFromProgress()
+                : batch.isPart && nowNs < timeoutNs(batch)) {
             partDoneNs = nowNs;
         }
     }

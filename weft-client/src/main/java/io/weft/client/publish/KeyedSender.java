@@ -10,6 +10,7 @@ import io.weft.protocol.publish.Outcomes;
 import io.weft.protocol.publish.Submissions;
 import io.weft.protocol.record.Records;
 import io.weft.protocol.time.Times;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -39,6 +40,10 @@ public final class KeyedSender implements Waiters.Waiter {
 
     private final Map<Long, Attempt> bySequence = new LinkedHashMap<>();
     private final Set<Attempt> queued = new LinkedHashSet<>();
+
+    /** Batches that are withdrawn, and whose copies may still be answered. */
+    private final Map<Long, KeyedBatch> inDoubt = new HashMap<>();
+
     private long queuedBytes;
 
     /** It begins at random, since all clients share the publishers. */
@@ -67,11 +72,20 @@ public final class KeyedSender implements Waiters.Waiter {
     }
 
     /** Sends a batch no more, and tells nothing more of it. */
+    public void forget(KeyedBatch keyed) {
+        withdraw(keyed);
+        inDoubt.remove(keyed.sequence(), keyed);
+    }
+
+    /** Sends a batch no more. Its listener still hears if a copy is ordered. */
     public void withdraw(KeyedBatch keyed) {
         Attempt attempt = bySequence.remove(keyed.sequence());
         if (attempt != null) {
             attempt.dequeue();
             keyed.batch.moveTo(State.QUEUED);
+            if (keyed.mayBeOrdered()) {
+                inDoubt.put(keyed.sequence(), keyed);
+            }
         }
     }
 
@@ -155,10 +169,16 @@ public final class KeyedSender implements Waiters.Waiter {
         for (int at = from; at < frame.writerIndex(); at += BrokerOutcomes.BYTES) {
             Attempt attempt = bySequence.get(BrokerOutcomes.sequence(frame, at));
             byte code = BrokerOutcomes.code(frame, at);
-            if (attempt != null && code == BrokerOutcomes.DESCRIBED_AGAIN) {
-                attempt.keyed.copiesInDoubt++;
-            } else if (attempt != null && code != BrokerOutcomes.SHARD_BEHIND) {
-                onLastAnswer(attempt, link, code, BrokerOutcomes.value(frame, at), nowNs);
+            KeyedBatch keyed = attempt != null ? attempt.keyed : inDoubt.get(BrokerOutcomes.sequence(frame, at));
+            if (keyed != null && code == BrokerOutcomes.DESCRIBED_AGAIN) {
+                keyed.copiesInDoubt++;
+            } else if (keyed != null && code != BrokerOutcomes.SHARD_BEHIND) {
+                keyed.copiesInDoubt--;
+                if (attempt != null) {
+                    onLastAnswer(attempt, link, code, BrokerOutcomes.value(frame, at), nowNs);
+                } else if (code == Outcomes.ORDERED) {
+                    keyed.listener.onOrdered(BrokerOutcomes.value(frame, at), keyed.batch.messages);
+                }
             }
             link.onReport(code, nowNs);
         }
@@ -168,7 +188,6 @@ public final class KeyedSender implements Waiters.Waiter {
     private void onLastAnswer(Attempt attempt, Link link, byte code, long value, long nowNs) {
         KeyedBatch keyed = attempt.keyed;
         Batch batch = keyed.batch;
-        keyed.copiesInDoubt--;
         boolean isCurrent = link == batch.link;
         if (code == Outcomes.ORDERED || code == Outcomes.CONFLICT || code == Outcomes.BELOW_FLOOR) {
             if (isCurrent) {

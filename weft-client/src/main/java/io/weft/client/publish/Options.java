@@ -17,4 +17,5 @@ public record Options(
         long bufferBytes,
         long lingerNs,
         long deliveryTimeoutNs,
-        long giveUpTimeoutNs) {}
+        long giveUpTimeoutNs,
+        boolean timesFromProgress) {}

@@ -45,6 +45,11 @@ public final class ArchiveClient {
         return (onReply, onFailure) -> new Question<>(request, affinity, gate, onReply, onFailure).ask();
     }
 
+    /** Whether a server has just said that its reads wait for their turn, as under a quota. */
+    boolean isKeptWaiting() {
+        return sessions.isKeptWaiting();
+    }
+
     void close() {
         closed = true;
         sessions.close();
@@ -94,6 +99,7 @@ public final class ArchiveClient {
             Endpoint server =
                     new Endpoint(known.get(Math.floorMod((long) affinity + asked, known.size())), Service.ARCHIVE);
             sessions.to(server)
+                    .waitingItsTurn()
                     .call(
                             request,
                             Times.RELAYED_CALL_NS + loop.nowNs() - startNs,

@@ -130,6 +130,7 @@ public final class ArchiveSource implements ChunkSource {
 
     @Override
     public int stalledTicks() {
+        askedNs = home.archive().isKeptWaiting() ? home.loop().nowNs() - excusedNs() : askedNs;
         return !parts.isEmpty() && parts.get(0).asked
                 ? (int) ((home.loop().nowNs() - askedNs - excusedNs()) / TICK_NS)
                 : 0;

@@ -70,6 +70,13 @@ final class KeyLoader {
         });
     }
 
+    /** From any thread: the position from which none of a topic's messages is hidden. */
+    CompletableFuture<Long> hiddenEnd(String topic) {
+        return CompletableFuture.supplyAsync(this::client, loop())
+                .thenCompose(client -> client.admin().topics().records(List.of(topic)))
+                .thenApply(found -> found.isEmpty() ? 0 : found.get(0).highestFloor());
+    }
+
     /** From any thread. */
     void dropUnwanted() {
         loop().execute(() -> {
@@ -91,8 +98,12 @@ final class KeyLoader {
         long from = Collections.max(loads, Comparator.comparingLong(Load::to)).from;
         loads.removeIf(load -> load.to <= from);
         queue.removeAll(loads);
+        running = new SharedRead(client(), topic, loads);
+    }
+
+    private Weft client() {
         weft = weft != null ? weft : TopicScan.keysClient(loop(), NodeSettings.address(host.settings()));
-        running = new SharedRead(weft, topic, loads);
+        return weft;
     }
 
     private synchronized Loop loop() {

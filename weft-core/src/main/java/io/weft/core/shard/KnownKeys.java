@@ -6,6 +6,7 @@ import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.publish.KeyedBatches;
 import io.weft.protocol.publish.ListTopics;
+import io.weft.protocol.wire.Failure;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
@@ -102,6 +103,9 @@ final class KnownKeys {
         long span = FIRST_SPAN;
         boolean busy;
 
+        /** Below this position the topic has hidden messages, so it cannot be read. */
+        long hiddenEnd;
+
         /** Of the range that is being read: how many more new keys were kept than not. */
         long keptSurplus;
 
@@ -110,7 +114,7 @@ final class KnownKeys {
         }
 
         void goOn() {
-            if (busy || stopped || floor <= wanted || span < FIRST_SPAN || keptSurplus < 0) {
+            if (busy || stopped || floor <= Math.max(wanted, hiddenEnd) || span < FIRST_SPAN || keptSurplus < 0) {
                 return;
             }
             busy = true;
@@ -118,7 +122,7 @@ final class KnownKeys {
                 context.cluster().askRoot(new ListTopics(), this::onNames, failure -> busy = false);
                 return;
             }
-            long from = Math.max(0, floor - span);
+            long from = Math.max(hiddenEnd, floor - span);
             keptSurplus = 0;
             context.keyLoader()
                     .add(new KeyLoader.Load(
@@ -133,7 +137,23 @@ final class KnownKeys {
                                 floor = reached;
                                 goOnWith(2 * span);
                             },
-                            failure -> goOnWith(failure.isPassing() ? span : span / 2)));
+                            this::onFailure));
+        }
+
+        private void onFailure(Failure failure) {
+            if (failure.isPassing()) {
+                goOnWith(span);
+                return;
+            }
+            context.keyLoader()
+                    .hiddenEnd(name)
+                    .whenCompleteAsync(
+                            (end, thrown) -> {
+                                boolean metTrim = thrown == null && end <= hiddenEnd;
+                                hiddenEnd = thrown == null ? Math.max(hiddenEnd, end) : hiddenEnd;
+                                goOnWith(metTrim ? span / 2 : span);
+                            },
+                            context.loop());
         }
 
         private void goOnWith(long nextSpan) {
@@ -147,7 +167,10 @@ final class KnownKeys {
                     .filter(each -> Topics.id(each) == topic)
                     .findAny()
                     .orElse("");
-            goOnWith(name.isEmpty() ? 0 : span);
+            busy = false;
+            if (!name.isEmpty()) {
+                goOn();
+            }
         }
 
         private void onKeys(List<KeyLoader.Found> keys) {

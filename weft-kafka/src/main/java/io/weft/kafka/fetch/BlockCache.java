@@ -144,6 +144,15 @@ public final class BlockCache {
         }
     }
 
+    /** Lets a scan that has got to a position move at once, since its reader wants no more. */
+    synchronized void onLeft(long position) {
+        for (Scan scan : scans) {
+            if (scan.position == position) {
+                scan.movedNs = nowNs() - 2 * STAY_NS;
+            }
+        }
+    }
+
     /** Takes a want back. Its fields are then the caller's to read. */
     synchronized void withdraw(PendingRead pending) {
         pendingReads.remove(pending);

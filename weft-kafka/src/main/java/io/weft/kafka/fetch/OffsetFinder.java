@@ -57,7 +57,7 @@ public final class OffsetFinder {
                                     .map(row -> new Query(
                                             row.name, null, row.timestamp != ListOffsetsRequest.LATEST_TIMESTAMP))
                                     .toList())
-                    .thenCompose(extents -> answer(rows, extents))
+                    .thenCompose(extents -> answer(rows, extents, epochs.current()))
                     .thenApply(done -> withEpochs(response, epochs));
         });
     }
@@ -87,21 +87,21 @@ public final class OffsetFinder {
         return rows;
     }
 
-    private CompletableFuture<Void> answer(List<Row> rows, List<PartitionExtent> extents) {
+    private CompletableFuture<Void> answer(List<Row> rows, List<PartitionExtent> extents, int epoch) {
         SearchCache searchCache = context.cache().searchCache;
         List<OffsetSearch> searches = new ArrayList<>();
         for (int i = 0; i < rows.size(); i++) {
             Row row = rows.get(i);
             PartitionExtent extent = extents.get(i);
             if (row.timestamp >= 0) {
-                searches.add(
-                        new OffsetSearch.ByTime(principal, row.name, extent, row.answer, searchCache, row.timestamp));
+                searches.add(new OffsetSearch.ByTime(
+                        principal, row.name, extent, row.answer, searchCache, epoch, row.timestamp));
             } else if (row.timestamp == ListOffsetsRequest.MAX_TIMESTAMP) {
-                searches.add(new OffsetSearch.LatestTime(principal, row.name, extent, row.answer, searchCache));
+                searches.add(new OffsetSearch.LatestTime(principal, row.name, extent, row.answer, searchCache, epoch));
             } else if (row.timestamp == ListOffsetsRequest.EARLIEST_TIMESTAMP) {
                 row.answer.setOffset(extent.earliest());
             } else if (extent.latest() == PartitionExtent.UNKNOWN) {
-                searches.add(new OffsetSearch.LastRecord(principal, row.name, extent, row.answer, searchCache));
+                searches.add(new OffsetSearch.LastRecord(principal, row.name, extent, row.answer, searchCache, epoch));
             } else {
                 row.answer.setOffset(extent.latest());
             }

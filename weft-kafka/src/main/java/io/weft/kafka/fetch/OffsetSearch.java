@@ -23,13 +23,14 @@ abstract class OffsetSearch {
             TopicPartition name,
             PartitionExtent extent,
             ListOffsetsPartitionResponse answer,
-            SearchCache searchCache) {
+            SearchCache searchCache,
+            int leaderEpoch) {
         this.principal = principal;
         this.name = name;
         this.answer = answer;
         this.searchCache = searchCache;
         this.key = new SearchCache.Key(
-                name, extent.scheme().created(), extent.topic() == null ? principal.readScope() : 0);
+                name, extent.scheme().created(), extent.topic() == null ? principal.readScope() : 0, leaderEpoch);
     }
 
     /** What the next round needs from the index beside the extent. */
@@ -42,6 +43,22 @@ abstract class OffsetSearch {
 
     /** The round may have run out of time. Returns whether the answer is complete. */
     abstract boolean endRound(Partition round);
+
+    /** Ends with the answer of an earlier request, if its record is surely still there. */
+    final void recall(PartitionExtent extent, long timeMs) {
+        SearchCache.Found found = searchCache.answer(key);
+        Topic topic = extent.topic();
+        if (found != null
+                && found.timeMs() == timeMs
+                && found.scheme().equals(extent.scheme())
+                && found.position() >= extent.start().position()
+                && found.offset() >= extent.earliest()
+                && found.position() >= extent.logStart()
+                && (topic == null || !topic.settings().compact())) {
+            answer.setOffset(found.offset()).setTimestamp(found.timestampMs());
+            isOver = true;
+        }
+    }
 
     final boolean isOver() {
         return isOver;
@@ -57,6 +74,11 @@ abstract class OffsetSearch {
             @Override
             boolean take(Block block, int row, long offset) {
                 return see(offset, block.timestamp(row));
+            }
+
+            @Override
+            boolean resumes() {
+                return false;
             }
         };
     }
@@ -77,12 +99,14 @@ abstract class OffsetSearch {
                 PartitionExtent extent,
                 ListOffsetsPartitionResponse answer,
                 SearchCache searchCache,
+                int leaderEpoch,
                 long timeMs) {
-            super(principal, name, extent, answer, searchCache);
+            super(principal, name, extent, answer, searchCache, leaderEpoch);
             this.timeMs = timeMs;
             Topic topic = extent.topic();
             this.outlivesLog = topic != null && topic.settings().outlivesLog();
             this.position = searchCache.from(key, timeMs);
+            recall(extent, timeMs);
         }
 
         @Override
@@ -108,6 +132,12 @@ abstract class OffsetSearch {
         boolean endRound(Partition round) {
             position = round.cursor;
             searchCache.reached(key, timeMs, position);
+            if (answer.offset() >= 0) {
+                searchCache.found(
+                        key,
+                        new SearchCache.Found(
+                                timeMs, round.extent.scheme(), position, answer.offset(), answer.timestamp()));
+            }
             boolean ends = round.isStopped() || (round.isDone() && hasReachedEnd);
             hasReachedEnd |= round.isDone();
             return ends;
@@ -126,8 +156,9 @@ abstract class OffsetSearch {
                 TopicPartition name,
                 PartitionExtent extent,
                 ListOffsetsPartitionResponse answer,
-                SearchCache searchCache) {
-            super(principal, name, extent, answer, searchCache);
+                SearchCache searchCache,
+                int leaderEpoch) {
+            super(principal, name, extent, answer, searchCache, leaderEpoch);
             this.highestMs = extent.end().latestMs();
             Topic topic = extent.topic();
             this.isKept = highestMs > extent.start().latestMs()
@@ -184,8 +215,9 @@ abstract class OffsetSearch {
                 TopicPartition name,
                 PartitionExtent extent,
                 ListOffsetsPartitionResponse answer,
-                SearchCache searchCache) {
-            super(principal, name, extent, answer, searchCache);
+                SearchCache searchCache,
+                int leaderEpoch) {
+            super(principal, name, extent, answer, searchCache, leaderEpoch);
             this.end = extent.end().position();
             this.vacantFrom = end;
         }

@@ -40,6 +40,11 @@ abstract class Partition {
     /** Takes a record, or returns false to stop before it. */
     abstract boolean take(Block block, int row, long offset);
 
+    /** Whether a later request is likely to read on from where it stops. */
+    boolean resumes() {
+        return true;
+    }
+
     final boolean isWholeLog() {
         return extent.topic() == null;
     }

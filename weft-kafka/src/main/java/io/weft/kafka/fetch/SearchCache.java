@@ -1,10 +1,12 @@
 package io.weft.kafka.fetch;
 
+import io.weft.kafka.offset.PartitionExtent;
 import io.weft.protocol.memory.LruMap;
 import io.weft.protocol.memory.MemoryShare;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What searches for offsets have learned, so that a retry or a search for a later time goes on from there. Any thread may use
@@ -23,13 +25,29 @@ final class SearchCache {
 
     private record Range(long from, long to) {}
 
-    /** Users with other rights see other records in the whole log. */
-    record Key(TopicPartition partition, long created, long readScope) {}
+    /** For each partition, the last answer. */
+    private final LruMap<Key, Found> answers;
 
-    /** The marks may take two such parts of the share, and the ranges one. */
+    /** Users with other rights see other records in the whole log, and another history has others too. */
+    record Key(TopicPartition partition, long created, long readScope, int leaderEpoch) {}
+
+    /** The first record whose timestamp has reached {@code timeMs}. */
+    record Found(long timeMs, PartitionExtent.Scheme scheme, long position, long offset, long timestampMs) {}
+
+    /** The marks may take two such parts of the share, and the ranges and answers half of one each. */
     SearchCache(MemoryShare share, int parts) {
         marks = new LruMap<>(share, share.limitBytes() / parts * 2, (key, known) -> true);
-        vacancies = new LruMap<>(share, share.limitBytes() / parts, (key, range) -> true);
+        vacancies = new LruMap<>(share, share.limitBytes() / parts / 2, (key, range) -> true);
+        answers = new LruMap<>(share, share.limitBytes() / parts / 2, (key, found) -> true);
+    }
+
+    synchronized @Nullable Found answer(Key key) {
+        return answers.get(key);
+    }
+
+    synchronized void found(Key key, Found found) {
+        answers.makeRoom(ENTRY_BYTES);
+        answers.put(key, found, ENTRY_BYTES);
     }
 
     /** The start of a range that reaches up to a position, and has no record. */

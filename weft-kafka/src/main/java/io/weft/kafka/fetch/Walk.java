@@ -98,6 +98,9 @@ final class Walk {
             }
             try {
                 partition.pass(block);
+                if (partition.isDone() && !partition.resumes()) {
+                    cache.onLeft(block.to());
+                }
                 passedBytes += block.bytes.writerIndex();
             } finally {
                 block.bytes.release();

@@ -1,20 +1,25 @@
 package io.weft.node.http;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.weft.client.ConditionalBatch;
 import io.weft.client.Message;
 import io.weft.client.TopicScan;
 import io.weft.client.Weft;
+import io.weft.client.WeftException;
 import io.weft.node.http.MessageParser.Line;
 import io.weft.protocol.batch.Header;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.topic.Topic;
+import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NoSuchElementException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,20 +59,37 @@ final class ConditionalPublish {
         ConditionalBatch batch = new ConditionalBatch(topic, key, unchangedSince);
         for (int i = 0; i < lines.size(); i++) {
             Line line = lines.get(i);
-            List<Header> headers = new ArrayList<>(line.headers());
-            if (i == 0 && mark != null) {
-                headers.add(mark);
-            }
-            batch.add(line.timestamp(), headers, line.value());
+            batch.add(line.timestamp(), headersOf(i), line.value());
         }
         try {
             return weft.publishIf(batch)
                     .thenCompose(decision -> decision.isConflict()
                             ? onConflict(decision.position())
-                            : completedFuture(decision.position()));
+                            : completedFuture(decision.position()))
+                    .exceptionallyCompose(
+                            thrown -> mark != null && isTooOld(thrown) ? onTooOld() : failedFuture(thrown));
         } catch (IllegalStateException e) {
             throw Problem.UNAVAILABLE.because("too many conditions wait on this node: try again");
         }
+    }
+
+    private static boolean isTooOld(Throwable thrown) {
+        return ApiException.unwrap(thrown) instanceof WeftException failure && failure.code() == Failure.Code.TRIMMED;
+    }
+
+    /** An earlier attempt may be among the messages that are gone. */
+    private CompletableFuture<Long> onTooOld() {
+        return weft.log()
+                .boundsAsync()
+                .thenComposeAsync(bounds -> ownAmongKept(unchangedSince, bounds.end() - 1), loop)
+                .handle((own, thrown) -> {
+                    if (thrown != null) {
+                        throw Problem.UNKNOWN_OUTCOME.because(
+                                "the condition is too old to tell whether an earlier attempt was stored:"
+                                        + " read the key, and name the position at which that read ended");
+                    }
+                    return own.position();
+                });
     }
 
     private CompletableFuture<Long> onConflict(long last) {
@@ -98,28 +120,54 @@ final class ConditionalPublish {
     /** Only the log itself shows that compaction has not dropped an earlier one. */
     private CompletableFuture<Message> winner(Topic record, long last) {
         long from = Math.max(unchangedSince, record.origin());
-        return firstIn(from, last, false)
-                .thenCompose(kept -> record.settings().compact() && !isOwn(kept)
-                        ? firstIn(from, kept.position(), true)
+        return firstIn(from, last, scan -> {})
+                .exceptionallyCompose(thrown -> isTooOld(thrown) ? ownAmongKept(from, last) : failedFuture(thrown))
+                .thenCompose(kept -> record.settings().compact()
+                        ? firstIn(from, kept.position(), TopicScan::readAsStored)
+                                .exceptionallyCompose(thrown -> ifOwn(kept))
                         : completedFuture(kept));
     }
 
-    private boolean isOwn(Message message) {
-        return message.headers().contains(mark);
+    /** Where messages are gone, only finding its own proves anything. */
+    private CompletableFuture<Message> ownAmongKept(long from, long last) {
+        return firstIn(from, last, TopicScan::readWhatIsKept).thenCompose(this::ifOwn);
     }
 
-    private CompletableFuture<Message> firstIn(long from, long last, boolean asStored) {
+    private CompletableFuture<Message> ifOwn(Message message) {
+        return isOwn(message) ? completedFuture(message) : failedFuture(new NoSuchElementException());
+    }
+
+    /** The mark alone would not do, since a client that changes a message may keep its headers. */
+    private boolean isOwn(Message message) {
+        return message.headers().equals(headersOf(0))
+                && Arrays.equals(message.value(), lines.get(0).value());
+    }
+
+    private List<Header> headersOf(int line) {
+        List<Header> headers = new ArrayList<>(lines.get(line).headers());
+        if (line == 0 && mark != null) {
+            headers.add(mark);
+        }
+        return headers;
+    }
+
+    private CompletableFuture<Message> firstIn(long from, long last, Consumer<TopicScan> manner) {
         int ownSlot = Message.slotOf(key);
         TopicScan scan = new TopicScan(weft, topic, Slots.where(slot -> slot == ownSlot), from, last + 1);
         scan.readOnly(key);
-        if (asStored) {
-            scan.readAsStored();
-        }
+        manner.accept(scan);
         CompletableFuture<Message> first = new CompletableFuture<>();
         Runnable giveUp = () -> first.cancel(false);
         Loop.Timer timer = loop.schedule(Deadline.PATIENCE.multipliedBy(3).toNanos(), giveUp);
-        Runnable cancel =
-                scan.start(message -> first.complete(message.toMessage()), loop, giveUp, cause -> giveUp.run());
+        Runnable cancel = scan.start(
+                message -> {
+                    if (message.position() >= from && !first.isDone()) {
+                        first.complete(message.toMessage());
+                    }
+                },
+                loop,
+                giveUp,
+                cause -> first.completeExceptionally(new WeftException(cause)));
         return first.whenComplete((message, thrown) -> {
             timer.cancel();
             cancel.run();

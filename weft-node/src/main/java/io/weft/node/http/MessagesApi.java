@@ -16,6 +16,7 @@ import io.weft.protocol.quota.Direction;
 import io.weft.protocol.quota.Throttle;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,7 @@ public final class MessagesApi {
     private final Node node;
     private final Throttle publishQuota;
     private final Throttle readQuota;
+    private final AtomicLong readBytes = new AtomicLong();
 
     // Made when first needed, so that a node without such requests has no client.
     private @Nullable Weft weft;
@@ -78,6 +80,25 @@ public final class MessagesApi {
 
     MemoryShare memory(MemoryUse use) {
         return host.memory().share(use);
+    }
+
+    /** Open reads may take half of the requests' share, whatever bodies hold. */
+    void takeForRead(int bytes) {
+        MemoryShare requests = memory(MemoryUse.HTTP_REQUESTS);
+        if (readBytes.get() + bytes > requests.limitBytes() / 2) {
+            throw ApiException.noRoom(requests);
+        }
+        readBytes.addAndGet(bytes);
+        requests.take(bytes);
+    }
+
+    void giveBackForRead(int bytes) {
+        readBytes.addAndGet(-bytes);
+        memory(MemoryUse.HTTP_REQUESTS).giveBack(bytes);
+    }
+
+    long bodyBytes() {
+        return memory(MemoryUse.HTTP_REQUESTS).usedBytes() - readBytes.get();
     }
 
     Throttle publishQuota() {

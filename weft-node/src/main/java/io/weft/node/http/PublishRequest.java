@@ -24,7 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One POST. It waits for its user's quota with the body unread, takes memory as the body arrives, and keeps that until the batch has
+ * One POST. It waits for its user's quota with the body unread, or before each part if the body has no length. It takes memory as the body arrives, and keeps that until the batch has
  * its outcome, also if the client has left by then.
  */
 final class PublishRequest implements Throttle.Waiter {
@@ -51,6 +51,7 @@ final class PublishRequest implements Throttle.Waiter {
     private byte[] body = EMPTY;
     private int length;
     private long heldBytes;
+    private long paidBytes;
     private boolean hasTurn;
     private boolean complete;
     private boolean publishing;
@@ -76,22 +77,28 @@ final class PublishRequest implements Throttle.Waiter {
     void start(Principal principal) {
         caller = principal;
         exchange.whenEnded(() -> api.publishQuota().leave(principal.name(), this));
-        failAfter(Deadline.PATIENCE.multipliedBy(3), Problem.THROTTLED, "this user's publish.rate is spent: send less");
+        awaitQuota();
         api.publishQuota().inTurn(principal.name(), this);
+    }
+
+    private void awaitQuota() {
+        hasTurn = false;
+        exchange.setReading(false);
+        failAfter(Deadline.PATIENCE.multipliedBy(3), Problem.THROTTLED, "this user's publish.rate is spent: send less");
     }
 
     @Override
     public void onTurn() {
         exchange.attempt(() -> {
             hasTurn = true;
-            spend(Math.max(declaredBytes, length));
+            pay();
             exchange.setReading(true);
             if (complete) {
                 publish();
                 return;
             }
             awaitProgress();
-            if (HttpUtil.is100ContinueExpected(exchange.request())) {
+            if (length == 0 && HttpUtil.is100ContinueExpected(exchange.request())) {
                 exchange.channel()
                         .writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
             }
@@ -109,8 +116,10 @@ final class PublishRequest implements Throttle.Waiter {
         content.content().readBytes(body, length, bytes);
         length += bytes;
         complete = content instanceof LastHttpContent;
-        if (hasTurn) {
-            spend(declaredBytes == 0 ? bytes : 0);
+        if (hasTurn && length > paidBytes && !api.publishQuota().admits(user(), this)) {
+            awaitQuota();
+        } else if (hasTurn) {
+            pay();
             if (complete) {
                 publish();
             } else if (length % PROGRESS_BYTES < bytes) {
@@ -171,10 +180,16 @@ final class PublishRequest implements Throttle.Waiter {
         }
     }
 
-    private void spend(long bytes) {
+    private void pay() {
+        long bytes = Math.max(declaredBytes, length) - paidBytes;
         if (bytes > 0) {
-            api.publishQuota().spend(Objects.requireNonNull(caller).name(), bytes);
+            paidBytes += bytes;
+            api.publishQuota().spend(user(), bytes);
         }
+    }
+
+    private String user() {
+        return Objects.requireNonNull(caller).name();
     }
 
     private void awaitProgress() {
@@ -188,13 +203,15 @@ final class PublishRequest implements Throttle.Waiter {
         });
     }
 
-    /** A request that has the share to itself may be of any size. */
+    /** A body that is alone may be of any size. Large ones can fill the share for minutes, so small ones may take a quarter more. */
     private void hold(long bytes) {
         long more = bytes - heldBytes;
         heldBytes = bytes;
         if (more <= 0) {
             memory.giveBack(-more);
-        } else if (!memory.take(more) && memory.usedBytes() > bytes) {
+        } else if (!memory.take(more)
+                && api.bodyBytes() > bytes
+                && (bytes > PROGRESS_BYTES || memory.usedBytes() > memory.limitBytes() / 4 * 5)) {
             throw ApiException.noRoom(memory);
         }
     }

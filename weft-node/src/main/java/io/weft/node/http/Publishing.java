@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,9 +47,11 @@ final class Publishing {
     /** Gives the position of the first message. */
     CompletableFuture<Long> publish(
             String user, List<String> topics, List<Line> lines, IdempotencyKey.@Nullable Use key) {
-        return createTopics(user, topics)
-                .thenCompose(created ->
-                        key == null ? shared().thenCompose(publisher -> send(publisher, lines)) : sendOnce(key, lines));
+        return key == null
+                ? createTopics(user, topics)
+                        .thenCompose(created -> shared())
+                        .thenCompose(publisher -> send(publisher, lines))
+                : sendOnce(key, lines, () -> createTopics(user, topics));
     }
 
     /** A first message would create its topic in the node's name, and so outside the user's quota. */
@@ -95,7 +98,9 @@ final class Publishing {
         return shared;
     }
 
-    private CompletableFuture<Long> sendOnce(IdempotencyKey.Use key, List<Line> lines) {
+    /** A repeat creates nothing, and is refused for nothing that the first attempt has passed. */
+    private CompletableFuture<Long> sendOnce(
+            IdempotencyKey.Use key, List<Line> lines, Supplier<CompletableFuture<?>> createTopics) {
         return weft.publisher()
                 .name(key.name())
                 .term(key.sequence())
@@ -106,7 +111,10 @@ final class Publishing {
                 })
                 .thenCompose(publisher -> (publisher.orderedBefore() > 0
                                 ? publisher.noteAsync().thenApply(digest -> earlierPosition(publisher, key, digest))
-                                : publisher.keepNoteAsync(key.digest()).thenCompose(kept -> send(publisher, lines)))
+                                : createTopics
+                                        .get()
+                                        .thenCompose(created -> publisher.keepNoteAsync(key.digest()))
+                                        .thenCompose(kept -> send(publisher, lines)))
                         .whenComplete((position, thrown) -> loop.execute(publisher::closeAsync)));
     }
 

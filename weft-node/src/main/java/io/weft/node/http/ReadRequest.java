@@ -75,10 +75,7 @@ final class ReadRequest implements Throttle.Waiter {
         wanted = query.number("count").orElse(Long.MAX_VALUE);
         follow = query.flag("follow");
         endsWithBookmark = query.flag("bookmark");
-        MemoryShare requests = api.memory(MemoryUse.HTTP_REQUESTS);
-        if (!requests.tryTakeSpare(READER_BYTES)) {
-            throw ApiException.noRoom(requests);
-        }
+        api.takeForRead(READER_BYTES);
         CompletableFuture<Reader> opening = follow
                 ? builder.openAsync()
                 : builder.untilEnd()
@@ -94,7 +91,7 @@ final class ReadRequest implements Throttle.Waiter {
                         exchange.fail(thrown);
                     }
                     exchange.whenEnded(() -> {
-                        requests.giveBack(READER_BYTES);
+                        api.giveBackForRead(READER_BYTES);
                         api.readQuota().leave(caller.name(), this);
                         opening.thenAcceptAsync(Reader::closeAsync, api.loop());
                     });

@@ -47,6 +47,7 @@ public final class Session implements Receiver {
     private @Nullable Object attachment;
     private History peerHistory = History.NONE;
     private boolean welcomed;
+    private boolean waitsItsTurn;
     private Runnable whenClosed = () -> {};
 
     /** {@code open} gives the connection whose frames this session will receive. */
@@ -89,6 +90,12 @@ public final class Session implements Receiver {
             attachment = create.apply(this);
         }
         return (T) attachment;
+    }
+
+    /** From now on its calls do not time out while the node says that this client must wait for its turn. */
+    public Session waitingItsTurn() {
+        waitsItsTurn = true;
+        return this;
     }
 
     public <R> void call(Request<R> request, long timeoutNs, Consumer<R> onReply, Consumer<Failure> onFailure) {
@@ -195,6 +202,7 @@ public final class Session implements Receiver {
 
     private final class Call<R> {
         private final int id;
+        private final long timeoutNs;
         private final Class<?> requestType;
         private final Class<R> type;
         private final Consumer<R> onReply;
@@ -206,6 +214,7 @@ public final class Session implements Receiver {
 
         Call(int id, Request<R> request, long timeoutNs, Consumer<R> onReply, Consumer<Failure> onFailure) {
             this.id = id;
+            this.timeoutNs = timeoutNs;
             this.requestType = request.getClass();
             this.type = Wire.replyType(request);
             this.onReply = onReply;
@@ -214,7 +223,9 @@ public final class Session implements Receiver {
         }
 
         private void onTimeout() {
-            if (mayBeArriving()) {
+            if (waitsItsTurn && connection.isKeptWaiting()) {
+                timer = loop.schedule(timeoutNs, this::onTimeout);
+            } else if (mayBeArriving()) {
                 timer = loop.schedule(Pace.TICK_NS, this::onTimeout);
             } else if (calls.remove(id) != null) {
                 String name = requestType.getSimpleName();

@@ -24,6 +24,10 @@ public final class Sessions {
         return session;
     }
 
+    public boolean isKeptWaiting() {
+        return open.values().stream().anyMatch(session -> session.connection().isKeptWaiting());
+    }
+
     public void close() {
         List.copyOf(open.values()).forEach(Session::close);
     }

@@ -129,7 +129,8 @@ public final class TopicFollower {
         }
     }
 
-    private void put(Topic topic) {
+    private void put(Topic fetched) {
+        Topic topic = SharedTopics.intern(fetched);
         unseen.remove(topic.name());
         Topic before = byName.put(topic.name(), topic);
         byId.put(topic.id(), topic);

@@ -4,21 +4,36 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.cli.local.Layout;
+import io.weft.client.Publisher;
 import io.weft.client.Reader;
 import io.weft.testing.process.Cli;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Kafka's clients under their user's quota. */
 @Timeout(180)
@@ -59,6 +74,66 @@ class KafkaQuotaTest {
             }
         }
         assertThat(stored).isEqualTo(2 * jobs);
+    }
+
+    @Test
+    void consumersThatWaitAtTheEndGetANewRecordOneAfterAnother() throws Exception {
+        String token = newUser("screens", "read.rate=2KB");
+        FetchRequestData fetch = new FetchRequestData()
+                .setMinBytes(1)
+                .setMaxWaitMs(30_000)
+                .setTopics(List.of(new FetchTopic()
+                        .setTopic("screens")
+                        .setPartitions(List.of(new FetchPartition().setPartitionMaxBytes(1 << 20)))));
+        List<Line> consumers = new ArrayList<>();
+        for (int i = 0; i < 12; i++) {
+            consumers.add(SecureLines.sendBareToken(cluster, token));
+            consumers.get(i).receiveFrame();
+            consumers.get(i).send(fetch, 11);
+        }
+        Semaphore served = new Semaphore(0);
+        consumers.forEach(consumer -> new Thread(new FutureTask<>(() -> {
+                    served.release(consumer.receiveFrame().length / 20_000);
+                    return true;
+                }))
+                .start());
+
+        try (Publisher publisher = cluster.weft.publisher().open()) {
+            publisher.publish("screens", new byte[20_000]).join();
+        }
+
+        served.acquire(2);
+        assertThat(served.tryAcquire(5, 2, TimeUnit.SECONDS))
+                .as("five more got 10 s of the quota each")
+                .isFalse();
+        for (Line consumer : consumers) {
+            consumer.close();
+        }
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/rights-kafka-flood-fails-stored-records.md")
+    void recordsThatExpireInAFloodHaveNotBeenStored() throws Exception {
+        Set<String> failed = ConcurrentHashMap.newKeySet();
+        try (KafkaProducer<String, String> producer = cluster.producer(SecureLines.login(
+                cluster,
+                newUser("flood", "publish.rate=20KB"),
+                "request.timeout.ms=8000",
+                "delivery.timeout.ms=8100"))) {
+            for (int i = 0; i < 1000; i++) {
+                String value = i + "v".repeat(1000);
+                producer.send(new ProducerRecord<>("flood", value), (stored, failure) -> {
+                    if (failure != null) {
+                        failed.add(value);
+                    }
+                });
+            }
+            producer.flush();
+            Thread.sleep(3_000);
+        }
+
+        List<String> stored = cluster.values("flood");
+        assertThat(stored.stream().filter(failed::contains).count()).isLessThan(stored.size() / 10);
     }
 
     /** It has a topic of its own name. Returns its token. */

@@ -14,9 +14,11 @@ import io.weft.testing.kafka.SimFetching.Connection;
 import io.weft.testing.kafka.SimFetching.Fetched;
 import io.weft.testing.sim.SimAllocator;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
@@ -99,6 +101,32 @@ class KafkaRoomTest {
 
         assertThat(answer).isCompleted();
         assertThat(answer.join()).anyMatch(fetched -> !fetched.records().isEmpty());
+    }
+
+    @Test
+    void aSearchByTimeInManyPlacesOfTheLogEnds() {
+        cluster.machine(1).limitMemory(MemoryUse.KAFKA_SCANS, 1);
+        Connection consumer = listenerWithBudgetsOf(1 << 20).connect();
+        Set<TopicPartition> partitions = create("loaded", 300).keySet();
+        Publisher publisher = cluster.await(cluster.client("app").publisher().openAsync());
+        Publisher filler = cluster.await(cluster.client("filler")
+                .publisher()
+                .compression(io.weft.protocol.batch.Compression.LZ4)
+                .openAsync());
+        for (TopicPartition each : partitions) {
+            cluster.await(publisher.publish("loaded", 0, each.partition(), 5, null, List.of(), new byte[1]));
+            for (int i = 0; i < 3; i++) {
+                cluster.await(filler.publish("loaded", 0, 1, null, List.of(), new byte[600_000]));
+            }
+        }
+
+        CompletableFuture<List<Long>> offsets = consumer.search(partitions, 5);
+        for (int retries = 0; retries < 2; retries++) {
+            offsets = offsets.exceptionallyCompose(closed -> consumer.search(partitions, 5));
+        }
+        cluster.world().runUntil("it ends", ofSeconds(120), offsets::isDone);
+
+        assertThat(offsets).isCompletedWithValue(Collections.nCopies(300, 0L));
     }
 
     private static void keepPolling(Connection consumer, Map<TopicPartition, Long> partitions) {

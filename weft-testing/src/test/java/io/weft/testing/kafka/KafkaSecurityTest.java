@@ -352,16 +352,7 @@ class KafkaSecurityTest {
     }
 
     private static String[] login(String token, String... more) {
-        return Stream.concat(
-                        Stream.of(
-                                "security.protocol=SASL_SSL",
-                                "ssl.truststore.type=PEM",
-                                "ssl.truststore.location=" + file("ca.pem"),
-                                "sasl.mechanism=PLAIN",
-                                "sasl.jaas.config=org.apache.kafka.common.security.plain.PlainLoginModule required username=\"any\" password=\""
-                                        + token + "\";"),
-                        Stream.of(more))
-                .toArray(String[]::new);
+        return SecureLines.login(cluster, token, more);
     }
 
     private static String token(String nameAndRights) throws IOException {

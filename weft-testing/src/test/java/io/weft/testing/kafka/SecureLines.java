@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.SslConfigs;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
@@ -37,5 +38,20 @@ final class SecureLines {
                 .isZero();
         line.sendFrame(("any\0any\0" + token).getBytes(UTF_8));
         return line;
+    }
+
+    /** The settings with which Kafka's own clients log in, and any more. */
+    static String[] login(KafkaCluster cluster, String token, String... more) {
+        return Stream.concat(
+                        Stream.of(
+                                "security.protocol=SASL_SSL",
+                                "ssl.truststore.type=PEM",
+                                "ssl.truststore.location="
+                                        + cluster.nodes.folder().resolve("ca.pem"),
+                                "sasl.mechanism=PLAIN",
+                                "sasl.jaas.config=org.apache.kafka.common.security.plain.PlainLoginModule required username=\"any\" password=\""
+                                        + token + "\";"),
+                        Stream.of(more))
+                .toArray(String[]::new);
     }
 }

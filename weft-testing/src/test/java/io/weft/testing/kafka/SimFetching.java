@@ -34,6 +34,7 @@ import io.weft.testing.sim.SimHost;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -238,14 +239,29 @@ final class SimFetching {
 
         /** Takes a time, or one of the negative numbers of {@link ListOffsetsRequest}. */
         CompletableFuture<ListOffsetsPartitionResponse> list(TopicPartition partition, long timestamp) {
-            ListOffsetsTopic topic = new ListOffsetsTopic()
-                    .setName(partition.topic())
-                    .setPartitions(List.of(new ListOffsetsPartition()
-                            .setPartitionIndex(partition.partition())
-                            .setTimestamp(timestamp)));
-            return ask(() -> new OffsetFinder(context, caller)
-                            .find(new ListOffsetsRequestData().setTopics(List.of(topic))))
-                    .thenApply(response -> response.topics().get(0).partitions().get(0));
+            return list(List.of(partition), timestamp).thenApply(answers -> answers.get(0));
+        }
+
+        CompletableFuture<List<Long>> search(Collection<TopicPartition> partitions, long timestamp) {
+            return list(partitions, timestamp)
+                    .thenApply(answers -> answers.stream()
+                            .map(ListOffsetsPartitionResponse::offset)
+                            .toList());
+        }
+
+        private CompletableFuture<List<ListOffsetsPartitionResponse>> list(
+                Collection<TopicPartition> partitions, long timestamp) {
+            List<ListOffsetsTopic> topics = partitions.stream()
+                    .map(partition -> new ListOffsetsTopic()
+                            .setName(partition.topic())
+                            .setPartitions(List.of(new ListOffsetsPartition()
+                                    .setPartitionIndex(partition.partition())
+                                    .setTimestamp(timestamp))))
+                    .toList();
+            return ask(() -> new OffsetFinder(context, caller).find(new ListOffsetsRequestData().setTopics(topics)))
+                    .thenApply(response -> response.topics().stream()
+                            .map(topic -> topic.partitions().get(0))
+                            .toList());
         }
 
         CompletableFuture<Long> endOfEpoch(TopicPartition partition, int epoch) {

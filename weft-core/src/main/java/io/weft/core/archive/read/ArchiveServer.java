@@ -27,12 +27,12 @@ import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.index.IndexMessages.Found;
 import io.weft.protocol.memory.MemoryUse;
-import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
+import io.weft.protocol.net.Session;
 import io.weft.protocol.quota.Direction;
 import io.weft.protocol.quota.Throttle;
 import io.weft.protocol.segment.Fetcher;
@@ -221,15 +221,12 @@ public final class ArchiveServer implements ArchivedCounts {
         answer(
                 request.wanted().filter().topics(),
                 reply,
-                () -> quotaTurn(quotas, reply.session().connection())
-                        .thenCompose(come -> isPaced ? budgetTurn(loop) : completedFuture(null))
-                        .thenCompose(come -> new RangeRead(
-                                        sources,
-                                        items,
-                                        cut(request, quotas.turnBytes(reader.name())),
-                                        reader,
-                                        aheadBytes)
-                                .run()),
+                () -> inQuotaTurn(
+                        quotas,
+                        reply.session(),
+                        request,
+                        cut -> (isPaced ? budgetTurn(loop) : completedFuture(null))
+                                .thenCompose(come -> new RangeRead(sources, items, cut, reader, aheadBytes).run())),
                 sent -> {
                     host.background()
                             .spend(
@@ -252,10 +249,25 @@ public final class ArchiveServer implements ArchivedCounts {
                 read.loadsKeys());
     }
 
-    private static CompletableFuture<Void> quotaTurn(Throttle quotas, Connection connection) {
+    /** The turn's bytes are set aside until the answer is there, so that those who wait do not all go at once. */
+    private static CompletableFuture<Archived> inQuotaTurn(
+            Throttle quotas,
+            Session session,
+            ReadArchive request,
+            Function<ReadArchive, CompletableFuture<Archived>> read) {
+        String user = session.connection().principal().name();
         CompletableFuture<Void> turn = new CompletableFuture<>();
-        quotas.inTurn(connection.principal().name(), Throttle.waiter(connection, () -> turn.complete(null)));
-        return turn;
+        quotas.inTurn(user, Throttle.waiter(session.connection(), () -> turn.complete(null)));
+        return turn.thenCompose(come -> {
+            if (!session.isOpen()) {
+                throw new Steps.Stopped(new Failure(Failure.Code.FENCED, "the reader has left"));
+            }
+            ReadArchive cut = cut(request, quotas.turnBytes(user));
+            quotas.reserve(user, cut.maxBytes());
+            return completedFuture(cut)
+                    .thenCompose(read)
+                    .whenComplete((answer, thrown) -> quotas.reserve(user, -cut.maxBytes()));
+        });
     }
 
     private CompletableFuture<Void> budgetTurn(Loop loop) {

@@ -1,0 +1,13 @@
+# Streamed HTTP publishes passed a user's `publish.rate` many times over
+
+**Fixed.** Found by an independent test of rights and quotas.
+
+**How it showed.** 100 POSTs without a length stored 20 MB in 10 s under a quota of 50KB.
+
+**Cause.** Such a request took one turn, for no bytes, and never waited again.
+
+**Fix.** Each part of the body needs a turn.
+
+**Test.** `UsersLimitsTest.bodiesWithoutALengthKeepToTheQuota`.
+
+**Cost.** Such a request can get 429 in the middle of its body.

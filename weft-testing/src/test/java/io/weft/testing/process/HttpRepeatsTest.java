@@ -1,0 +1,105 @@
+package io.weft.testing.process;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.Duration.ofMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.cli.local.Layout;
+import io.weft.cli.local.LocalCluster;
+import io.weft.client.Weft;
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Repeats of conditional requests under an Idempotency-Key, once messages have gone. */
+@Timeout(300)
+class HttpRepeatsTest {
+    @AutoClose
+    private LocalCluster cluster;
+
+    @AutoClose
+    private Weft weft;
+
+    private HttpUser user;
+
+    @BeforeEach
+    void start(@TempDir Path folder) throws IOException {
+        cluster = LocalCluster.temporary(folder, new Layout().nodes(1).faults(0));
+        weft = cluster.connect();
+        user = new HttpUser(cluster.node(1), "");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"changed", "first"})
+    void aCopyOfItsLineIsNotTakenForTheFirstAttempt(String copiedValue) {
+        weft.admin()
+                .topics()
+                .create("t", Map.of("conditional", "true", "compact", "true"))
+                .join();
+        String answer = post("k").body();
+        String copy = user.get("topic=t").body().replace("first", copiedValue);
+        assertThat(user.post("if_unchanged_since=1", copy).statusCode()).isEqualTo(200);
+        while (user.get("topic=t").body().lines().count() > 1) {
+            Drill.sleep(ofMillis(200));
+        }
+
+        assertThat(post("k").body()).isEqualTo(answer).contains("\"position\":0");
+    }
+
+    @Test
+    void aMessageThatIsKeptIsFoundThoughOthersAreGone() throws IOException {
+        weft.admin().topics().create("t", Map.of("conditional", "true")).join();
+        IntStream.range(0, 3000)
+                .mapToObj(i -> weft.publishIf("t", ("old-" + i).getBytes(UTF_8), 0, null))
+                .toList()
+                .forEach(CompletableFuture::join);
+        trimAll();
+        String answer = post("new").body();
+
+        assertThat(post("new").body()).isEqualTo(answer).contains("\"position\":3000");
+        restart();
+        assertThat(post("new").body()).isEqualTo(answer);
+    }
+
+    @Test
+    void anAttemptThatMayBeAmongWhatIsGoneIsNotCalledLost() throws IOException {
+        weft.admin().topics().create("t", Map.of("conditional", "true")).join();
+        assertThat(post("k").statusCode()).isEqualTo(200);
+        trimAll();
+        restart();
+
+        assertThat(post("k").statusCode()).isEqualTo(504);
+    }
+
+    private HttpResponse<String> post(String key) {
+        return user.post(
+                "topic=t&if_unchanged_since=0",
+                "{\"key\":\"" + key + "\",\"value\":\"first\"}",
+                "Idempotency-Key",
+                "once");
+    }
+
+    private void trimAll() throws IOException {
+        Cli.at(cluster.servers()).run("admin trim", weft.log().bounds().end()).expect(0);
+        while (!user.get("topic=t").body().isEmpty()) {
+            Drill.sleep(ofMillis(200));
+        }
+    }
+
+    /** The shards forget their keys. */
+    private void restart() throws IOException {
+        cluster.down();
+        cluster.up();
+        user = new HttpUser(cluster.node(1), "");
+    }
+}
