@@ -191,13 +191,13 @@ final class Exchange {
         }
         try {
             held.add(bytes);
-            return channel.newSucceededFuture();
         } catch (ApiException refusal) {
             held = null;
             state = State.UNANSWERED;
-            answerHeaders.clear();
-            throw refusal;
+            answerHeaders.remove("weft-end");
+            fail(refusal);
         }
+        return channel.newSucceededFuture();
     }
 
     void endStream() {

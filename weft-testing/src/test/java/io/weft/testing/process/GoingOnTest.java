@@ -163,6 +163,14 @@ class GoingOnTest {
                 .last()
                 .asString()
                 .startsWith("{\"from\"");
+        while (user.page("/metrics")
+                .lines()
+                .noneMatch(line -> line.matches("weft_memory_used_bytes.*http_lines.* 0(\\.0)?"))) {
+            assertThat(Thread.currentThread().isInterrupted())
+                    .as("memory is still held")
+                    .isFalse();
+            Drill.sleep(Duration.ofMillis(100));
+        }
     }
 
     @Test
