@@ -43,6 +43,7 @@ final class BackupCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         String history;
+        boolean hasObjectStore;
         try (Weft weft = server.connect()) {
             history = weft.history();
             AdminCommand.await(
@@ -51,11 +52,7 @@ final class BackupCommand implements Callable<Integer> {
                             ? "the restored cluster to copy the original's files"
                             : "");
             Status.Report status = weft.admin().status().join();
-            if (status.archive() != null && !status.archive().url().isEmpty()) {
-                System.err.println(
-                        "The backup refers to the object store, and copies nothing from it. The cluster keeps those files until the backup is replaced."
-                                + " If you delete it, end its hold with `weft admin release`");
-            }
+            hasObjectStore = status.archive() != null && !status.archive().url().isEmpty();
         }
         List<String> seeds =
                 Arrays.stream(server.servers().split(",")).map(String::strip).toList();
@@ -78,6 +75,12 @@ final class BackupCommand implements Callable<Integer> {
                     taken.end(),
                     taken.history(),
                     taken.segments().stream().mapToLong(SegmentCopy::length).sum());
+            if (hasObjectStore) {
+                System.err.printf(
+                        "The backup refers to the object store, and copies nothing from it. The cluster holds those files until the backup is replaced."
+                                + " If you delete it, run `weft admin release %016x`%n",
+                        taken.run());
+            }
             return 0;
         } catch (CompletionException e) {
             throw new IOException("no new backup was made: " + Steps.cause(e).message(), e);

@@ -134,7 +134,7 @@ public final class ArchiveRegistry implements RootPart {
         if (!hasWholeLog() || (hasHolds ? holds.find(run).isPresent() : manifest.isBackupAnnounced())) {
             return true;
         }
-        tellPlanner(told -> told.announceBackup(hasHolds ? new BeginBackup(run) : new AnnounceBackup()));
+        tellPlanner(told -> told.announceBackup(hasHolds ? new BeginBackup(run, true) : new AnnounceBackup()));
         return false;
     }
 

@@ -176,12 +176,12 @@ final class HoldTable implements RootPart {
     void share(long generation) {
         Hold shared = those(hold -> hold.kind() == Hold.Kind.SHARED).stream()
                 .findAny()
-                .orElseGet(() -> next(lastNumber + 1));
+                .orElseGet(() -> next(lastNumber + 1, SegmentHold.NONE));
         put(shared.as(Hold.Kind.SHARED, generation, 0));
     }
 
-    private Hold next(long id) {
-        return new Hold(id, ++lastNumber, Hold.Kind.COPYING, Long.MAX_VALUE, SegmentHold.ALL, root.wallMs(), 0);
+    private Hold next(long id, SegmentHold segments) {
+        return new Hold(id, ++lastNumber, Hold.Kind.COPYING, Long.MAX_VALUE, segments, root.wallMs(), 0);
     }
 
     private BackupLease begin(BeginBackup command) {
@@ -192,7 +192,7 @@ final class HoldTable implements RootPart {
                         "the object store is held for " + MOST
                                 + " backups already: release those that you have deleted, with `weft admin release`");
             }
-            put(next(command.run()));
+            put(next(command.run(), command.onlyObjects() ? SegmentHold.NONE : SegmentHold.ALL));
         }
         return new BackupLease(command.run(), find(command.run()).orElseThrow().number());
     }

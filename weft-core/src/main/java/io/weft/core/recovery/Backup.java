@@ -112,7 +112,7 @@ public final class Backup {
 
     /** A cluster whose upgrade has not ended gives no lease. */
     private CompletableFuture<Optional<BackupLease>> begin() {
-        return ask(new BeginBackup(run))
+        return ask(new BeginBackup(run, false))
                 .thenApply(Optional::of)
                 .exceptionallyCompose(
                         thrown -> Steps.cause(thrown).equals(Request.TOO_NEW) ? withoutLease() : failedFuture(thrown));

@@ -1,5 +1,6 @@
 package io.weft.protocol.admin;
 
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Sized;
@@ -14,9 +15,9 @@ public final class BackupMessages {
 
     private BackupMessages() {}
 
-    /** Comes before the snapshot. From now on nothing is deleted that the snapshot may list. */
+    /** Comes before the snapshot. From now on nothing is deleted that the snapshot may list. A command of release 0.4 needs {@code onlyObjects}. */
     @Tag(0xBAC4B001)
-    public record BeginBackup(long run) implements Request<BackupLease> {
+    public record BeginBackup(long run, @Added boolean onlyObjects) implements Request<BackupLease> {
         @Override
         public int release() {
             return FIRST_RELEASE;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.core.archive.HoldClock;
+import io.weft.protocol.admin.RecoveryMessages;
 import io.weft.protocol.admin.RecoveryMessages.Snapshot;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.wire.Failure;
@@ -246,6 +247,22 @@ class BackupHoldsTest {
             assertThat(new Site(cluster).backUp("backup").end())
                     .isEqualTo(cluster.status().end());
         }
+    }
+
+    @Test
+    void theCommandOfAnEarlierReleaseHoldsObjectsAndNoSegments() {
+        KeptLog log = new KeptLog(KeptLog.clusterOf(1, true));
+        log.publish("plain", 10_000);
+        log.awaitArchive("it is archived", archive -> archive.end() == 10_000);
+        double copies = log.cluster.metric("weft.store.segments");
+        Set<String> listed = objects(log);
+
+        log.cluster.ask(1, new RecoveryMessages.ReadSnapshot(7, 0, 0));
+        log.trimAll();
+        log.world.run(ofSeconds(10));
+
+        assertThat(objects(log)).containsAll(listed);
+        assertThat(log.cluster.metric("weft.store.segments")).isLessThan(copies / 2);
     }
 
     private static List<Status.Hold> holds(KeptLog log) {
