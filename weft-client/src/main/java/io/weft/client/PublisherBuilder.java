@@ -20,6 +20,7 @@ public final class PublisherBuilder {
     private final Weft weft;
     private String name = "";
     private int term;
+    private long user;
     private int stamp = Stamps.NONE;
     private int keptOutcomes;
     private @Nullable Boolean stopAtLoss;
@@ -64,6 +65,12 @@ public final class PublisherBuilder {
      */
     public PublisherBuilder stamp(int hour) {
         this.stamp = (int) within("stamp", hour, 1, Stamps.MAX);
+        return this;
+    }
+
+    /** For a gateway with the admin right: counts a new name among those of the user with this principal's id. */
+    public PublisherBuilder forUser(long principal) {
+        this.user = principal;
         return this;
     }
 
@@ -164,6 +171,7 @@ public final class PublisherBuilder {
                 name,
                 term,
                 term > 0 ? stamp : Stamps.NONE,
+                user,
                 keptOutcomes,
                 stopAtLoss == null ? !name.isEmpty() : stopAtLoss,
                 ownConnections,

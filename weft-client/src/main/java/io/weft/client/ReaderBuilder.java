@@ -10,6 +10,7 @@ import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Partitions;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.PassedFloors;
+import io.weft.protocol.net.Principal;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
@@ -34,6 +35,7 @@ public final class ReaderBuilder {
     private byte @Nullable [] key;
     private boolean shared;
     private boolean endMoves;
+    private long readScope;
     private boolean filesFirst;
     private @Nullable GroupListener listener;
     private int sessionTimeoutMs = 5_000;
@@ -203,6 +205,12 @@ public final class ReaderBuilder {
         return this;
     }
 
+    /** For a gateway with the admin right that passes on only what a user may read: trims of other topics are then no loss. */
+    public ReaderBuilder forUser(Principal user) {
+        this.readScope = user.readScope();
+        return this;
+    }
+
     /** Opens a reader, or throws {@link WeftException}. */
     public Reader open() {
         CompletableFuture<Reader> opening = openAsync();
@@ -237,7 +245,8 @@ public final class ReaderBuilder {
                 bufferBytes,
                 stallTimeoutNs,
                 key,
-                endMoves);
+                endMoves,
+                readScope);
         Start first = from;
         boolean kept = fromKept;
         PassedFloors given = filesFirst ? PassedFloors.NOT_EVEN_TOMBSTONES : passed;
@@ -303,7 +312,9 @@ public final class ReaderBuilder {
         Filter filter = new Filter(options.topics(), options.slots());
         Supplier<CompletableFuture<Long>> resumed = () -> position > bounds.end()
                 ? CompletableFuture.completedFuture(bounds.check(position))
-                : Weft.start(home.loop(), ResumePoint.find(home, filter, position, slot -> position, given))
+                : Weft.start(
+                                home.loop(),
+                                ResumePoint.find(home, filter, options.readScope(), position, slot -> position, given))
                         .thenApply(found -> found < bounds.start() ? bounds.check(position) : found);
         // Should the group be deleted just now, a start that has been trimmed still fails, at the first poll.
         return hasPosition(options.group())

@@ -7,6 +7,7 @@ public record Options(
         String name,
         int term,
         int stamp,
+        long user,
         int keptOutcomes,
         boolean stopAtLoss,
         boolean ownConnections,

@@ -3,6 +3,7 @@ package io.weft.client.publish;
 import io.weft.client.context.ClientContext;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.publish.ClosePublisher;
+import io.weft.protocol.publish.OpenForUser;
 import io.weft.protocol.publish.OpenPublisher;
 import io.weft.protocol.publish.OpenPublisher.Conflict;
 import io.weft.protocol.publish.OpenPublisher.Opened;
@@ -60,8 +61,10 @@ final class PublisherIdentity {
         long nonce = options.name().isEmpty() && replaces != 0
                 ? replaces
                 : Stamps.nonce(loop.random().nextLong(), options.stamp());
+        OpenPublisher request =
+                new OpenPublisher(options.name(), nonce, replaces, options.stopAtLoss(), options.term());
         context.ask(
-                new OpenPublisher(options.name(), nonce, replaces, options.stopAtLoss(), options.term()),
+                options.user() != 0 && context.format() >= 5 ? new OpenForUser(options.user(), request) : request,
                 deadlineNs - askedNs,
                 result -> {
                     if (result instanceof Conflict conflict) {

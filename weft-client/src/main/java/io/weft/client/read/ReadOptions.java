@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param group empty for none
  * @param stallTimeoutNs {@link Long#MAX_VALUE} for none
  * @param endMoves whether the position at which it stops is the present, and so moves on with compaction
+ * @param readScope that of the user for whom a gateway reads, or 0
  */
 public record ReadOptions(
         List<String> topics,
@@ -23,4 +24,5 @@ public record ReadOptions(
         int bufferBytes,
         long stallTimeoutNs,
         byte @Nullable [] key,
-        boolean endMoves) {}
+        boolean endMoves,
+        long readScope) {}

@@ -20,11 +20,16 @@ public final class ResumePoint {
      * @param passed what it does not miss
      */
     public static Call<Long> find(
-            ReadLoop home, Filter filter, long position, IntToLongFunction floors, PassedFloors passed) {
+            ReadLoop home,
+            Filter filter,
+            long readScope,
+            long position,
+            IntToLongFunction floors,
+            PassedFloors passed) {
         long[] positions = new long[Slots.COUNT];
         Arrays.setAll(positions, slot -> filter.slots().has(slot) ? Math.max(position, floors.applyAsLong(slot)) : -1);
         return (onFound, onFailure) -> home.askLag(
-                new AskResume(filter.topics(), positions, passed.above(position).forRequest()),
+                new AskResume(filter.topics(), positions, passed.above(position).forRequest(), readScope),
                 resume -> onFound.accept(resume.lost() ? position : Math.max(position, resume.start())),
                 failure -> {
                     if (failure.isPassing()) {

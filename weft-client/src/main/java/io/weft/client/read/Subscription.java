@@ -250,6 +250,7 @@ public final class Subscription implements ChunkSource.Listener {
         ResumePoint.find(
                         home,
                         wish.filter(),
+                        options.readScope(),
                         nextPosition,
                         slot -> Math.max(bySlot[slot], losses.of(slot).start()),
                         passed(losses))

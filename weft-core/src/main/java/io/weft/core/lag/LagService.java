@@ -138,14 +138,23 @@ public final class LagService {
         if (!mayRead(request.topics(), reply)) {
             return;
         }
-        Runnable count = () -> {
-            BacklogCounter counter = new BacklogCounter(sources(), 0);
-            // Hidden messages are still in the log, so the reader finds out by meeting one.
-            List<Bookmark> marks = counter.mark(request.topics(), readableBy(asker), request.positions(), null);
-            BooleanSupplier hasLost = counter.askIfLost(marks, new PassedFloors(request.passed()));
-            counter.count(() -> reply.send(new Resume(counter.start(), hasLost.getAsBoolean())), reply::fail);
-        };
+        boolean forUser =
+                request.readScope() != Principal.ALL_TOPICS && request.topics().isEmpty() && asker.mayAll(Right.ADMIN);
+        Runnable count = forUser
+                ? () -> cluster.askRoot(
+                        new ReadableTopics(request.readScope()),
+                        readable -> findResume(request, readable, reply),
+                        reply::fail)
+                : () -> findResume(request, readableBy(asker), reply);
         sources().topics().sync(count, reply::fail);
+    }
+
+    private void findResume(AskResume request, ReadableTopics.@Nullable Found readable, Reply<Resume> reply) {
+        BacklogCounter counter = new BacklogCounter(sources(), 0);
+        // Hidden messages are still in the log, so the reader finds out by meeting one.
+        List<Bookmark> marks = counter.mark(request.topics(), readable, request.positions(), null);
+        BooleanSupplier hasLost = counter.askIfLost(marks, new PassedFloors(request.passed()));
+        counter.count(() -> reply.send(new Resume(counter.start(), hasLost.getAsBoolean())), reply::fail);
     }
 
     private ReadableTopics.@Nullable Found readableBy(Principal asker) {

@@ -237,7 +237,8 @@ final class Subscriptions {
                     bufferBytes,
                     STALL_NS,
                     null,
-                    false);
+                    false,
+                    Principal.ALL_TOPICS);
             isReplay = from < recentPosition;
             subscription = new Subscription(
                     isReplay ? replayHome : home, options, filter, Principal.UNKNOWN_SCOPE, from, to, inbox);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.codec.http.HttpHeaders;
 import io.weft.protocol.batch.Topics;
+import io.weft.protocol.net.Principal;
 import io.weft.protocol.publish.OpenPublisher;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -20,7 +21,7 @@ record IdempotencyKey(String text, int sequence) {
     private static final String SEQUENCE = "Idempotency-Sequence";
 
     /** A request under a key: {@code name} is the same for one user's key, and {@code digest} only for the very same request. */
-    record Use(String name, int sequence, byte[] digest) {}
+    record Use(long user, String name, int sequence, byte[] digest) {}
 
     static Optional<IdempotencyKey> of(HttpHeaders headers) {
         if (!headers.contains(KEY) && !headers.contains(SEQUENCE)) {
@@ -33,12 +34,16 @@ record IdempotencyKey(String text, int sequence) {
     }
 
     /** @param parameters whatever else decides what the body means */
-    Use use(String user, String parameters, ByteBuffer body) {
+    Use use(Principal user, String parameters, ByteBuffer body) {
         MessageDigest sha = Topics.newSha256();
-        String name = OpenPublisher.HTTP_KEY + shorten(sha.digest((user + "\n" + text).getBytes(UTF_8)));
+        String name = OpenPublisher.HTTP_KEY + shorten(sha.digest((user.name() + "\n" + text).getBytes(UTF_8)));
         sha.update((name + "\n" + sequence + "\n" + parameters + "\n").getBytes(UTF_8));
         sha.update(body);
-        return new Use(name, sequence, shorten(sha.digest()).getBytes(UTF_8));
+        return new Use(
+                user.mayAll(Principal.Right.ADMIN) ? 0 : user.id(),
+                name,
+                sequence,
+                shorten(sha.digest()).getBytes(UTF_8));
     }
 
     private static String shorten(byte[] digest) {

@@ -150,7 +150,7 @@ final class PublishRequest implements Throttle.Waiter {
             }
         }
         IdempotencyKey.Use once = key.map(given -> given.use(
-                        principal.name(),
+                        principal,
                         Objects.toString(defaultTopic, "") + " " + unchangedSince.orElse(-1L),
                         ByteBuffer.wrap(body, 0, length)))
                 .orElse(null);

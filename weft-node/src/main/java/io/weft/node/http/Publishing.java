@@ -91,7 +91,13 @@ final class Publishing {
     }
 
     private CompletableFuture<Publisher> shared() {
-        if (shared == null || shared.isCompletedExceptionally()) {
+        if (shared != null
+                && shared.isDone()
+                && (shared.isCompletedExceptionally() || shared.join().hasEnded())) {
+            shared.thenAccept(Publisher::closeAsync);
+            shared = null;
+        }
+        if (shared == null) {
             // The requests' share of memory is its bound.
             shared = weft.publisher().bufferBytes(Long.MAX_VALUE).openAsync();
         }
@@ -103,6 +109,7 @@ final class Publishing {
             IdempotencyKey.Use key, List<Line> lines, Supplier<CompletableFuture<?>> createTopics) {
         return weft.publisher()
                 .name(key.name())
+                .forUser(key.user())
                 .term(key.sequence())
                 .keepOutcomes(1)
                 .openAsync()

@@ -100,7 +100,8 @@ final class ReadRequest implements Throttle.Waiter {
     }
 
     private ReaderBuilder builder(Query query) {
-        ReaderBuilder builder = api.weft().reader().topics(query.all("topic")).bufferBytes(BUFFER_BYTES);
+        ReaderBuilder builder =
+                api.weft().reader().forUser(caller).topics(query.all("topic")).bufferBytes(BUFFER_BYTES);
         query.all("topic").forEach(topic -> MessagesApi.require(caller, Principal.Right.READ, topic));
         if (!caller.mayAny(Principal.Right.READ)) {
             throw Problem.DENIED.because("these credentials may read no topic: ask an admin for the right");

@@ -51,9 +51,18 @@ public final class LagMessages {
      * @param topics none means all that the sender may read
      * @param positions where it is in each slot, or -1 for a slot that it does not read
      * @param passed the {@link io.weft.protocol.group.PassedFloors marks} of the hidden messages that it does not miss
+     * @param readScope if not 0, an admin asks for a user with these rights
      */
     @Tag(0x6F0B24D9)
-    public record AskResume(List<String> topics, long[] positions, List<Offset> passed) implements Request<Resume> {
+    public record AskResume(
+            List<String> topics,
+            long[] positions,
+            List<Offset> passed,
+            @Added long readScope) implements Request<Resume> {
+        public AskResume(List<String> topics, long[] positions, List<Offset> passed) {
+            this(topics, positions, passed, 0);
+        }
+
         public AskResume {
             topics.forEach(Topics::check);
             if (positions.length != Slots.COUNT || Arrays.stream(positions).anyMatch(position -> position < -1)) {

@@ -11,7 +11,6 @@ import io.weft.testing.sim.SimMachine;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The publisher that HTTP's requests share, on a simulated cluster. */
 class PublishingTest {
@@ -21,7 +20,6 @@ class PublishingTest {
             new Publishing(Weft.on(List.of(loop), List.of(cluster.machine(1).address())), loop);
 
     @Test
-    @ExpectedToFail("journal/bugs/http-plain-publish-dead-after-outage.md")
     void aPublisherThatAnOutageHasEndedIsReplaced() {
         cluster.await(post());
         List<SimMachine> majority = cluster.machines().subList(1, 3);

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What one user of a real node can see of others, or take from them. */
 @Timeout(300)
@@ -113,7 +112,6 @@ class UsersApartTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/rights-one-user-takes-all-idempotency-keys.md")
     void oneUserLeavesKeysToOthers() throws IOException {
         HttpUser busy = newUser("busy --publish busy");
         assertThat(IntStream.range(0, 300)
@@ -128,7 +126,6 @@ class UsersApartTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/rights-limited-http-reader-gets-false-410.md")
     void aReaderIsToldOnlyOfTrimsInItsOwnTopics() throws IOException {
         HttpUser till = newUser("till --publish * --read till.*");
         try (Weft weft = cluster.connect()) {
