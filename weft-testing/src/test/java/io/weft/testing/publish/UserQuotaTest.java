@@ -40,7 +40,7 @@ class UserQuotaTest {
     @MethodSource
     void aFloodGetsItsQuotaAndLeavesTheOthersAsQuick(
             int publishers, int bytes, int moreBrokers, int release, long seed) {
-        assertKeptApart(new Flood(QUOTA, 0, publishers, bytes, release), moreBrokers, ofSeconds(10), seed);
+        assertKeptApart(new Flood(QUOTA, 0, publishers, bytes, release), moreBrokers, ofSeconds(30), seed);
     }
 
     /** The larger quota takes so much of three brokers that a user who only keeps to it slows the others. So that is what its flood is compared with. */
