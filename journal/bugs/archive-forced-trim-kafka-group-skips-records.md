@@ -6,4 +6,7 @@
 
 **Fix.** From format 5, the root's numbering overrides the offsets in files: see [renumbered offsets](../renumbered-offsets.md).
 
+One rerun of the case then ended out of range. A search for the partition's start had found no file below the forced trim. The indexer remembered "none", and after the next trim took that for the new edge's count.
+It now remembers the count, as `RenumberedOffsetsTest.afterAForcedTrimBelowATopicsFirstFileLaterTrimsTakeNothingFromIt` checks.
+
 **Test.** `RenumberedOffsetsTest.afterAForcedTrimARecordHasOneOffsetInTheLogAndInItsFile`. **Cost.** A group that had committed one of the files' earlier offsets repeats records.

@@ -21,7 +21,6 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -39,7 +38,7 @@ final class ArchivedLookups {
     private final ArchivedCounts archive;
 
     /** Every fetch asks where its partitions begin. */
-    private final Map<Asked, CompletableFuture<Optional<Place>>> places;
+    private final Map<Asked, CompletableFuture<Place>> places;
 
     private final Map<Asked, CompletableFuture<Long>> starts;
     private Object facts = List.of();
@@ -192,13 +191,14 @@ final class ArchivedLookups {
         }
 
         private CompletableFuture<Place> atPosition(Place edge) {
-            CompletableFuture<Optional<Place>> found = edge.lastEnd() <= from
-                    ? completedFuture(Optional.empty())
+            CompletableFuture<Place> found = edge.lastEnd() <= from
+                    ? completedFuture(edge)
                     : remembered(
                             places,
                             new Asked(topic.version(), ofFiles, lookup.partition(), null, from),
-                            () -> archive.find(new Sought(topic, ofFiles, lookup, from, edge, 0)));
-            return found.thenApply(place -> place.orElse(edge).at(from, numbering));
+                            () -> archive.find(new Sought(topic, ofFiles, lookup, from, edge, 0))
+                                    .thenApply(place -> place.orElse(edge)));
+            return found.thenApply(place -> place.at(from, numbering));
         }
 
         /** Where the kept messages begin, the slots' last one decides whether their reader has lost any. So there a bound will not do. */

@@ -50,6 +50,22 @@ class RenumberedOffsetsTest {
     }
 
     @Test
+    void afterAForcedTrimBelowATopicsFirstFileLaterTrimsTakeNothingFromIt() {
+        start();
+        create(COPIED_SOON);
+        log.publish("other", 30);
+        log.world.run(ofSeconds(15));
+        log.publish("t", 100);
+        log.world.run(ofSeconds(15));
+        cluster.await(log.weft.admin().forceTrim(10));
+        long earliest = offsetAt(EARLIEST_TIMESTAMP);
+        log.trimAll();
+
+        assertThat(offsetAt(EARLIEST_TIMESTAMP)).isEqualTo(earliest);
+        assertThat(consume(earliest)).extracting(Seen::position).isEqualTo(positions());
+    }
+
+    @Test
     void afterAForcedTrimAQuietCompactedTopicIsRead() {
         archiveAfterOthers(Map.of("compact", "true"));
         cluster.await(log.weft.admin().forceTrim(10));
