@@ -64,6 +64,14 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [How does a trim know whom it hurts?](one-trim.md) | The indexers store their counts at its position first, and the root notes those of the commits that it passes |
 | [What has a group lost in a deleted topic, or behind a floor?](deleted-and-hidden.md) | The index counts on when a name is used again, and a group keeps the floors that it began with |
 | [How does a topic outlive the log?](archive.md) | Leased jobs copy it into files of its own, which a paged manifest lists |
+| [What may a change of a topic's settings delete?](topic-settings.md) | Only what it asks to. The root applies both Weft's and Kafka's rules |
+| [Who decides that a deleted topic was empty?](settled-deletions.md) | The root, once the brokers have drained and the index has counted |
+| [What does a compacted file know of its counts?](counts-in-merged-files.md) | Bounds, and which way they err |
+| [When may a tombstone go?](safe-compaction.md) | After running time has passed, and no partition has an older value |
+| [Which offset has a record after a forced trim?](renumbered-offsets.md) | That of the root's numbering, wherever it is read |
+| [How does a backup keep what it needs?](backup-holds.md) | By a named hold, which brokers and the archive heed |
+| [What if two roots share a bucket?](shared-bucket.md) | Names never repeat, and a root that finds later objects deletes none of its own |
+| [What does a failed disk call prove?](failed-disk-calls.md) | Nothing. Rival copies stay until one has been read back |
 
 ## Publishing
 
@@ -76,6 +84,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [What happens to frames when a node is short of memory?](frames-take-turns.md) | They wait in order and run to their end. Only a peer that stands still or trickles is closed |
 | [What may a refusal or a restart cost a publisher?](refusals-and-resuming.md) | Only the refused message. A resumed load checks that its input is the same |
 | [How is a compare-and-set checked without the root?](conditions.md) | In the key's shard, from soft state. A failed condition fails for good, so no call is remembered |
+| [How is an open safe to repeat?](identity-leases.md) | The shard stores its nonce, and the expiry that it promised |
 
 ## Speed
 
@@ -104,6 +113,8 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [Why did thirty late groups stop all the others?](catching-up.md) | Replays get their own connections and half of the disk loops, and short reads bring in their neighbours |
 | [How do a group's members share keys and skip nothing?](groups.md) | By 256 slots with fenced commits, kept in a shard. Lag counts the group's own messages |
 | [How does a commit say which work is done?](receipts.md) | By a receipt that names the pass. A call that could mean two things is refused |
+| [Who knows which losses a reader has accepted?](accepted-losses.md) | Each slot's position, which a group commits with its marks |
+| [Where does a reset to the start lead?](pending-resets.md) | The next member works that out for its own topics |
 
 ## Kafka's clients
 

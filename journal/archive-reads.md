@@ -99,6 +99,6 @@ Files knew nothing of slots. So when a floor or the log's start passed unread me
 
 ## Left open
 
-- The index does not count by both slot and partition. So a member that has not read beyond its topic's highest floor since it began can be told of an own message that was [hidden already then](bugs/reading/share-told-of-message-hidden-before.md), if the topic loses others.
+- The index does not count by both slot and partition. So a member that has not read beyond its topic's highest floor since it began can be told of an own message that was [hidden already then](bugs/groups-share-told-of-message-hidden-before.md), if the topic loses others.
 - After a forced trim or a recovery, Kafka's partitions begin at the last loss, since nothing else would tell its consumers. One recovery left Weft's readers 11,379 messages, and Kafka's 611.
 - A store that hangs shows in the status after about 25 s. If the disks fill sooner, the advice is to trim.

@@ -8,11 +8,28 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 
 | Bug | What happened |
 | --- | --- |
-| [sized-topic-hidden-early](storage/sized-topic-hidden-early.md) | A topic with `retention.bytes` kept less than that |
+| [backup-rollback-destroys-archive-files](backup-rollback-destroys-archive-files.md) | Accepting a rollback that forgets one message destroys all of a compacted topic |
+| [bucket-old-root-log-lists-deleted-objects](bucket-old-root-log-lists-deleted-objects.md) | After an accepted rollback, a compacted topic in a bucket cannot be read from its start or compacted, for good |
+| [backup-lost-page-drops-every-kept-topic](backup-lost-page-drops-every-kept-topic.md) | Giving up one small archive segment drops the files of up to every kept topic, though all are whole |
+| [backup-lost-file-hides-older-ones-from-kafka](backup-lost-file-hides-older-ones-from-kafka.md) | A recovery that drops one archive file hides all of the topic's older, whole files from Kafka's consumers |
+| [backup-given-up-message-comes-back](backup-given-up-message-comes-back.md) | A message that a recovery gave up is still read by key, still wins conflicts, and comes back after a trim |
+| [bucket-given-up-messages-come-back](bucket-given-up-messages-come-back.md) | Messages that a recovery gave up come back from the bucket, so readers disagree and a resumed publisher is doubled |
+| [record-conflict-names-stale-position](record-conflict-names-stale-position.md) | On a compacted topic, a conflict named a message that had been replaced before the call began |
+| [rights-kafka-flood-fails-stored-records](rights-kafka-flood-fails-stored-records.md) | Under a lasting flood over its quota, Kafka's producer reports many stored records as failed |
+| [groups-key-or-until-reader-told-falsely](groups-key-or-until-reader-told-falsely.md) | A reader of one key, or with an end, is stopped by a trim of messages that it would never return |
+| [groups-share-told-of-message-hidden-before](groups-share-told-of-message-hidden-before.md) | A reader of a share of the keys gets `TrimmedException` for a message that was hidden before it began |
+| [order-leader-cut-from-brokers-keeps-lead](order-leader-cut-from-brokers-keeps-lead.md) | A leader that is cut off from the brokers, but not from the voters, keeps the lead and declares all brokers dead |
+| [order-leader-losing-large-packets-keeps-lead](order-leader-losing-large-packets-keeps-lead.md) | A leader that receives no full-sized packets stops all publishing, and keeps the lead and its shards |
+| [order-sequencer-cut-from-brokers-keeps-shards](order-sequencer-cut-from-brokers-keeps-shards.md) | A sequencer that no broker can reach keeps its shards, so their publishers stall while the status says ready |
+| [order-healed-node-blocks-next-handover](order-healed-node-blocks-next-handover.md) | A slow leader keeps the lead for 10, 20 and then 40 s if another node was slow shortly before |
+| [bucket-away-stalls-kafkas-other-partitions](bucket-away-stalls-kafkas-other-partitions.md) | While the store is away, a Kafka consumer with one partition in the bucket gets nothing from its other partitions |
+| [crash-one-node-cut-from-store-stops-kafka](crash-one-node-cut-from-store-stops-kafka.md) | One node that cannot reach the object store stops Kafka's consumers of archived records, and status shows nothing |
+| [bucket-away-hides-every-groups-lag](bucket-away-hides-every-groups-lag.md) | While the store is away, one idle group makes `groups list` fail and takes every group's lag out of the metrics |
+| [kafka-held-up-request-lands-late](kafka-held-up-request-lands-late.md) | Without idempotence, librdkafka's request that a failure held up is stored after later records, even with `max.in.flight=1` |
+| [kafka-short-lived-producers-use-up-names](kafka-short-lived-producers-use-up-names.md) | Thirty runs of a short job with an idempotent Kafka producer use up the names, and new producers are refused for hours |
 | [forgotten-leader-of-replaced-voters](recovery/forgotten-leader-of-replaced-voters.md) | After a rollback with clocks behind, nodes can look for a forgotten leader for good |
 | [old-conditions-stall-after-takeover](publishing/old-conditions-stall-after-takeover.md) | After a takeover, conditions with old positions wait for seconds |
 | [restarts-outrun-slow-trims](retention/restarts-outrun-slow-trims.md) | Retention stands still while reads are slow and sequencers keep restarting |
-| [share-told-of-message-hidden-before](reading/share-told-of-message-hidden-before.md) | A share of the keys can be told of losing a message that was hidden before it began |
 
 ## Limits, and other programs' behaviour
 
@@ -39,7 +56,181 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [sealed-copies-differ](storage/sealed-copies-differ.md) | Sealed copies of a segment differed between nodes |
 | [seek-after-trim-keeps-position-past-end](reading/seek-after-trim-keeps-position-past-end.md) | The seek that follows a trim was suspected of keeping a position past the end of the log |
 
-## Fixed
+## Fixed in 0.5
+
+| Bug | What happened |
+| --- | --- |
+| [archive-clock-step-drops-tombstones-early](archive-clock-step-drops-tombstones-early.md) | A forward step of the clock drops tombstones, and records under `min.compaction.lag.ms`, early |
+| [archive-compaction-switched-on-never-runs](archive-compaction-switched-on-never-runs.md) | A quiet topic is never compacted if its files were rewritten before `compact=true` was set |
+| [archive-deleted-keys-return-after-more-partitions](archive-deleted-keys-return-after-more-partitions.md) | Deleted keys return after a compacted topic is given more partitions |
+| [archive-deleted-keys-return-with-two-clients](archive-deleted-keys-return-with-two-clients.md) | Keys that Weft's client wrote and kcat deleted come back for Weft's readers |
+| [archive-forced-trim-kafka-group-skips-records](archive-forced-trim-kafka-group-skips-records.md) | After a forced trim a kept topic's records have two offsets, and a Kafka group silently skips some |
+| [archive-forced-trim-stalls-kafka-on-compacted](archive-forced-trim-stalls-kafka-on-compacted.md) | After a forced trim, Kafka's consumers get nothing from a quiet compacted topic that lost nothing |
+| [archive-group-at-kept-start-misses-tombstones](archive-group-at-kept-start-misses-tombstones.md) | A group that stood where its topic's kept messages began missed tombstones untold |
+| [archive-group-from-position-0-told-false-loss](archive-group-from-position-0-told-false-loss.md) | A group that replayed a compacted topic from position 0 could not resume |
+| [archive-group-that-read-the-log-misses-tombstones](archive-group-that-read-the-log-misses-tombstones.md) | A group that turned from a compacted topic's files to the log missed tombstones untold |
+| [archive-kafka-consumer-never-reaches-end](archive-kafka-consumer-never-reaches-end.md) | A Kafka consumer never reaches the end of a compacted partition whose last records were dropped |
+| [archive-kafka-retention-ms-wipes-compact-topic](archive-kafka-retention-ms-wipes-compact-topic.md) | Setting `retention.ms` through Kafka wipes a topic whose `cleanup.policy` is `compact` alone |
+| [archive-key-share-not-told-after-more-partitions](archive-key-share-not-told-after-more-partitions.md) | Once a kept topic has more partitions, a reader of some keys is not told of its loss |
+| [archive-setting-compact-again-erases-topic](archive-setting-compact-again-erases-topic.md) | Setting `compact=true` on a topic that is already compacted erases it |
+| [backup-fails-beside-compacted-topics](backup-fails-beside-compacted-topics.md) | A backup to a slow disk does not end within minutes while many compacted topics are in use |
+| [backup-forgotten-commit-skips-new-topic](backup-forgotten-commit-skips-new-topic.md) | After an accepted rollback, a Kafka group keeps a forgotten offset and silently skips new records |
+| [backup-plan-id-accepts-another-loss](backup-plan-id-accepts-another-loss.md) | `recover --plan` accepts the loss of another topic's archive under an old plan's id |
+| [backup-recovery-empties-compacted-topic](backup-recovery-empties-compacted-topic.md) | A recovery that gives up one archive segment empties a compacted topic whose messages the log still has |
+| [backup-recovery-puts-commit-out-of-range](backup-recovery-puts-commit-out-of-range.md) | A recovery lifts a partition's earliest offset above a group's commit, so the group is reset and skips its unread records |
+| [backup-recovery-renumbers-group-skips](backup-recovery-renumbers-group-skips.md) | A recovery renumbers Kafka's offsets in the log but not in the archive, so a group silently skips records |
+| [backup-restore-false-truncation-on-compacted](backup-restore-false-truncation-on-compacted.md) | After a restore, a Kafka consumer of a compacted topic is told of a truncation although its offset is in the backup |
+| [backup-restore-repeats-later-trim](backup-restore-repeats-later-trim.md) | A trim and a deletion that come while a backup runs are in the backup, which reports success |
+| [backup-status-counts-given-up-files](backup-status-counts-given-up-files.md) | The status goes on counting archive files that a recovery has dropped |
+| [backup-unseen-rollback-expires-kept-topic](backup-unseen-rollback-expires-kept-topic.md) | A rollback of the voters that forgets only an admin's change goes unseen, and the old retention deletes the archive's files |
+| [bucket-away-stops-readers-of-local-messages](bucket-away-stops-readers-of-local-messages.md) | While the store is away, readers of a compacted topic or of one key hang although the brokers have the whole log |
+| [bucket-backup-useless-after-trim](bucket-backup-useless-after-trim.md) | With an object store, a trim after a backup deletes the backup's messages |
+| [bucket-clock-step-deletes-backups-files](bucket-clock-step-deletes-backups-files.md) | A leader's clock that is a week ahead for three seconds deletes the objects of a fresh backup |
+| [bucket-copied-folders-overwrite-objects](bucket-copied-folders-overwrite-objects.md) | A second cluster started from copies of the data folders overwrites the first one's objects |
+| [bucket-nodes-differ-in-archive-url](bucket-nodes-differ-in-archive-url.md) | A node with another archive.url joins unnoticed, and tells readers that whole files are missing |
+| [bucket-nodes-differ-in-endpoint](bucket-nodes-differ-in-endpoint.md) | An archiver with another archive.endpoint puts the log in another store, and the brokers then delete it |
+| [bucket-recovery-hides-archived-log-from-kafka](bucket-recovery-hides-archived-log-from-kafka.md) | After a recovery, Kafka's consumers skip all that is in the bucket, and its topics count as empty |
+| [bucket-recovery-never-deletes-old-objects](bucket-recovery-never-deletes-old-objects.md) | After a recovery, the objects written before it are never deleted |
+| [bucket-restored-cluster-loses-files-after-a-week](bucket-restored-cluster-loses-files-after-a-week.md) | A restored cluster loses its archive's files a week after the backup, when the original deletes them |
+| [clients-acks-0-lost-in-new-partitions](clients-acks-0-lost-in-new-partitions.md) | Records sent with `acks=0` to partitions that were just added are dropped by their leaders |
+| [clients-acks-0-move-costs-other-partitions](clients-acks-0-move-costs-other-partitions.md) | When a listener stops, `acks=0` records are lost in partitions that never moved, at healthy listeners |
+| [clients-acks-0-refusal-drops-earlier-records](clients-acks-0-refusal-drops-earlier-records.md) | With `acks=0`, one refused record takes the valid records that were sent before it along |
+| [clients-http-1.0-cut-read-looks-whole](clients-http-1.0-cut-read-looks-whole.md) | Over HTTP/1.0, a read that was cut short looked whole |
+| [clients-kafka-cannot-write-back-shown-settings](clients-kafka-cannot-write-back-shown-settings.md) | `AlterConfigs` refuses settings that `DescribeConfigs` shows, and leaving them out turns `index.keys` off |
+| [clients-more-partitions-move-old-leaders](clients-more-partitions-move-old-leaders.md) | Adding partitions moves the old ones to other listeners, and running `acks=0` producers lose records |
+| [clients-read-refuses-keys-like-options](clients-read-refuses-keys-like-options.md) | `weft read` could not name a key that begins with `-h` or `-V` |
+| [crash-rolled-back-voters-overwrite-objects](crash-rolled-back-voters-overwrite-objects.md) | A cluster that has stopped for a rollback overwrites the only copy of newer messages in its bucket |
+| [crash-slow-uplink-stops-archive-for-good](crash-slow-uplink-stops-archive-for-good.md) | An upload that takes over two minutes is thrown away, so a slow link never archives a backlog |
+| [crash-woken-archivers-object-stays](crash-woken-archivers-object-stays.md) | An archiver that wakes after two minutes leaves an object in the bucket that nothing ever deletes |
+| [fixes-backup-fails-on-busy-machine](fixes-backup-fails-on-busy-machine.md) | On a busy machine, `weft admin backup` often fails with "loop weft-backup was used from main" |
+| [fixes-backup-in-upgrade-not-held](fixes-backup-in-upgrade-not-held.md) | A backup that is made during an upgrade says that its files are held, and a trim then deletes them |
+| [fixes-backup-of-restored-cluster-not-held](fixes-backup-of-restored-cluster-not-held.md) | A backup of a freshly restored cluster loses its archive, although it has a hold |
+| [fixes-release-ends-other-backups-hold](fixes-release-ends-other-backups-hold.md) | Releasing one replaced backup's hold also ends those of the others that were replaced that day |
+| [fixes-restart-during-move-trims-whole-log](fixes-restart-during-move-trims-whole-log.md) | A restart of one broker, while another's excess was being moved, deleted the whole log |
+| [fixes-restored-0.4-backup-stops-archive](fixes-restored-0.4-backup-stops-archive.md) | A cluster never archives again if the eight oldest files that it lists are missing |
+| [fixes-upgrade-restarts-sized-topics-retention](fixes-upgrade-restarts-sized-topics-retention.md) | After the upgrade from 0.4, topics with only `retention.bytes` stop expiring for a whole `retention.time` |
+| [groups-forgotten-topic-loss-untold-in-archive](groups-forgotten-topic-loss-untold-in-archive.md) | A reader in the archive was not told of trimmed messages of a forgotten topic |
+| [groups-forgotten-topic-loss-untold-to-shares](groups-forgotten-topic-loss-untold-to-shares.md) | Shares of all topics were not told of trimmed messages of a forgotten topic |
+| [groups-gained-keys-loss-untold-after-seek](groups-gained-keys-loss-untold-after-seek.md) | After a seek to a time, a member was not told what keys that it gained had lost |
+| [groups-group-told-of-trim-from-before-it-began](groups-group-told-of-trim-from-before-it-began.md) | A group was told of a trim from before it began |
+| [groups-idle-reader-fetches-hidden-messages](groups-idle-reader-fetches-hidden-messages.md) | A reader that had been idle fetched and delivered hidden messages |
+| [groups-key-value-recipe-loses-overwritten-key](groups-key-value-recipe-loses-overwritten-key.md) | The key-value recipe found nothing for a key that had always had a value |
+| [groups-many-floors-make-archive-unreadable](groups-many-floors-make-archive-unreadable.md) | A reader whose topics had over 2,048 floors could read nothing from the archive |
+| [groups-new-group-reset-skips-archive](groups-new-group-reset-skips-archive.md) | A reset of a new group skipped what its topic kept in the archive |
+| [groups-receipt-after-seek-back-skips-unfinished](groups-receipt-after-seek-back-skips-unfinished.md) | After a seek, an earlier message's receipt committed unfinished messages |
+| [groups-receipt-after-trim-seek-skips-unfinished](groups-receipt-after-trim-seek-skips-unfinished.md) | After `seek(e.start())`, a receipt committed unfinished messages of other topics |
+| [groups-reset-group-not-told-of-later-loss](groups-reset-group-not-told-of-later-loss.md) | A group that a reset created was not told of messages hidden after the reset |
+| [groups-reset-to-start-skips-taken-back-topic](groups-reset-to-start-skips-taken-back-topic.md) | A group that was reset to take back a topic skipped that topic's messages |
+| [groups-seek-of-one-slot-alarms-the-others](groups-seek-of-one-slot-alarms-the-others.md) | A seek of one slot made the others throw for messages that they passed over |
+| [groups-seek-to-kept-throws-after-trim](groups-seek-to-kept-throws-after-trim.md) | `seekToKept` below the log's start threw |
+| [groups-seek-to-snapshot-hides-later-loss](groups-seek-to-snapshot-hides-later-loss.md) | A seek to a snapshot after a `TrimmedException` skipped hidden messages beyond it |
+| [groups-standby-not-told-once-topic-is-kept](groups-standby-not-told-once-topic-is-kept.md) | A standby was not told of its group's trimmed messages |
+| [http-410-for-each-hidden-message](http-410-for-each-hidden-message.md) | An HTTP reader of two topics got a 410 for every hidden message |
+| [http-410-gives-no-position-to-go-on](http-410-gives-no-position-to-go-on.md) | On a compacted topic, HTTP's 410 named the position that it had refused |
+| [http-conditions-time-out-after-topic-recreated](http-conditions-time-out-after-topic-recreated.md) | Once a conditional topic had hidden messages, shards stopped loading its keys |
+| [http-conflicts-with-keys-crash-node](http-conflicts-with-keys-crash-node.md) | HTTP conflicts under an `Idempotency-Key` leaked a reader each, until the node ended |
+| [http-fresh-repeat-gets-504-after-any-trim](http-fresh-repeat-gets-504-after-any-trim.md) | Once other keys had been trimmed, the repeat of a conditional POST got 504 although its message was there |
+| [http-key-reads-wait-for-hung-store](http-key-reads-wait-for-hung-store.md) | While the object store hangs, conditions and reads of one key stall, although the brokers have the whole log |
+| [http-many-archive-reads-crash-node](http-many-archive-reads-crash-node.md) | Many HTTP readers of an archived topic ran the node out of memory |
+| [http-plain-publish-dead-after-outage](http-plain-publish-dead-after-outage.md) | After an outage of a minute, a node's plain HTTP publishing fails until the node is restarted |
+| [http-recreated-topic-keeps-old-keys](http-recreated-topic-keeps-old-keys.md) | A conditional topic that was deleted as empty keeps its old keys when it is created again |
+| [http-repeat-after-topic-deleted-gets-507](http-repeat-after-topic-deleted-gets-507.md) | The repeat of a stored POST got 507 if its topic had been deleted |
+| [http-repeat-gets-position-of-later-message](http-repeat-gets-position-of-later-message.md) | On a compacted topic, a repeated conditional POST got the position of another client's message |
+| [http-stale-condition-wins-after-tombstone-dropped](http-stale-condition-wins-after-tombstone-dropped.md) | A stale condition won after its key's tombstone had been dropped |
+| [http-stored-request-repeat-gets-410](http-stored-request-repeat-gets-410.md) | The repeat of a stored conditional POST got 410, where 504 is promised |
+| [http-throttled-read-gets-no-429](http-throttled-read-gets-no-429.md) | A throttled GET got no answer, where 429 is promised after 30 s |
+| [http-throttled-user-blocks-others-reads](http-throttled-user-blocks-others-reads.md) | One throttled user's HTTP reads stopped every other user's reads on that node |
+| [http-too-old-condition-ends-unknown](http-too-old-condition-ends-unknown.md) | In a healthy cluster, conditions that were too old ended with an unknown outcome |
+| [kafka-deleted-group-still-described](kafka-deleted-group-still-described.md) | A Kafka group that `weft groups delete` has deleted is still described as existing |
+| [kafka-deleted-topics-offsets-cannot-be-deleted](kafka-deleted-topics-offsets-cannot-be-deleted.md) | A Kafka group's offsets in a deleted topic cannot be deleted, and pile up until its commits are refused |
+| [kafka-empty-group-forgets-its-kind](kafka-empty-group-forgets-its-kind.md) | A Kafka consumer group with no members loses its protocol type when its coordinator changes |
+| [kafka-fetch-overtaken-by-trim-skips](kafka-fetch-overtaken-by-trim-skips.md) | A Kafka fetch from the archive that a trim overtakes skips records, and the consumer is not told |
+| [kafka-idle-groups-lock-out-consumers](kafka-idle-groups-lock-out-consumers.md) | Forty Kafka groups that have no members fill a listener's memory for groups, and no consumer can join for minutes |
+| [kafka-large-group-lost-at-failover](kafka-large-group-lost-at-failover.md) | A Kafka group with large subscriptions is forgotten when its coordinator stops |
+| [kafka-refused-commit-locks-out-consumers](kafka-refused-commit-locks-out-consumers.md) | One Kafka commit that is refused as too large keeps consumers of all other groups from joining at that listener |
+| [kafka-waiting-fetches-starve-others](kafka-waiting-fetches-starve-others.md) | Idle Kafka consumers kept any consumer of over 16 partitions from getting a record |
+| [kafka-wide-fetch-crashes-node](kafka-wide-fetch-crashes-node.md) | One Kafka consumer of very many partitions ran its listener's node out of memory |
+| [kafka-wide-produce-refused-for-room](kafka-wide-produce-refused-for-room.md) | An idle listener refused part of one wide produce request, and with `acks=0` those records vanished |
+| [kafka-wide-time-search-never-ends](kafka-wide-time-search-never-ends.md) | A Kafka search by time over a few hundred partitions never ended |
+| [operator-backup-fails-under-read-quota](operator-backup-fails-under-read-quota.md) | Under a low read quota a backup fails, and says that no broker serves a segment |
+| [operator-one-added-node-binds-cluster-to-bucket](operator-one-added-node-binds-cluster-to-bucket.md) | One added node with an archive.url binds the cluster to that bucket for good |
+| [operator-one-brokers-limit-trims-whole-log](operator-one-brokers-limit-trims-whole-log.md) | A limit for one broker deleted most of the log, though the others could take its copies |
+| [operator-recovery-confirms-given-up-post](operator-recovery-confirms-given-up-post.md) | After a recovery, a POST with an Idempotency-Key is acknowledged with a position that was given up |
+| [operator-reshard-takes-groups-memory](operator-reshard-takes-groups-memory.md) | After a reshard, every commit of a wide Kafka group fails, though the memory for groups is nearly empty |
+| [operator-restore-unseen-by-http-clients](operator-restore-unseen-by-http-clients.md) | A client of HTTP could not tell that the cluster had been restored |
+| [order-crowd-of-opens-uses-up-publishers](order-crowd-of-opens-uses-up-publishers.md) | 40,000 publishers that open at once use up the room for 90,000, and later opens are refused |
+| [order-idle-publisher-ends-after-expiry-lowered](order-idle-publisher-ends-after-expiry-lowered.md) | After `publisher.expiry` is lowered, idle publishers that send during a failover end with unknown outcomes |
+| [order-idle-publisher-loses-place-to-newcomers](order-idle-publisher-loses-place-to-newcomers.md) | An open, idle publisher loses its place to newcomers, and its messages are then reported lost |
+| [order-one-large-batch-jams-all-brokers](order-one-large-batch-jams-all-brokers.md) | One batch that took over 10 s to copy stopped publishing on all brokers |
+| [record-calls-after-close-hang](record-calls-after-close-hang.md) | After `Weft.close()`, calls on an earlier `Log`, `Groups` or `Admin` hung for ever |
+| [record-http-end-below-from](record-http-end-below-from.md) | An HTTP read from the end said that it stopped before it began |
+| [record-one-bad-tls-address-locks-clients-out](record-one-bad-tls-address-locks-clients-out.md) | If the first server's certificate was bad, no new client got in |
+| [record-second-reader-makes-catch-up-sleep](record-second-reader-makes-catch-up-sleep.md) | With a second reader in its client, a loop that caught up slept for its poll's whole timeout |
+| [record-sized-topic-hidden-early](record-sized-topic-hidden-early.md) | With no fault, a topic keeps less than its `retention.bytes` |
+| [rights-chunked-posts-pass-the-quota](rights-chunked-posts-pass-the-quota.md) | Streamed HTTP publishes passed a user's `publish.rate` many times over |
+| [rights-conditional-publish-loses-lines-to-quota](rights-conditional-publish-loses-lines-to-quota.md) | Under a quota, `weft publish --if-unchanged-since` lost lines instead of slowing its input |
+| [rights-group-star-sees-every-topic](rights-group-star-sees-every-topic.md) | A user with `--group '*'` sees every topic's name, count and rate |
+| [rights-limited-groups-lag-omits-deleted-topic](rights-limited-groups-lag-omits-deleted-topic.md) | A group with limited rights shows an exact lag of 0 while it has unread messages of a deleted topic |
+| [rights-limited-http-reader-gets-false-410](rights-limited-http-reader-gets-false-410.md) | Over HTTP, a user with limited rights is told of a loss when only others' messages were trimmed |
+| [rights-lowered-quota-loses-lines](rights-lowered-quota-loses-lines.md) | Lowering a quota made a running `weft publish` lose lines |
+| [rights-metrics-name-other-users](rights-metrics-name-other-users.md) | Any user's `/metrics` names the other users and their traffic |
+| [rights-one-user-takes-all-connections](rights-one-user-takes-all-connections.md) | One user within its quota takes every connection, and the admin cannot get in to revoke it |
+| [rights-one-user-takes-all-idempotency-keys](rights-one-user-takes-all-idempotency-keys.md) | One user within its quota uses up the `Idempotency-Key`s of all users for a day |
+| [rights-one-user-takes-all-partitions](rights-one-user-takes-all-partitions.md) | One user within a quota of 50 topics keeps all others from creating a topic through Kafka |
+| [rights-quota-drops-acks-0-records](rights-quota-drops-acks-0-records.md) | Under a quota, Kafka records sent with `acks=0` before a close were dropped |
+| [rights-revoked-user-keeps-http-connections](rights-revoked-user-keeps-http-connections.md) | A revoked user's idle HTTP connections stay open, and go on locking others out |
+| [rights-slow-upload-refuses-others-reads](rights-slow-upload-refuses-others-reads.md) | One slow HTTP upload made a node refuse every other user's reads |
+| [rights-throttled-archive-read-fails](rights-throttled-archive-read-fails.md) | A read of the archive failed when it had to wait for its quota |
+| [rights-waiting-consumers-pass-the-quota](rights-waiting-consumers-pass-the-quota.md) | Kafka consumers that wait at the end passed their user's `read.rate` many times over |
+| [rights-wide-groups-hide-everyones-lag](rights-wide-groups-hide-everyones-lag.md) | One user's groups over many topics take every group's lag out of the metrics |
+| [small-answers-cut-reader-off](small-answers-cut-reader-off.md) | Several small answers from the disk cut a healthy reader off |
+| [starved-reader-downloads-twice](starved-reader-downloads-twice.md) | A reader on a starved link threw away pushed records, and fetched them again |
+| [starved-relay-hidden-by-small-delays](starved-relay-hidden-by-small-delays.md) | A reader stayed for over a second with a relay that was short of processors |
+| [store-damaged-old-copy-hides-repaired-one](store-damaged-old-copy-hides-repaired-one.md) | A damaged copy on a disk that returned hid the repaired copy on the broker's other disk |
+| [store-failed-disk-listing-ends-node](store-failed-disk-listing-ends-node.md) | A broker exited when one of its disks failed so that the folder could not be listed |
+| [store-hung-disk-blocks-start](store-hung-disk-blocks-start.md) | A broker with several disks never started while one of them hung, and did not say why |
+| [store-hung-read-stops-repair-unseen](store-hung-read-stops-repair-unseen.md) | One file whose reads hung stopped all repair onto its broker, which still counted as fit |
+| [store-passing-read-errors-destroy-root-log](store-passing-read-errors-destroy-root-log.md) | Read errors that passed made a starting voter cut its intact root log, and delete the original |
+| [store-read-errors-at-start-never-retried](store-read-errors-at-start-never-retried.md) | Read errors during a start stopped the log after they had passed |
+| [store-ready-while-disks-lack-inodes](store-ready-while-disks-lack-inodes.md) | Status and `/ready` said ready while disks without free inodes let no publish through |
+| [store-recovered-disk-never-freed](store-recovered-disk-never-freed.md) | A disk that failed for a while kept all its old copies, and no trim freed them |
+| [store-repair-keeps-choosing-disk-without-inodes](store-repair-keeps-choosing-disk-without-inodes.md) | Repair never ended if the emptier of a broker's disks could make no new file |
+| [store-short-copy-stops-repair-for-good](store-short-copy-stops-repair-for-good.md) | A copy that was too short gave repair none of its last records, so the log stopped for good |
+| [store-stalled-disks-destroy-both-copies](store-stalled-disks-destroy-both-copies.md) | Disks that stalled for over 20 s made brokers destroy both copies of a segment |
+| [store-start-deletes-repaired-copy](store-start-deletes-repaired-copy.md) | A start deleted a repaired copy, and kept the bad file that it replaced |
+| [store-voter-returns-to-failed-root-disk](store-voter-returns-to-failed-root-disk.md) | A voter whose root disk took no writes stopped at every start, and never moved to its other disk |
+| [stress-compressed-batch-crashes-http-node](stress-compressed-batch-crashes-http-node.md) | One large compressed batch ran a node with 40 HTTP readers out of memory |
+| [stress-compressible-messages-crash-archivers](stress-compressible-messages-crash-archivers.md) | Very compressible messages in many kept topics ran one archiver after another out of memory |
+| [stress-many-keys-make-compaction-quadratic](stress-many-keys-make-compaction-quadratic.md) | With more keys than its table holds, compaction rewrites the whole backlog again and again |
+| [topics-compact-delete-ignores-shown-retention](topics-compact-delete-ignores-shown-retention.md) | A `compact,delete` topic never expires, though `DescribeConfigs` shows a `retention.ms` |
+| [topics-compacted-lag-counts-read-messages](topics-compacted-lag-counts-read-messages.md) | After a trim, a group's lag on a compacted topic counts messages that it has read, and is called exact |
+| [topics-compacted-sized-topic-hidden-early](topics-compacted-sized-topic-hidden-early.md) | A compacted topic with `retention.bytes` loses live keys that lie within its limit |
+| [topics-delete-empty-erases-archived-messages](topics-delete-empty-erases-archived-messages.md) | After a forced trim, `weft topics delete --empty` erases topics that keep messages in the archive |
+| [topics-delete-races-with-publish](topics-delete-races-with-publish.md) | A message that races with its topic's deletion does not bring the topic back if another follows, and is then trimmed |
+| [topics-delete-refuses-emptied-topic](topics-delete-refuses-emptied-topic.md) | `weft topics delete` does not take a topic that `DeleteRecords` has emptied |
+| [topics-earliest-offset-falls](topics-earliest-offset-falls.md) | A compacted partition's earliest offset falls after a trim |
+| [topics-forced-trim-empties-sized-topic](topics-forced-trim-empties-sized-topic.md) | After a forced trim, a topic with `retention.bytes` hides all that it had archived |
+| [topics-forgotten-conditional-name-turns-plain](topics-forgotten-conditional-name-turns-plain.md) | A deleted conditional topic's name takes plain messages once the root has dropped its record |
+| [topics-late-registration-creates-deleted-topic](topics-late-registration-creates-deleted-topic.md) | A late copy of a broker's registration creates a deleted topic again |
+| [topics-one-deleted-topic-blocks-deleting](topics-one-deleted-topic-blocks-deleting.md) | One deleted topic with a message in the log makes empty deleted topics count against the limit, until no topic can be deleted |
+| [topics-paused-delete-erases-new-messages](topics-paused-delete-erases-new-messages.md) | A deletion of an empty topic that is held up for a second erases messages that were published and archived meanwhile |
+| [topics-policy-append-uses-stale-table](topics-policy-append-uses-stale-table.md) | Appending to or subtracting from `cleanup.policy` just after a topic was made turns its compaction off |
+| [topics-sized-topic-hidden-early-after-more-partitions](topics-sized-topic-hidden-early-after-more-partitions.md) | After a partition is added, a topic's `retention.bytes` hides nearly all that it should keep |
+| [topics-table-runs-nodes-out-of-memory](topics-table-runs-nodes-out-of-memory.md) | A table of topics within its stated limits ran a node of 1 GiB out of memory |
+| [topics-unlimited-bytes-deletes-messages](topics-unlimited-bytes-deletes-messages.md) | Raising a topic's `retention.bytes` to unlimited deletes its archived messages |
+| [upgrade-failed-trim-deletes-later](upgrade-failed-trim-deletes-later.md) | An `admin trim` that had failed deleted the messages later |
+| [upgrade-forced-trim-kills-old-voters](upgrade-forced-trim-kills-old-voters.md) | A forced trim during an upgrade from 0.3 stopped the voters that still ran 0.3 |
+| [upgrade-from-0.1-full-disks-elect-no-leader](upgrade-from-0.1-full-disks-elect-no-leader.md) | Data of 0.1 on full disks elected no leader, so it could not be read |
+| [upgrade-trim-succeeds-and-deletes-nothing](upgrade-trim-succeeds-and-deletes-nothing.md) | While a broker was down in an upgrade, `admin trim` reported success and deleted nothing |
+| [use-added-node-lacks-archive-url](use-added-node-lacks-archive-url.md) | A node added with the settings that `weft admin add` prints stops Kafka's consumers of archived topics |
+| [use-dispatch-spins-on-expired-events](use-dispatch-spins-on-expired-events.md) | The dispatch example hung where it should have refused to start |
+| [use-first-retention-empties-sized-topic](use-first-retention-empties-sized-topic.md) | Setting the log's `retention.time` for the first time hides a sized topic's older messages at once |
+| [use-group-cannot-go-on-after-loss](use-group-cannot-go-on-after-loss.md) | After a loss in the archive, `weft read --group` had no way to go on |
+| [use-read-last-misses-live-key](use-read-last-misses-live-key.md) | `weft read --key K --last` sometimes printed nothing for a busy key |
+| [use-worker-recipe-cannot-restart](use-worker-recipe-cannot-restart.md) | The exactly-once worker could not restart while it caught up on a compacted topic |
+| [sized-topic-hidden-early](storage/sized-topic-hidden-early.md) | A topic with `retention.bytes` kept less than that |
+
+## Fixed earlier
 
 ### Voters, members and connections
 

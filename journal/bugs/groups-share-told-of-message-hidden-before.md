@@ -1,6 +1,6 @@
-# A reader was told of losing a message that was hidden before it began
+# A reader of a share of the keys gets `TrimmedException` for a message that was hidden before it began
 
-**Found by** reading the code.
+**Open.** It was found by reading the code, and then by an independent test of readers and groups.
 
 **How it showed.** A group began where floors differed between topics or partitions, and stood still. When a trim then took messages that had been hidden all along, its reader got `TrimmedException`.
 That was known for members that share the keys. In the log it hit any group.
