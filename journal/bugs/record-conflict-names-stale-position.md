@@ -1,6 +1,6 @@
 # On a compacted topic, a conflict named a message that had been replaced before the call began
 
-**Open.** Found by an independent check of recorded histories.
+**Fixed.** Found by an independent check of recorded histories.
 
 **How it showed.** A client was paused while it searched the archive for its key. Meanwhile the key was written again, and compacted. The conflict named position 10, where 12 had been acknowledged before the call.
 

@@ -6,7 +6,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
- * Asks for the position of a key's last message in a range. At most one of its callbacks runs.
+ * Asks for the position of a key's last message in a range, or of a later one for which compaction may have dropped that.
+ * At most one of its callbacks runs.
  *
  * @param sequence the one that the message must have, or {@link #ANY_SEQUENCE}. Such a message is also found if it has been hidden
  *     or compacted away
@@ -42,7 +43,6 @@ record KeyQuery(
     /** For a message of its key. */
     boolean matches(MessageView message) {
         return message.position() >= from
-                && message.position() < to
-                && (sequence == ANY_SEQUENCE || sequence == message.sequence());
+                && (sequence == ANY_SEQUENCE || (message.position() < to && sequence == message.sequence()));
     }
 }

@@ -49,8 +49,11 @@ final class KeySearch {
         TopicScan scan = new TopicScan(weft, first.topic(), Slots.where(slots::get), from, to);
         if (first.kind().asStored()) {
             scan.readAsStored();
-        } else if (byKey.size() == 1) {
-            scan.readOnly(first.key());
+        } else {
+            scan.readReplacements();
+            if (byKey.size() == 1) {
+                scan.readOnly(first.key());
+            }
         }
         cancel = scan.start(
                 this::onMessage,

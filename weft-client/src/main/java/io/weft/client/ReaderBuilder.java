@@ -175,6 +175,11 @@ public final class ReaderBuilder {
         return this;
     }
 
+    /** Has the end that was given move with compaction, as that of {@link #untilEnd} does. */
+    void moveEndWithCompaction() {
+        this.endMoves = true;
+    }
+
     /** Stops at the end that the log had when it was opened. If compaction has since replaced messages with later ones, it reads those too. */
     public ReaderBuilder untilEnd() {
         this.until = Bounds::end;

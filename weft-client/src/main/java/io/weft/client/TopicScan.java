@@ -51,6 +51,11 @@ public final class TopicScan {
         builder.fromStart();
     }
 
+    /** Reads on beyond its range, as far as compaction may have replaced the range's messages with later ones. */
+    void readReplacements() {
+        builder.moveEndWithCompaction();
+    }
+
     public void readOnly(byte[] key) {
         builder.key(key);
     }

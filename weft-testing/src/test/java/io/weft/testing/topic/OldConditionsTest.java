@@ -20,7 +20,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Conditions below what their shard knows, on topics that have lost messages. */
 class OldConditionsTest {
@@ -72,7 +71,6 @@ class OldConditionsTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/record-conflict-names-stale-position.md")
     void aConflictNamesNoReplacedMessageThoughCompactionOvertakesItsSearch() {
         cluster.machines().forEach(machine -> machine.limitMemory(MemoryUse.CONDITION_KEYS, 1));
         start(Map.of("conditional", "true", "retention.time", "unlimited"));
