@@ -1,15 +1,15 @@
-# A table of topics within its stated limits ran a node of 1 GiB out of memory
+# A table of topics within its stated limits runs a node of 1 GiB out of memory
 
-**Fixed.** Found by an independent test of topics.
+**Open.** Found by an independent test of topics.
 
 **How it showed.** With `topics.max=100000`, 99,000 topics with names of 245 characters ended a node.
 
 **Cause.** Up to six roles of a node each held a whole copy of the table.
 
-**Fix.** The copies share their records, through `SharedTopics`. Each keeps its own maps, since an indexer needs the table as of its own position.
+**Partial fix.** The copies share their records, through `SharedTopics`. Each keeps its own maps, since an indexer needs the table as of its own position.
 
 **Test.** `FullTopicTableTest`.
 
 **Cost.** A follower encodes each record twice, to compare it.
 
-**What is left.** No share counts the table.
+**What is left.** That was not enough: of three such nodes, one still ran out of memory once the topics had been created by messages. No share counts the table, and the root's own copy and its snapshots share nothing.
