@@ -7,7 +7,7 @@ import io.weft.core.host.BackgroundBudget.Work;
 import io.weft.core.host.Host;
 import io.weft.core.segment.StoreSettings;
 import io.weft.core.store.DiskLoops;
-import io.weft.core.store.SegmentStore;
+import io.weft.core.store.DiskSet;
 import io.weft.protocol.net.Loop;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -34,7 +34,7 @@ public final class Scrubber {
     private static final int MAX_SUSPECTS = 1024;
 
     private final Loop loop;
-    private final SegmentStore store;
+    private final DiskSet store;
     private final CopyManager manager;
     private final CopyChecker checker;
     private final DiskLoops disk;
@@ -86,8 +86,7 @@ public final class Scrubber {
         }
     }
 
-    public Scrubber(
-            Host host, Loop loop, SegmentStore store, CopyManager manager, CopyChecker checker, DiskLoops disk) {
+    public Scrubber(Host host, Loop loop, DiskSet store, CopyManager manager, CopyChecker checker, DiskLoops disk) {
         this.loop = loop;
         this.store = store;
         this.manager = manager;
@@ -123,10 +122,16 @@ public final class Scrubber {
             disk.submit(
                     () -> checker.check(check.segment, check.length, from),
                     reached -> onChecked(check, reached),
-                    // The disk has failed, which is for the DiskWatch, or handles have run out. The check is tried
-                    // again.
-                    failure -> loop.schedule(IDLE_NS, this::step));
+                    failure -> onFailed(check));
         }
+    }
+
+    /** A failed disk is for the {@link DiskWatch}. After any other failure, as when handles have run out, the check is tried again. */
+    private void onFailed(Check check) {
+        if (store.isOnFailedDisk(check.segment)) {
+            finish(check);
+        }
+        loop.schedule(IDLE_NS, this::step);
     }
 
     private @Nullable Check nextSuspect() {

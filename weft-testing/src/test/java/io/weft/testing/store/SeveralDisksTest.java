@@ -96,6 +96,23 @@ class SeveralDisksTest {
     }
 
     @Test
+    void theScrubGoesOnPastTheLastCopiesOnAFailedDisk() {
+        filled.destroy(5);
+        boolean[] failed = {false};
+        second.failWhere((operation, path) -> {
+            failed[0] |= operation == Operation.READ && path.endsWith(".segment");
+            return failed[0];
+        });
+        filled.run(30);
+        double rounds = filled.cluster.metric("weft.store.scrub.rounds");
+
+        filled.run(40);
+
+        assertThat(failed[0]).isTrue();
+        assertThat(filled.cluster.metric("weft.store.scrub.rounds")).isGreaterThan(rounds);
+    }
+
+    @Test
     void aDiskIsReplacedAtARestart() {
         restart(machine -> machine.addDisk("second"));
 
