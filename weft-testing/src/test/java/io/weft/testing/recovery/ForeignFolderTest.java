@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Folders of another cluster with the same {@code cluster.id}, or of another run of a backup. */
 class ForeignFolderTest {
@@ -46,6 +47,9 @@ class ForeignFolderTest {
         SimDisk.Backup earlier = site.disk(node).backUp();
         site.wipeAll();
         cluster.start();
+        // A majority makes it ready, while another voter may have no entry yet that tells it from the earlier one.
+        cluster.world().run(ofSeconds(1));
+        cluster.awaitHealthy();
         return earlier;
     }
 
@@ -94,6 +98,27 @@ class ForeignFolderTest {
         site.assertRefused(3, LOG);
 
         assertWholeOnceEmptied(3, acknowledged);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/empty-voter-follows-foreign-log.md")
+    void anEmptyVoterDoesNotChooseBetweenTheLogsOfTwoClusters() {
+        startWithRolesApart();
+        SimDisk.Backup earlier = startAfresh(3);
+        site.publish("new", 50);
+        site.killAll();
+        site.disk(1).wipe();
+        site.disk(3).restore(earlier);
+
+        for (int voter : List.of(1, 2, 3)) {
+            cluster.machine(voter).expectHalt();
+            cluster.start(voter);
+        }
+        cluster.world().run(ofSeconds(10));
+
+        assertThat(cluster.machine(2).isRunning())
+                .as("the only voter with this cluster's log")
+                .isTrue();
     }
 
     /** Both stored clusters count their segments from 1, and neither has marked its folders. */
