@@ -6,7 +6,9 @@ After `weft admin reshard 256`, the cluster's only group could not add its 1,000
 
 **Cause.** A shard had only its buckets' fraction of the share, and a group lies in one bucket.
 
-**Fix.** A shard may pass its fraction while all groups on its node take less than an eighth of the share. No group grows while they take all of it.
+**Fix.** A shard may pass its fraction while all groups on its node take less than an eighth of the share.
+
+**What failed.** Refusing all growth once the node's share was spent also refused shards that were gathered on the leader, and about to be spread. `GatheredShardsTest` showed that.
 
 **Test.** `WideGroupTest.itGrowsBeyondItsShardsPartOfTheMemoryWhileLittleOfThatIsInUse`.
 

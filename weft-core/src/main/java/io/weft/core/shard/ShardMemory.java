@@ -82,7 +82,7 @@ final class ShardMemory {
         long inShard = groupBytes() + bytes;
         long inNode = groups.usedBytes() - countedGroupBytes + inShard;
         boolean fits = inNode <= groups.limitBytes() / LENT_PART / 100 * percent
-                || (inShard <= quota(groups) / 100 * percent && inNode <= groups.limitBytes());
+                || inShard <= quota(groups) / 100 * percent;
         if (!fits) {
             groups.noteShortage();
         }
