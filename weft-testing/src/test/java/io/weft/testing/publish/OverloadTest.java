@@ -144,7 +144,8 @@ class OverloadTest {
     void lastingOverloadFillsTheClientsOwnThinLink(int clients, int publishers, int bytes, boolean ownConnections) {
         ThinCluster thin = new ThinCluster(1, 1, 0);
         List<Sender> crowd = thin.openBehind(UPLINK_BYTES_PER_S, clients, publishers / clients, ownConnections);
-        crowd.forEach(sender -> sender.sendFor(ofSeconds(120), 1.5 * UPLINK_BYTES_PER_S / bytes / publishers, bytes));
+        crowd.forEach(
+                sender -> sender.sendExactly(ofSeconds(120), 1.5 * UPLINK_BYTES_PER_S / bytes / publishers, bytes));
 
         double carried = thin.carried(crowd, ofSeconds(120)) / BATCH_BYTES * bytes / UPLINK_BYTES_PER_S;
         thin.world.run(ofSeconds(60));

@@ -141,6 +141,13 @@ final class Sender implements BatchCallback {
         sendUntil(world.nowNs() + duration.toNanos(), perSecond, valueBytes);
     }
 
+    /** Sends at random times too, but exactly the expected number. */
+    void sendExactly(Duration duration, double perSecond, int valueBytes) {
+        for (long left = Math.round(perSecond * (double) duration.toSeconds()); left > 0; left--) {
+            world.after(Duration.ofNanos(world.random().nextLong(duration.toNanos())), () -> send(valueBytes));
+        }
+    }
+
     int outstanding() {
         return sentNs.size();
     }
