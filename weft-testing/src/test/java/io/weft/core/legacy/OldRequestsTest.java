@@ -1,5 +1,6 @@
 package io.weft.core.legacy;
 
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.Publisher;
@@ -28,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What nodes and clients of release 0.3 send, to a cluster on its disks. */
 class OldRequestsTest {
@@ -40,25 +42,38 @@ class OldRequestsTest {
     @Test
     void itsTrimTakesEffectOnlyWhereItsSummariesLeaveNoDoubt() {
         start(3);
-        Publisher publisher = cluster.await(cluster.client("app").publisher().openAsync());
-        IntStream.range(0, 100).forEach(i -> publisher.publish("plain", new byte[1]));
-        cluster.await(publisher.flushAsync());
-        long end = cluster.status().end();
-        long covered = ((StoredSummary) ask(Service.ROOT, new AskStoredSummary(List.of()))).covered();
+        long end = publishHundred();
         long position = end - 50;
 
         assertThat(trim(position, List.of())).as("beyond the summaries").isEqualTo(stored.start());
 
-        Track run = new Track(new long[] {end - 100, end - 1, 100, 0, 0});
-        List<NamedTrack> tracks = List.of(new NamedTrack("plain", TallyMessages.WHOLE_TOPIC, run));
-        ask(Service.ROOT, new AddSummary(covered, end, Long.MAX_VALUE, true, tracks));
+        summarize(end);
         assertThat(trim(position, List.of())).as("not known for each partition").isEqualTo(stored.start());
 
-        List<NamedEdge> edges = StoredKafkaCluster.PARTITIONS.entrySet().stream()
-                .map(topic ->
-                        new NamedEdge(topic.getKey(), new Edge(0, position, lastEnds(topic.getValue(), position))))
-                .toList();
-        assertThat(trim(position, edges)).isEqualTo(position);
+        assertThat(trim(position, edgesAt(position))).isEqualTo(position);
+    }
+
+    /** The test sends what the retention of a leader of 0.3 would, if such a node still leads. */
+    @Test
+    @ExpectedToFail("journal/bugs/upgrade-retention-goes-on-under-old-leader.md")
+    void itsRetentionEndsOnceAVoterIsUpgraded() {
+        cluster.machines().forEach(machine -> machine.speakRelease(3));
+        start(3);
+        cluster.world().run(ofSeconds(5));
+        int upgraded = cluster.status().rootLeader() % 3 + 1;
+        cluster.stop(upgraded);
+        cluster.machine(upgraded).speakRelease(5);
+        cluster.start(upgraded);
+        cluster.awaitHealthy();
+        long end = publishHundred();
+        cluster.world().run(ofSeconds(15));
+
+        if (cluster.status().rootLeader() != upgraded) {
+            summarize(end);
+            trim(end - 50, edgesAt(end - 50));
+        }
+
+        assertThat(cluster.status().start()).as("the log's start").isEqualTo(stored.start());
     }
 
     @Test
@@ -85,6 +100,28 @@ class OldRequestsTest {
         cluster.machine(3).speakRelease(releaseOfLast);
         cluster.ids().forEach(cluster::start);
         cluster.awaitHealthy();
+    }
+
+    /** Returns the log's end. */
+    private long publishHundred() {
+        Publisher publisher = cluster.await(cluster.client("app").publisher().openAsync());
+        IntStream.range(0, 100).forEach(i -> publisher.publish("plain", new byte[1]));
+        cluster.await(publisher.flushAsync());
+        return cluster.status().end();
+    }
+
+    private void summarize(long end) {
+        long covered = ((StoredSummary) ask(Service.ROOT, new AskStoredSummary(List.of()))).covered();
+        Track run = new Track(new long[] {end - 100, end - 1, 100, 0, 0});
+        List<NamedTrack> tracks = List.of(new NamedTrack("plain", TallyMessages.WHOLE_TOPIC, run));
+        ask(Service.ROOT, new AddSummary(covered, end, Long.MAX_VALUE, true, tracks));
+    }
+
+    private static List<NamedEdge> edgesAt(long position) {
+        return StoredKafkaCluster.PARTITIONS.entrySet().stream()
+                .map(topic ->
+                        new NamedEdge(topic.getKey(), new Edge(0, position, lastEnds(topic.getValue(), position))))
+                .toList();
     }
 
     private static long[] lastEnds(int partitions, long position) {
