@@ -52,7 +52,7 @@ public record SharedSetting(Setting<? extends Number> setting, Predicate<Member>
         return new SharedSetting(setting, member -> member.has(role));
     }
 
-    private static boolean servesKafka(Member member) {
+    public static boolean servesKafka(Member member) {
         return !member.kafkaAddress().isEmpty();
     }
 }

@@ -5,11 +5,15 @@ import static java.util.Objects.requireNonNull;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.broker.TopicRegistration;
 import io.weft.core.broker.TopicRegistration.RegisterTopics;
+import io.weft.core.cluster.SettingsInForce;
+import io.weft.core.host.Settings;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.Refusal;
 import io.weft.core.root.Requests;
 import io.weft.core.root.RootPart;
 import io.weft.core.root.RootState;
+import io.weft.core.settings.KafkaSettings;
+import io.weft.core.settings.SharedSetting;
 import io.weft.core.topic.OldTopicList.UnlistTopics;
 import io.weft.core.topic.TopicStore.SavedTopics;
 import io.weft.core.view.ClusterView;
@@ -59,6 +63,10 @@ public final class TopicRegistry implements RootPart {
 
     private static final Failure NOT_ADOPTED =
             new Failure(Failure.Code.UNAVAILABLE, "the root has yet to read its table of topics: try again");
+    private static final Failure AWAITS_LISTENERS = new Failure(
+            Failure.Code.UNAVAILABLE,
+            "topics wait for the kafka.partitions of every Kafka listener: start or remove those that are down,"
+                    + " or set it with `weft admin settings`");
     private static final int NAMES_ONLY = 1;
     private static final int WITH_RECORDS = 2;
 
@@ -194,11 +202,33 @@ public final class TopicRegistry implements RootPart {
                 && edit.changes.stream().anyMatch(editor()::needsFormat5)) {
             return Upgrade.UNFINISHED;
         }
+        if (store == null && root.end() > 0) {
+            return refusalInUpgrade(command);
+        }
         boolean creates = command instanceof RegisterTopics || command instanceof EditTopics;
         if (!creates || root.end() > 0 || !root.view().hasFormat(4)) {
             return null;
         }
         return store == null ? NOT_ADOPTED : awaitedSettings.get();
+    }
+
+    /**
+     * The adoption fixes the partitions of the old messages for good, so it must carry the cluster's own number. After release 0.1
+     * there is none until every listener has reported its file.
+     */
+    private @Nullable Failure refusalInUpgrade(Request<?> command) {
+        if (!(command instanceof AdoptTopics || command instanceof EditTopics)) {
+            return null;
+        }
+        Settings inForce = SettingsInForce.of(root.view());
+        if (!inForce.has(KafkaSettings.PARTITIONS)) {
+            return root.view().members().values().stream().anyMatch(SharedSetting::servesKafka)
+                    ? AWAITS_LISTENERS
+                    : null;
+        }
+        return command instanceof AdoptTopics adopt && adopt.defaultPartitions != inForce.get(KafkaSettings.PARTITIONS)
+                ? NOT_ADOPTED
+                : null;
     }
 
     @Override

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 /** An upgrade from release 0.1, which had no settings of the whole cluster, with {@code retention.time} in every file. */
 class SettingsAfterUpgradeTest {
-    private static final int REPORT_FILE_TAG = 0xE9E9E0F0;
+    static final int REPORT_FILE_TAG = 0xE9E9E0F0;
 
     @Test
     void oldMessagesAreTrimmed() throws IOException {
