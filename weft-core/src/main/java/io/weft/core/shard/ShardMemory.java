@@ -81,8 +81,8 @@ final class ShardMemory {
     boolean hasRoomForGroups(int bytes, int percent) {
         long inShard = groupBytes() + bytes;
         long inNode = groups.usedBytes() - countedGroupBytes + inShard;
-        boolean fits = inNode <= groups.limitBytes() / LENT_PART / 100 * percent
-                || inShard <= quota(groups) / 100 * percent;
+        boolean fits =
+                inNode <= groups.limitBytes() / LENT_PART / 100 * percent || inShard <= quota(groups) / 100 * percent;
         if (!fits) {
             groups.noteShortage();
         }

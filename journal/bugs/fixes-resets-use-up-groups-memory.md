@@ -1,0 +1,9 @@
+# With a few hundred topics, resets to the start used up the memory for groups
+
+**Open.** Found by an independent test of other fixes. No release has it.
+
+**How it showed.** With 300 topics on nodes of 512 MiB, 416 of 1,000 resets of new groups were refused.
+
+**Cause.** A [pending reset](../pending-resets.md) stored a named offset for each of 256 other topics, also where nothing was gone. That was 75 KiB a group until a member joined.
+
+**Test.** `ResetMemoryTest`.
