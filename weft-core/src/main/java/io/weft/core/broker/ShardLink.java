@@ -54,6 +54,8 @@ final class ShardLink implements Receiver {
     private boolean answered;
     private long waitingSinceNs = Long.MAX_VALUE;
     private long connectedNs = Long.MIN_VALUE;
+    private long tickedNs;
+    private long silentNs;
     private boolean stalled;
     /** Keeps the compiler from dropping the reads ahead. */
     @SuppressWarnings("UnusedVariable")
@@ -136,7 +138,10 @@ final class ShardLink implements Receiver {
             waitingSinceNs = nowNs;
         }
         stalled = waitingSinceNs <= nowNs - STALLED_NS;
-        if (stalled && connection != null && nowNs - Math.max(waitingSinceNs, connectedNs) >= SILENT_NS) {
+        // A lane that is held up itself is likely among others that are, and a new connection would only lose their late answers.
+        silentNs = Math.max(waitingSinceNs, connectedNs) > tickedNs ? 0 : silentNs + Math.min(nowNs - tickedNs, STALLED_NS);
+        tickedNs = nowNs;
+        if (stalled && connection != null && silentNs >= SILENT_NS) {
             reconnectLater();
         }
     }

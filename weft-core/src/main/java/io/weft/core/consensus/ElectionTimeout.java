@@ -71,6 +71,7 @@ final class ElectionTimeout {
         long ownGap = pauses.tick();
         if (leads) {
             onLeadersGap(ownGap);
+            outlast(ownGap);
         }
         if (hasLasted()) {
             quickLeaders = 0;
@@ -84,6 +85,15 @@ final class ElectionTimeout {
         wasLate |= 2 * gapTicks > LEAST_TICKS;
         if (gapTicks >= LEAST_TICKS) {
             punctualSinceTick = ticks;
+        }
+    }
+
+    /** While the lead churns, a stall that a leader came back from shows the patience that is needed, with no more changes to find it. */
+    private void outlast(long gapTicks) {
+        while (isChurning()
+                && gapTicks <= TIMEOUT_TICKS << MOST_DOUBLINGS
+                && gapTicks > TIMEOUT_TICKS << (quickLeaders - 1)) {
+            quickLeaders++;
         }
     }
 
@@ -125,6 +135,7 @@ final class ElectionTimeout {
             if (source == present && leads) {
                 onLeadersGap(gap);
             }
+            outlast(gap);
             // A much longer gap is an outage, which no patience would have covered.
             if (2 * gap > LEAST_TICKS && gap <= 4 * TIMEOUT_TICKS) {
                 allowedTicks = (int) Math.min(TIMEOUT_TICKS, Math.max(allowedTicks, 2 * gap));

@@ -46,6 +46,10 @@ final class Orderer {
     private final long firstId;
 
     private long ageNs;
+
+    /** The clock of holds. It leaves out this thread's own stalls, in which no missing batch could be taken. */
+    private long runningNs;
+
     private Loop.@Nullable Timer sweepTimer;
     private int sweepCursor;
     // A counter is atomic, so it is raised once for a frame.
@@ -85,7 +89,7 @@ final class Orderer {
 
     /** Takes the descriptors from an index on for as long as they are this shard's, and returns where it stopped. */
     int onDescriptors(int from, ByteBuf frame, int start) {
-        ageNs = loop.nowNs() - startNs;
+        advanceClocks();
         int at = start;
         for (int end = prefetch(frame, at); at < end; end = prefetch(frame, at)) {
             for (; at < end; at = Descriptors.next(frame, at)) {
@@ -222,7 +226,7 @@ final class Orderer {
             hints.add(descriptor, Outcomes.RETRY, table.next(row));
             return;
         }
-        table.setHolds(row, holds.add(table.holds(row), descriptor, ageNs));
+        table.setHolds(row, holds.add(table.holds(row), descriptor, runningNs));
         hints.add(descriptor, Outcomes.HELD, table.next(row));
         heldInFrame++;
     }
@@ -264,7 +268,7 @@ final class Orderer {
      */
     private void sweep() {
         sweepTimer = null;
-        ageNs = loop.nowNs() - startNs;
+        advanceClocks();
         int left = holds.size() / SWEEP_STEPS + LEAST_HOLDS_IN_STEP;
         for (; left > 0 && sweepCursor < holds.endQueue() && !slices.isFull(); sweepCursor++) {
             if (holds.count(sweepCursor) > 0) {
@@ -284,6 +288,12 @@ final class Orderer {
         scheduleSweep();
     }
 
+    private void advanceClocks() {
+        long passedNs = loop.nowNs() - startNs - ageNs;
+        ageNs += passedNs;
+        runningNs += Math.min(passedNs, 5 * SWEEP_STEP_NS);
+    }
+
     /** Whether the hold at hand should go on waiting. If not, it has been answered. */
     private boolean keepHolding(long sinceNs) {
         int row = table.find(descriptor.publisher);
@@ -291,7 +301,7 @@ final class Orderer {
             decide(row);
             return false;
         }
-        if (ageNs - sinceNs >= settings.holdNs()) {
+        if (runningNs - sinceNs >= settings.holdNs()) {
             hints.add(descriptor, Outcomes.RETRY, table.next(row));
             return false;
         }
