@@ -138,8 +138,11 @@ final class ShardLink implements Receiver {
             waitingSinceNs = nowNs;
         }
         stalled = waitingSinceNs <= nowNs - STALLED_NS;
-        // A lane that is held up itself is likely among others that are, and a new connection would only lose their late answers.
-        silentNs = Math.max(waitingSinceNs, connectedNs) > tickedNs ? 0 : silentNs + Math.min(nowNs - tickedNs, STALLED_NS);
+        // A lane that is held up itself is likely among others that are, and a new connection would only lose their
+        // late answers.
+        silentNs = Math.max(waitingSinceNs, connectedNs) > tickedNs
+                ? 0
+                : silentNs + Math.min(nowNs - tickedNs, STALLED_NS);
         tickedNs = nowNs;
         if (stalled && connection != null && silentNs >= SILENT_NS) {
             reconnectLater();
