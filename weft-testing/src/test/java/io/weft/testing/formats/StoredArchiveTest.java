@@ -65,7 +65,8 @@ class StoredArchiveTest {
 
     /**
      * Where a recovery had lost the counts, release 0.4 said that partitions end at 0 although the bucket had their records. They must now
-     * all have one end, and Kafka's consumers must get every message of their topics.
+     * all have one end, above their records and not past the first message after the recovery, and
+     * Kafka's consumers must get every message of their topics.
      */
     private static List<String> withoutFalseEnds(List<String> pinned, List<String> found) {
         List<String> falseEnds =
@@ -77,6 +78,14 @@ class StoredArchiveTest {
             List<String> end = words(found, "kafka " + partition + " end ", 3);
             assertThat(end).hasSize(1);
             ends.addAll(end);
+            long last = words(found, "kafka " + partition + " ", 2).stream()
+                    .filter(word -> !word.equals("end"))
+                    .mapToLong(Long::parseLong)
+                    .max()
+                    .orElse(-1);
+            assertThat(Long.parseLong(end.get(0)))
+                    .as("the end of " + partition)
+                    .isBetween(last + 1, Long.parseLong(words(pinned, "log ", 1).get(0)));
             assertThat(firstAbsent(words(pinned, "topic " + topic + " ", 2), words(found, "kafka " + topic + "-", 3)))
                     .as("what Kafka's consumers miss of " + topic)
                     .isEmpty();

@@ -43,6 +43,16 @@ class UserQuotaTest {
         assertKeptApart(new Flood(QUOTA, 0, publishers, bytes, release), moreBrokers, ofSeconds(30), seed);
     }
 
+    /** The p99 rises in a cluster's first half minute even without a flood. So this compares the same ten seconds of two runs. */
+    @ParameterizedTest
+    @MethodSource("aFloodGetsItsQuotaAndLeavesTheOthersAsQuick")
+    void soItDoesInItsFirstTenSeconds(int publishers, int bytes, int moreBrokers, int release, long seed) {
+        Flood load = new Flood(QUOTA, 0, publishers, bytes, release);
+        Measured alone = measure(load, 0, moreBrokers, ofSeconds(10), seed);
+
+        measure(load, 10, moreBrokers, ofSeconds(10), seed).assertKeptApart(alone.duringNs);
+    }
+
     /** The larger quota takes so much of three brokers that a user who only keeps to it slows the others. So that is what its flood is compared with. */
     @ParameterizedTest
     @CsvSource({"1000000, 0, 1", "1000000, 0, 100", "2000000, 1, 1", "2000000, 1, 100"})
@@ -62,7 +72,20 @@ class UserQuotaTest {
         }
     }
 
+    /** The flood's share of its quota, and the other user's p99. */
+    private record Measured(double share, long beforeNs, long duringNs) {
+        void assertKeptApart(long usualNs) {
+            assertThat(share).isBetween(0.9, 1.1);
+            assertThat((double) duringNs / usualNs).isLessThan(1.5);
+        }
+    }
+
     private static void assertKeptApart(Flood load, int moreBrokers, Duration time, long seed) {
+        Measured flooded = measure(load, 10, moreBrokers, time, seed);
+        flooded.assertKeptApart(flooded.beforeNs);
+    }
+
+    private static Measured measure(Flood load, int quotas, int moreBrokers, Duration time, long seed) {
         ThinCluster thin = new ThinCluster(seed, 1, moreBrokers);
         List<Sender> quiet = open(thin, new NamedUser("shop"), 10, 4);
         List<Sender> flood = open(
@@ -77,17 +100,17 @@ class UserQuotaTest {
         thin.world.run(time);
         long usualNs = Sender.takeP99Ns(quiet);
 
-        load.offer(flood, 10, time.plusSeconds(1));
+        load.offer(flood, quotas, time.plusSeconds(1));
         thin.world.run(ofSeconds(1));
         double share = thin.carried(flood, time) / BATCH_BYTES * load.bytes / load.quota;
 
-        double slowdown = (double) Sender.takeP99Ns(quiet) / usualNs;
+        long duringNs = Sender.takeP99Ns(quiet);
+        double slowdown = (double) duringNs / usualNs;
         System.out.printf(
                 "%s, %d more brokers, seed %d: %.3f of the quota, p99 %.2f times %.1f ms, %d resent (simulated)%n",
                 load, moreBrokers, seed, share, slowdown, usualNs / 1e6, thin.resends());
-        assertThat(share).isBetween(0.9, 1.1);
-        assertThat(slowdown).isLessThan(1.5);
         Sender.assertAllOrdered(thin.cluster, thin.senders);
+        return new Measured(share, usualNs, duringNs);
     }
 
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.client.PlannedRecovery;
+import io.weft.core.archive.HoldClock;
 import io.weft.testing.archive.KeptLog;
 import java.time.Duration;
 import java.util.List;
@@ -33,6 +34,16 @@ class ArchiveRecoveryTest {
         assertThat(log.world.objectStore().files().keySet().containsAll(objects))
                 .as("the other history's files stay")
                 .isTrue();
+    }
+
+    @Test
+    void onlyTheLatestObjectIsLeftEightDaysAfterABackupIsReplaced() {
+        KeptLog log = new KeptLog(KeptLog.clusterOf(1, true));
+        backUpAndOverwrite(log).backUp("backup");
+        assertThat(log.world.objectStore().files()).hasSize(2);
+
+        HoldClock.advance(log.cluster, Duration.ofDays(8));
+        assertThat(log.world.objectStore().files()).hasSize(1);
     }
 
     @Test

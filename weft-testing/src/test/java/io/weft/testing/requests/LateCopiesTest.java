@@ -102,7 +102,7 @@ class LateCopiesTest {
     /**
      * The first only wraps others. A recovery ends the history, and with it every client: see {@code LossRecoveryTest}. Consent to a
      * cold start is in {@link LateConsentTest}. {@code UseTopics} does what a late message would. A backup's
-     * requests name its own random run, so they cannot end a later one's hold.
+     * requests are in {@link LateBackupTest}.
      */
     private static final Set<String> WITHOUT_A_CASE = Set.of(
             "ChangeCluster",

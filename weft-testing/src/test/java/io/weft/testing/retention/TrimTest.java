@@ -238,6 +238,23 @@ class TrimTest {
         rig.assertLossesAreExact();
     }
 
+    /** An admin who still waits asks again, which would hide a root that had forgotten the request. */
+    @Test
+    void soDoesOneWhoseAdminHasDied() {
+        rig.start().publish(3_000, 10);
+        stopBrokers();
+        CompletableFuture<Long> trim = cluster.client("dies").admin().trim(1_234);
+        rig.run(9_000);
+        assertThat(trim).isNotDone();
+        cluster.clientMachine("dies").kill();
+
+        VOTERS.forEach(id -> cluster.machine(id).cutPower());
+        cluster.ids().forEach(cluster::start);
+
+        rig.awaitStart(1_234);
+        rig.assertLossesAreExact();
+    }
+
     @Test
     void aForcedTrimWaitsForNobodyAndItsTotalsSaySo() {
         rig.start().publish(3_000, 10);

@@ -55,9 +55,9 @@ class RebalancingTest {
         assertThat(heldBytes(filled, 4)).isLessThanOrEqualTo(MIB);
     }
 
-    /** At the lowest rate no copy ends within a minute, so the log is trimmed after all. */
+    /** At the lowest rate no copy ends within a minute, so the log is trimmed after all. An excess of up to a sixteenth waits another minute. */
     @ParameterizedTest
-    @CsvSource({"200MiB, 2, false", "256KiB, 15, false", "1KiB, 62, true"})
+    @CsvSource({"200MiB, 1, false", "256KiB, 15, false", "1KiB, 62, true"})
     void otherwiseItIsWithinItAsFastAsItCopies(String rate, int seconds, boolean trimmed) throws IOException {
         FilledCluster filled = new FilledCluster(FilledCluster.withBrokers(3).set("repair.rate", rate));
         filled.publish(1500).settle();
@@ -66,7 +66,11 @@ class RebalancingTest {
         filled.cluster.await(filled.weft.admin().changeSettings(Map.of("retention.bytes.4", "1MiB")));
         filled.run(seconds);
 
-        assertThat(heldBytes(filled, 4)).as("with its open segments").isLessThanOrEqualTo(MIB * 6 / 5);
+        assertThat(heldBytes(filled, 4)).isLessThanOrEqualTo(MIB * 17 / 16);
+        if (trimmed) {
+            filled.run(seconds);
+        }
+        assertThat(heldBytes(filled, 4)).isLessThanOrEqualTo(MIB);
         assertThat(filled.cluster.status().start() > 0).isEqualTo(trimmed);
     }
 

@@ -16,6 +16,7 @@ import io.weft.testing.archive.KeptLog;
 import io.weft.testing.sim.SimMachine;
 import io.weft.testing.sim.SimNetwork.Verdict;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -79,6 +80,7 @@ class EmptyTopicDeletionTest {
     @Test
     void aMessageAtAnyMomentOfTheCallKeepsItsTopicOrFollowsTheDeletion() {
         int undone = 0;
+        List<String> kept = new ArrayList<>();
         for (int micros = 0; micros < 20_000; micros += 100) {
             String name = "t" + micros;
             log.create(name, FOR_EVER);
@@ -92,8 +94,17 @@ class EmptyTopicDeletionTest {
 
             assertThat(record(name).settings().outlivesLog()).as(name).isEqualTo(raced || !isGone);
             undone += !isGone && record(name).version() > version ? 1 : 0;
+            if (raced || !isGone) {
+                kept.add(name);
+            }
         }
         assertThat(undone).as("deletions that the root began and undid").isPositive();
+
+        log.trimAll();
+        for (String name : kept) {
+            assertThat(record(name).partitions()).as(name).isEqualTo(3);
+            assertThat(log.read(name)).hasSize(2).isEqualTo(log.sent(name));
+        }
     }
 
     private Topic record(String name) {
