@@ -190,3 +190,30 @@ These too were checked by a reader who had not made the change. No other test of
 | A start syncs what a killed process was writing before it deletes the tail file | Had no test, though the first start after 0.3 still needs it. Restored as `DiskStoreTest.aStartSyncsWhatAnEarlierReleaseWasWritingBeforeItDeletesTheTailFile` |
 | Damage in a tail file is not replayed into a mended copy (three tests) | `DiskStoreTest.anOldTailFileIsNotReplayedOverIntactRecords` plants the state that all three led to |
 | A tail file that is deleted or unreadable is replaced | Nothing writes tail files any more |
+
+## Release 0.5
+
+Each change since e084fb6b was checked by a reader who had not made it. What that reader added has had no second reading.
+
+| Test | Was the old one wrong? | Verdict |
+| --- | --- | --- |
+| `ForeignFolderTest` waits for every voter's log | **No.** It had found [an open bug](bugs/empty-voter-follows-foreign-log.md) | **Asks less.** Its successor, which is expected to fail, also wiped a disk. The case with only a lagging voter is back, and is expected to fail too |
+| `UserQuotaTest`, 30 s for 10 | Yes. Over six seeds, a user with no quota who only offers 2 MB/s fails 5 of 24 cases. The flood failed 2 to 4, by commit, and up to 1 at 30 s | **30 s asks less,** and does not only remove noise. With no flood, the p99 on 24 brokers rises in all 12 runs, from 26–32 ms in the first 10 s to 35–46 in the third, for a cause that is not traced. So `soItDoesInItsFirstTenSeconds` compares the old run with the same 10 s without the flood, and passes all 24. Its bound too is mostly above the old one |
+| `RebalancingTest` and `ClusterSettingsTest`, a lowered limit | Yes. They required [a trim while others had room](bugs/operator-one-brokers-limit-trims-whole-log.md) | **Ask less** where copying is slow: 15 s or 62 s for 1 s, and 124 s for the last sixteenth. A fifth more bytes, and 2 s at the default rate, were needless and are taken back |
+| `TrimTest`, `SlowTrimTest` | Yes. They required [a failed trim to follow](bugs/upgrade-failed-trim-deletes-later.md), as the manual said | As strict on the new promise. But a waiting admin asks again, which would hide a root that forgets. `soDoesOneWhoseAdminHasDied` restores that |
+| `TrimInAnUpgradeTest` | Yes, likewise | **Asks less:** retention makes the trim due, so these cases no longer carry an admin's request through an upgrade. `TrimOutcomeTest` has its refusal |
+| `ArchiveRecoveryTest`, objects go after a week | Yes. It let [a step of the clock](bugs/bucket-clock-step-deletes-backups-files.md) ruin a backup | **Asks less** of freeing space: the backup must be replaced first, and `HoldClock` stands in for the leader's hourly timer. The exact count of objects had gone, and is restored |
+| `LateCopiesTest` | No | **Asks less:** it excuses a backup's four requests. `LateBackupTest` now replays them, and asks only that a later hold stays. A late `BeginBackup` does bring a released hold back, as one of a backup that is being made |
+| `StoredArchiveTest.withoutFalseEnds` | Yes. The pin has [ends of 0](bugs/bucket-recovery-hides-archived-log-from-kafka.md) for a topic with 200 messages | Any common end passed. It is now bounded on both sides. **Asks less** of empty partitions, whose end of 0 may rise too |
+| `TwoTimelinesTest` | Yes. Tried: node 1 had applied nothing since its restart, so the case was not staged | As strict |
+| `ChosenCommitTest`, `TopicChangesTest` | Yes. They required [a skip](bugs/groups-receipt-after-seek-back-skips-unfinished.md), and [empty topics to fill the table](bugs/topics-one-deleted-topic-blocks-deleting.md) | As strict |
+| `KafkaSecurityTest`, `LossRecoveryTest`, `FileDiskTest`, `audit/upgrade` and the rest | No | As strict or stricter: helpers, signatures, format 5 and new cases |
+
+Four reproductions on real processes were replaced too.
+
+| Reproduction | Verdict |
+| --- | --- |
+| [A message races with a deletion](bugs/topics-delete-races-with-publish.md) | As strict with the client of 0.4: of 30 races, that release loses 30 messages and this one none. `EmptyTopicDeletionTest` has today's client, but checked only the settings. It now checks the partitions, and the messages after a trim |
+| [HTTP after a restore](bugs/operator-restore-unseen-by-http-clients.md) | **Asks less:** the client sends the history back, and one with a bare position is still not told. Any refusal passed. It also passes when it must get 412 after a restore, and the message and a conflict after a restart |
+| [Objects from before a recovery](bugs/bucket-recovery-never-deletes-old-objects.md) | **Asks less:** an operator first releases a hold, since a recovered cluster may be a copy. A trim alone still leaves them |
+| [A backup of a restored cluster](bugs/fixes-backup-of-restored-cluster-not-held.md) | As strict. The backup may wait for the copying, and must restore every message |

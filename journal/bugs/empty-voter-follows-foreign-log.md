@@ -2,12 +2,12 @@
 
 **Open.** A simulated test of foreign folders showed it. It has not been tried on real processes.
 
-**How it shows.** All three voters are stopped. One has an empty folder, and one is given its folder of an earlier cluster with the same id. That is two faults at f = 1.
+**How it shows.** All three voters are stopped. One has an empty folder, and one is given its folder of an earlier cluster with the same id. That is two faults at f = 1, but no folder need be lost: a voter that has lagged since the cluster was created does the same.
 The empty voter copies the earlier cluster's log. The third then stops as outvoted, with its log untouched, and its message suggests empty folders, which would delete the only right log.
 
 **Cause.** `OriginCheck` finds every log comparable while its own node has no origin, so the node takes the one with the higher term. A first voter that has yet to store an entry has no origin either.
 
 **A fix to try.** Such a node asks each voter for its origin, and waits for an operator while they differ. It cannot know which is right.
 
-**Tests.** `ForeignFolderTest.anEmptyVoterDoesNotChooseBetweenTheLogsOfTwoClusters` is expected to fail.
+**Tests.** `ForeignFolderTest.anEmptyVoterDoesNotChooseBetweenTheLogsOfTwoClusters` and `norDoesOneThatHasLaggedSinceTheClusterWasCreated` are expected to fail.
 `aVotersFolderOfAnEarlierClusterIsRefused` met this by chance: it stopped a new cluster before one voter had an entry. One log then stood against one, so nothing could single out the foreign folder. The set-up of that class now waits for every voter first, and its tests assert what they did before.

@@ -7,11 +7,14 @@ import io.netty.buffer.Unpooled;
 import io.weft.core.host.Disk;
 import io.weft.core.membership.VoterSearch;
 import io.weft.protocol.front.Status;
+import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Service;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.formats.StoredCluster;
 import io.weft.testing.sim.SimDisk;
 import io.weft.testing.sim.SimMachine;
+import io.weft.testing.sim.SimNetwork.Verdict;
 import java.io.IOException;
 import java.util.List;
 import java.util.SortedMap;
@@ -39,6 +42,15 @@ class ForeignFolderTest {
 
     /** Returns a node's disk of a cluster that saw more elections than the one which then replaces it. */
     private SimDisk.Backup startAfresh(int node) {
+        SimDisk.Backup earlier = endEarlierCluster(node);
+        cluster.start();
+        // A majority makes it ready, while another voter may have no entry yet that tells it from the earlier one.
+        cluster.world().run(ofSeconds(1));
+        cluster.awaitHealthy();
+        return earlier;
+    }
+
+    private SimDisk.Backup endEarlierCluster(int node) {
         for (int i = 0; i < 3; i++) {
             site.publish("old", 20);
             site.restartAll();
@@ -46,10 +58,6 @@ class ForeignFolderTest {
         site.killAll();
         SimDisk.Backup earlier = site.disk(node).backUp();
         site.wipeAll();
-        cluster.start();
-        // A majority makes it ready, while another voter may have no entry yet that tells it from the earlier one.
-        cluster.world().run(ofSeconds(1));
-        cluster.awaitHealthy();
         return earlier;
     }
 
@@ -110,6 +118,34 @@ class ForeignFolderTest {
         site.disk(1).wipe();
         site.disk(3).restore(earlier);
 
+        assertTheRightVoterOutlivesAStart();
+    }
+
+    /** The foreign folder is the only disk at fault here. */
+    @Test
+    @ExpectedToFail("journal/bugs/empty-voter-follows-foreign-log.md")
+    void norDoesOneThatHasLaggedSinceTheClusterWasCreated() {
+        startWithRolesApart();
+        SimDisk.Backup earlier = endEarlierCluster(3);
+        cluster.init();
+        cluster.world()
+                .network()
+                .intercept(frame -> frame.to() == cluster.machine(1)
+                                && frame.service() == Service.RAFT
+                                && frame.type() == FrameType.NOTICE
+                        ? Verdict.DROP
+                        : Verdict.DELIVER);
+        cluster.ids().forEach(cluster::start);
+        cluster.world().run(ofSeconds(2));
+        site.publish("new", 50);
+        site.killAll();
+        cluster.world().network().intercept(frame -> Verdict.DELIVER);
+        site.disk(3).restore(earlier);
+
+        assertTheRightVoterOutlivesAStart();
+    }
+
+    private void assertTheRightVoterOutlivesAStart() {
         for (int voter : List.of(1, 2, 3)) {
             cluster.machine(voter).expectHalt();
             cluster.start(voter);

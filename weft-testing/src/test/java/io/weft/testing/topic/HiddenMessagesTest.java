@@ -214,7 +214,7 @@ class HiddenMessagesTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/groups-share-told-of-message-hidden-before")
+    @ExpectedToFail("journal/bugs/groups-share-told-of-message-hidden-before.md")
     void butNotWhenThatMessageWasAnotherShares() {
         Reader even = idleReaderOfEvenSlots();
         trim(2);
