@@ -11,6 +11,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whoever may have seen a key's value gets its tombstone or is told. Nobody else is stopped by a dropped one. */
 class DroppedTombstonesTest extends OnKeptLog {
@@ -69,6 +70,54 @@ class DroppedTombstonesTest extends OnKeptLog {
         read(member("t", "plain")).assertTold();
     }
 
+    @Test
+    @ExpectedToFail("journal/bugs/fixes-group-that-read-all-topics-misses-tombstones.md")
+    void soDoesOneWhoseMemberNamedNoTopics() {
+        log.create("t", COMPACT);
+        log.send("t", "first", 10);
+        publish("t", 10);
+        deleteAndDrop(10);
+        consume(member("t"), 1).assertIs(List.of(0L));
+        consume(log.weft.reader().group("g"), 10).assertIs(range(1, 11));
+        log.trimAll();
+
+        read(member("t")).assertTold();
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/fixes-accepted-loss-hides-later-tombstones.md")
+    void aResetToWhatIsKeptAcceptsNoTombstoneThatIsDroppedLater() {
+        log.create("t", Map.of("compact", "true"));
+        publish("t", 10);
+        consume(member("t", "plain"), 10).assertIs(range(0, 10));
+        publish("plain", 1);
+        delete(10);
+        log.trimAll();
+        read(member("t", "plain")).assertTold();
+        await(log.weft.groups().resetToKeptAsync("g", 10));
+        read(member("t", "plain")).assertIs(range(11, 22));
+        log.set("t", COMPACT);
+        run(60);
+        assertDropped();
+
+        read(member("t", "plain")).assertTold();
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/fixes-start-of-compacted-topic-is-refused.md")
+    void theClearPositionGivesEveryLiveKeyOfATopicThatHasLostItsFirstMessage() {
+        publish("t", 1);
+        log.trimAll();
+        log.set("t", COMPACT);
+        publish("t", 3);
+        deleteAndDrop(1);
+        log.trimAll();
+        Got refused = read(reader("t").from(3));
+        refused.assertTold();
+
+        read(reader("t").from(refused.told().clearPosition())).assertIs(List.of(2L, 3L, 5L));
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aConditionFromBeforeADroppedTombstoneNeverWins(boolean trimmed) {
@@ -99,13 +148,21 @@ class DroppedTombstonesTest extends OnKeptLog {
                 .handle((decision, thrown) -> String.valueOf(thrown == null ? decision : thrown)));
     }
 
-    /** Deletes the first keys, publishes one more, and waits until the tombstones have gone. */
     private void deleteAndDrop(int keys) {
+        delete(keys);
+        assertDropped();
+    }
+
+    /** Deletes the first keys, publishes one more, and waits for compaction. */
+    private void delete(int keys) {
         for (int key = 0; key < keys; key++) {
             log.send("t", "key-" + key, 0);
         }
         log.send("t", "last", 10);
         run(60);
+    }
+
+    private void assertDropped() {
         assertThat(read(reader("t")).messages()).isNotEmpty().allMatch(message -> message.value() != null);
     }
 
