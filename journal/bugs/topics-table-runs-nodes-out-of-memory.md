@@ -8,7 +8,7 @@
 
 **Partial fix.** The copies share their records, through `SharedTopics`. Each keeps its own maps, since an indexer needs the table as of its own position.
 
-**Test.** `FullTopicTableTest`.
+**Test.** `FullTopicTableTest` passes, on one node. `TopicTableMemoryTest` is expected to fail: it shows the cause that is left, and not the crash.
 
 **Cost.** A follower encodes each record twice, to compare it.
 
