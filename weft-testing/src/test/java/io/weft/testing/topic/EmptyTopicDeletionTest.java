@@ -1,10 +1,13 @@
 package io.weft.testing.topic;
 
 import static io.weft.testing.archive.KeptLog.FOR_EVER;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.weft.client.Decision;
 import io.weft.client.Publisher;
 import io.weft.client.TopicAdmin;
@@ -24,6 +27,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A topic is deleted as empty only if it is, whatever its deleter has seen. */
 class EmptyTopicDeletionTest {
@@ -75,6 +79,36 @@ class EmptyTopicDeletionTest {
         log.cluster.await(other.publish("t", new byte[1]));
 
         assertIsAsItWas();
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/topics-held-batch-joins-recreated-topic.md")
+    void soDoesOneThatWaitsForItsPublishersEarlierBatch() {
+        log.create("t", FOR_EVER);
+        Publisher publisher =
+                log.cluster.await(log.cluster.client("late").publisher().openAsync());
+        log.cluster.await(publisher.publish("other", new byte[1]));
+        byte[] missing = "the missing batch".getBytes(UTF_8);
+        log.world
+                .network()
+                .intercept(frame -> ByteBufUtil.indexOf(Unpooled.wrappedBuffer(missing), frame.body()) >= 0
+                        ? Verdict.DROP
+                        : Verdict.DELIVER);
+        publisher.publish("other", missing);
+        log.world.run(ofMillis(20));
+        CompletableFuture<Long> held = publisher.publish("t", new byte[1]);
+        log.world.run(ofMillis(50));
+
+        change(new TopicChange.DeleteEmpty("t", 1));
+        log.world.run(ofMillis(200));
+        log.publish("t", 1);
+        assertThat(held).isNotDone();
+        log.world.network().intercept(frame -> Verdict.DELIVER);
+        long position = log.cluster.await(held);
+        log.world.run(ofSeconds(2));
+        log.trimAll();
+
+        assertThat(log.read("t")).map(KeptLog.Sent::position).contains(position);
     }
 
     @Test
