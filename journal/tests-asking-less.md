@@ -206,6 +206,7 @@ Each change since e084fb6b was checked by a reader who had not made it. What tha
 | `LateCopiesTest` | No | **Asks less:** it excuses a backup's four requests. `LateBackupTest` now replays them, and asks only that a later hold stays. A late `BeginBackup` does bring a released hold back, as one of a backup that is being made |
 | `StoredArchiveTest.withoutFalseEnds` | Yes. The pin has [ends of 0](bugs/bucket-recovery-hides-archived-log-from-kafka.md) for a topic with 200 messages | Any common end passed. It is now bounded on both sides. **Asks less** of empty partitions, whose end of 0 may rise too |
 | `TwoTimelinesTest` | Yes. Tried: node 1 had applied nothing since its restart, so the case was not staged | As strict |
+| `OverloadTest`, a thin link | Yes. Tried: one publisher offered 7 batches, and needed 8 to pass | As strict. Each offers exactly the old mean, at random times |
 | `ChosenCommitTest`, `TopicChangesTest` | Yes. They required [a skip](bugs/groups-receipt-after-seek-back-skips-unfinished.md), and [empty topics to fill the table](bugs/topics-one-deleted-topic-blocks-deleting.md) | As strict |
 | `KafkaSecurityTest`, `LossRecoveryTest`, `FileDiskTest`, `audit/upgrade` and the rest | No | As strict or stricter: helpers, signatures, format 5 and new cases |
 
