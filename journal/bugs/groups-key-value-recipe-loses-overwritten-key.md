@@ -10,4 +10,4 @@
 
 **Test.** `CompactedEndTest`.
 
-**Cost.** An HTTP read that compaction overtakes goes beyond its `Weft-End`. A loop that compares `position()` must change to `hasCaughtUp` to gain from this.
+**Cost.** An HTTP read [still stops at its `Weft-End`](fixes-http-pages-overlap-after-compaction.md). A loop that compares `position()` must change to `hasCaughtUp` to gain from this.

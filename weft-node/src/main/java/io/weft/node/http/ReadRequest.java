@@ -55,6 +55,9 @@ final class ReadRequest implements Throttle.Waiter {
     private boolean endsWithBookmark;
     private @Nullable LossSearch afterLoss;
 
+    /** What {@code Weft-End} says, if the answer has it. */
+    private long statedEnd = Long.MAX_VALUE;
+
     /** Whether a next step is due already: after a write, after a wait for memory, or in the loop's queue. */
     private boolean due;
 
@@ -125,13 +128,26 @@ final class ReadRequest implements Throttle.Waiter {
         reader = opened;
         exchange.answerHeaders().set("weft-from", opened.position());
         if (!follow && wanted == Long.MAX_VALUE) {
-            exchange.answerHeaders().set("weft-end", Math.max(opened.position(), opened.end()));
+            stateEnd(opened);
         }
         if (follow) {
             exchange.beginStream();
         }
         opened.onNews(this::wake);
         wake();
+    }
+
+    private void stateEnd(Reader source) {
+        statedEnd = Math.max(source.position(), source.end());
+        exchange.answerHeaders().set("weft-end", statedEnd);
+    }
+
+    /** A reader's end moves with compaction once it has got there. The answer can follow only until its header has left. */
+    private boolean stopsAtStatedEnd(Reader source) {
+        if (source.end() > statedEnd && exchange.isUnanswered()) {
+            stateEnd(source);
+        }
+        return source.end() > statedEnd;
     }
 
     private void wake() {
@@ -146,7 +162,7 @@ final class ReadRequest implements Throttle.Waiter {
         due = false;
         exchange.attempt(() -> {
             Reader source = Objects.requireNonNull(reader);
-            if (afterLoss == null && (wanted == 0 || source.isFinished())) {
+            if (afterLoss == null && (wanted == 0 || source.isFinished() || stopsAtStatedEnd(source))) {
                 finish(source);
             } else {
                 api.readQuota().inTurn(caller.name(), this);
@@ -213,7 +229,10 @@ final class ReadRequest implements Throttle.Waiter {
         exchange.deadline().clear();
         long from = source.position();
         for (int seen = 0; seen < PIECE_MESSAGES && wanted > 0 && piece.readableBytes() < mostBytes; seen++) {
-            if (poll(source, print) == 0) {
+            int polled = poll(source, print);
+            if (afterLoss == null && stopsAtStatedEnd(source)) {
+                break;
+            } else if (polled == 0) {
                 // A poll also returns nothing after a long stretch without a wanted message.
                 more |= source.position() > from;
                 return;

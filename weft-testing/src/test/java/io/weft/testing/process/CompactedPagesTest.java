@@ -22,7 +22,6 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Pages that follow each other by {@code Weft-End} have each message once. */
 @Timeout(300)
@@ -35,7 +34,6 @@ class CompactedPagesTest {
     private final Random random = new Random(1);
 
     @Test
-    @ExpectedToFail("journal/bugs/fixes-http-pages-overlap-after-compaction.md")
     void aPageThatCompactionOvertakesStopsAtItsEnd(@TempDir Path folder) throws IOException {
         try (LocalCluster cluster =
                         LocalCluster.temporary(folder, new Layout().nodes(1).faults(0));
