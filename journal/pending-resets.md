@@ -9,5 +9,7 @@ Where "the start" is, and what is hidden there, depends on a reader's topics. A 
 | Store the log's end, and have the first member accept what is hidden below it | Small, but a message from before the reset that expires before the first read is lost untold |
 | The same, and also store the marks of up to 256 other topics | Chosen. It is exact for those, and is the row above for the rest |
 
+A topic that has lost nothing, or just what the log has, takes [five characters in a list](bugs/fixes-resets-use-up-groups-memory.md) in place of a mark.
+
 The member completes the reset before it joins, with an ordinary reset at a revision that it learned before it read the group. So members that open at once agree, and no format is needed.
 A join removes the note, since its offset is 0. A member of release 0.4 ignores the note and heeds the marks.

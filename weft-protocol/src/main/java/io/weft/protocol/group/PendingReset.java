@@ -2,19 +2,27 @@ package io.weft.protocol.group;
 
 import io.weft.protocol.group.GroupMessages.GroupState;
 import io.weft.protocol.group.GroupMessages.Offset;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A reset to whatever is kept, as a group remembers it among its {@linkplain PassedFloors marks} until the next member joins. That
  * member may name any topics, so the reset also leaves the marks of topics that the group does not read.
+ *
+ * <p>Most of those have lost nothing, or just what the log has. In place of a mark, each has a digest of its name in one of two lists.
+ * A further topic with the same digest passes over less than it would, so its reader is at worst told of an older loss.
  *
  * @param from the position that it asked for, or that of its time among those other topics
  * @param logStart the log's start then
@@ -27,8 +35,16 @@ public record PendingReset(long from, @Nullable Instant time, long logStart, lon
     /** A mark of its own, so that a recovery brings it back with the log's end. */
     private static final String END = PassedFloors.PREFIX + "/end";
 
-    /** For the topics that the group does not read. Each has at least one. */
+    /** Its note lists the topics that had lost nothing. */
+    private static final String WHOLE = PassedFloors.PREFIX + "/whole";
+
+    /** Its note lists the topics that began where the log did. */
+    private static final String AS_LOG = PassedFloors.PREFIX + "/as-log";
+
+    /** For the topics that the group does not read. */
     public static final int MOST_OTHER_MARKS = 256;
+
+    private static final int DIGEST_CHARS = 5;
 
     public static Optional<PendingReset> in(GroupState state) {
         Map<String, Offset> byName = state.offsets().stream().collect(Collectors.toMap(Offset::name, mark -> mark));
@@ -64,25 +80,67 @@ public record PendingReset(long from, @Nullable Instant time, long logStart, lon
                 .forEach(marks::add);
         int most = marks.size() + MOST_OTHER_MARKS;
         Map<String, List<Offset>> gone = byTopic(goneOfOthers);
+        List<String> whole = new ArrayList<>();
+        List<String> asLog = new ArrayList<>();
         for (String topic : others) {
-            List<Offset> more = gone.getOrDefault(topic, List.of(nothingGone(topic)));
-            if (marks.size() + more.size() <= most) {
+            List<Offset> more = gone.get(topic);
+            if (more == null) {
+                whole.add(topic);
+            } else if (more.contains(new Offset(PassedFloors.PREFIX + topic, logStart, ""))
+                    && more.stream().allMatch(mark -> mark.offset() <= logStart)) {
+                asLog.add(topic);
+            } else if (marks.size() + more.size() <= most) {
                 marks.addAll(more);
             }
         }
+        Stream.of(listOf(WHOLE, whole), listOf(AS_LOG, asLog))
+                .filter(list -> !list.note().isEmpty())
+                .forEach(marks::add);
         return marks;
     }
 
-    /** What a member passes over. Where the reset left no mark of a topic, that is what is gone now below its {@code end}. */
+    /** What a member passes over. Where the reset left no mark of a topic, that is what is gone now and may have been then. */
     public List<Offset> marksFor(List<String> topics, List<Offset> stored, List<Offset> goneNow) {
         Map<String, List<Offset>> noted = byTopic(stored);
         Stream<Offset> rest = goneNow.stream()
                 .filter(mark -> PassedFloors.isOfTombstones(mark) || !noted.containsKey(PassedFloors.topicOf(mark)))
                 .map(mark -> PassedFloors.topicOf(mark).isEmpty()
                         ? mark
-                        : new Offset(mark.name(), Math.min(end, mark.offset()), ""));
+                        : new Offset(
+                                mark.name(),
+                                Math.min(mostGone(PassedFloors.topicOf(mark), stored), mark.offset()),
+                                ""));
         return Stream.concat(topics.stream().flatMap(topic -> noted.getOrDefault(topic, List.of()).stream()), rest)
                 .toList();
+    }
+
+    /** At the reset, a topic had lost nothing from this position on. */
+    private long mostGone(String topic, List<Offset> stored) {
+        if (isListed(topic, WHOLE, stored)) {
+            return 0;
+        }
+        return isListed(topic, AS_LOG, stored) ? Math.min(logStart, end) : end;
+    }
+
+    private static Offset listOf(String name, List<String> topics) {
+        return new Offset(name, 0, topics.stream().map(PendingReset::digest).collect(Collectors.joining()));
+    }
+
+    private static boolean isListed(String topic, String name, List<Offset> stored) {
+        String digest = digest(topic);
+        return stored.stream()
+                .filter(list -> list.name().equals(name))
+                .map(Offset::note)
+                .anyMatch(digests -> IntStream.range(0, digests.length() / DIGEST_CHARS)
+                        .anyMatch(i -> digests.startsWith(digest, i * DIGEST_CHARS)));
+    }
+
+    private static String digest(String topic) {
+        CRC32C sum = new CRC32C();
+        sum.update(topic.getBytes(StandardCharsets.UTF_8));
+        byte[] bytes =
+                ByteBuffer.allocate(Integer.BYTES).putInt((int) sum.getValue()).array();
+        return Base64.getEncoder().encodeToString(bytes).substring(0, DIGEST_CHARS);
     }
 
     private static Offset nothingGone(String topic) {

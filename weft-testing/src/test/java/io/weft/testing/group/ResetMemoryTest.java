@@ -6,18 +6,15 @@ import io.weft.protocol.memory.MemoryUse;
 import io.weft.testing.archive.KeptLog;
 import io.weft.testing.cluster.SimCluster;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Topics that have lost no more than the log has cost a reset little. */
 class ResetMemoryTest {
     @Test
-    @ExpectedToFail("journal/bugs/fixes-resets-use-up-groups-memory.md")
     void manyGroupsCanBeResetAmongManyTopics() {
         resetMany(false);
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/fixes-resets-use-up-groups-memory.md")
     void soTheyCanAfterATrim() {
         resetMany(true);
     }
