@@ -6,10 +6,13 @@ import io.weft.protocol.group.GroupMessages.DescribeGroup;
 import io.weft.protocol.group.GroupMessages.Progress;
 import io.weft.protocol.group.PassedFloors;
 import io.weft.protocol.group.SlotMarks;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * For each of a reader's slots, the losses that it {@linkplain PassedFloors passes over}. They go with the slot's position: whatever
@@ -28,6 +31,12 @@ public final class AcceptedLosses {
 
     /** For each slot, the number of the question whose answer it awaits. */
     private final long[] awaited = new long[Slots.COUNT];
+
+    /** The answers that commits wait for, by their question's number. */
+    private final Map<Long, CompletableFuture<SlotMarks>> forCommits = new HashMap<>();
+
+    /** The slots whose last question was a seek's. The group has the marks of the others already. */
+    private Slots sought = Slots.NONE;
 
     private long questions;
     private volatile boolean settled = true;
@@ -52,19 +61,31 @@ public final class AcceptedLosses {
         return marks.common(slots, positions);
     }
 
-    /** What goes with some positions. It is null if the group can have no marks. Slots that await an answer are left out. */
-    public synchronized @Nullable ToCommit toCommit(List<Progress> progress) {
+    /**
+     * What goes with some positions, once the seeks so far have their answers. It is empty if the group can have no marks, and fails if
+     * the cluster does not answer. If it has to wait, it completes on the loop.
+     */
+    public synchronized CompletableFuture<Optional<ToCommit>> toCommit(List<Progress> progress) {
         if (floors.topics().isEmpty() || (floors.end() == 0 && !floors.hasArchive())) {
-            return null;
+            return CompletableFuture.completedFuture(Optional.empty());
         }
         long[] positions = new long[Slots.COUNT];
         Progress.copy(progress, positions);
         Slots all = Progress.slotsOf(progress);
-        Slots known = Slots.where(slot -> all.has(slot) && awaited[slot] == ANSWERED);
-        return new ToCommit(
-                known,
-                common(known, slot -> positions[slot]),
-                known.stream().anyMatch(slot -> marks.of(slot).isNew(positions[slot])));
+        Slots slots = Slots.where(slot -> all.has(slot) && (awaited[slot] == ANSWERED || sought.has(slot)));
+        SlotMarks then = new SlotMarks(PassedFloors.NONE);
+        then.copy(slots, marks);
+        CompletableFuture<?>[] answers = slots.stream()
+                .mapToLong(slot -> awaited[slot])
+                .filter(number -> number != ANSWERED)
+                .distinct()
+                .mapToObj(number -> copyAnswer(number, then))
+                .toArray(CompletableFuture<?>[]::new);
+        return CompletableFuture.allOf(answers)
+                .thenApply(answered -> Optional.of(new ToCommit(
+                        slots,
+                        then.common(slots, slot -> positions[slot]),
+                        slots.stream().anyMatch(slot -> then.of(slot).isNew(positions[slot])))));
     }
 
     /** For a seek that asks for every message. */
@@ -75,7 +96,7 @@ public final class AcceptedLosses {
 
     /** For a seek that asks for whatever is kept. One to below the start begins anew. */
     public void acceptGone(Slots slots, long position) {
-        ask(
+        askForSeek(
                 slots,
                 (onFound, onFailure) -> floors.findBounds()
                         .start(
@@ -93,7 +114,7 @@ public final class AcceptedLosses {
             acceptNothing(slots);
             return;
         }
-        ask(
+        askForSeek(
                 slots,
                 (onFound, onFailure) -> floors.findBounds()
                         .start(
@@ -103,7 +124,8 @@ public final class AcceptedLosses {
     }
 
     /** For slots that begin where their group stands. */
-    public void acceptAsGroup(Slots slots, String group) {
+    public synchronized void acceptAsGroup(Slots slots, String group) {
+        sought = sought.without(slots);
         acceptNothing(slots);
         if (!floors.topics().isEmpty()) {
             ask(
@@ -141,6 +163,28 @@ public final class AcceptedLosses {
         runIfSettled();
     }
 
+    private CompletableFuture<Void> copyAnswer(long number, SlotMarks into) {
+        Slots slots = awaiting(number);
+        return forCommits
+                .computeIfAbsent(number, any -> new CompletableFuture<>())
+                .thenAccept(answer -> into.copy(slots, answer));
+    }
+
+    private synchronized Optional<CompletableFuture<SlotMarks>> takeCommits(long number) {
+        return Optional.ofNullable(forCommits.remove(number));
+    }
+
+    private synchronized boolean isWanted(long number) {
+        return forCommits.containsKey(number) || !awaiting(number).isEmpty();
+    }
+
+    /** What is known to be hidden counts at once, since a bookmark cannot wait. */
+    private synchronized void askForSeek(Slots slots, Call<SlotMarks> question) {
+        sought = Slots.where(slot -> sought.has(slot) || slots.has(slot));
+        marks.update(slots, floors.hidden()::and);
+        ask(slots, question);
+    }
+
     private synchronized void ask(Slots slots, Call<SlotMarks> question) {
         long number = ++questions;
         await(slots, number);
@@ -148,16 +192,18 @@ public final class AcceptedLosses {
     }
 
     private void ask(long number, Call<SlotMarks> question) {
-        if (awaiting(number).isEmpty()) {
+        if (!isWanted(number)) {
             return;
         }
         Consumer<SlotMarks> onAnswer = passed -> {
             take(number, passed);
+            takeCommits(number).ifPresent(commits -> commits.complete(passed));
             runIfSettled();
             inbox.signal();
         };
         question.start(onAnswer, failure -> {
             if (failure.isPassing()) {
+                takeCommits(number).ifPresent(commits -> commits.cancel(false));
                 ask(number, question);
             } else {
                 // The read itself meets the same refusal.

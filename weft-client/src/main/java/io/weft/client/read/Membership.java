@@ -28,6 +28,8 @@ import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -134,14 +136,16 @@ public final class Membership {
     }
 
     /** {@code check} is for positions that may lie past the end of the log, where the group would skip what comes. */
-    public Call<Done> commit(Assignment under, List<Progress> progress, @Nullable ToCommit losses, boolean check) {
+    public Call<Done> commit(
+            Assignment under, List<Progress> progress, CompletableFuture<Optional<ToCommit>> losses, boolean check) {
         Subject subject = new Subject(under.member(), under.generation(), Progress.slotsOf(progress), check);
         MemberSteps.Action store = (leftNs, onDone, onFailure) -> store(
                         new CommitSlots(options.group(), under.member(), ++sequence, under.generation(), progress),
-                        losses,
+                        losses.join().orElse(null),
                         leftNs)
                 .start(onDone, onFailure);
-        return (onDone, onFailure) -> steps.add(subject, check ? ifInLog(progress, store) : store, onDone, onFailure);
+        return (onDone, onFailure) ->
+                steps.add(subject, after(losses, check ? ifInLog(progress, store) : store), onDone, onFailure);
     }
 
     /** Says that the application has stopped reading an assignment's revoked slots. */
@@ -236,6 +240,20 @@ public final class Membership {
     private long beatTimeoutNs() {
         // At least long enough for the client to leave a node that keeps failing a heartbeat.
         return Math.max(timeoutNs, Times.RELAYED_CALL_NS);
+    }
+
+    /** The step keeps its turn while it waits, so no later one overtakes it. */
+    private MemberSteps.Action after(CompletableFuture<?> answer, MemberSteps.Action step) {
+        return (leftNs, onDone, onFailure) -> {
+            long deadlineNs = loop.nowNs() + leftNs;
+            answer.whenComplete((any, thrown) -> {
+                if (thrown == null) {
+                    step.start(deadlineNs - loop.nowNs(), onDone, onFailure);
+                } else {
+                    loop.execute(() -> onFailure.accept(MemberSteps.OVERDUE));
+                }
+            });
+        };
     }
 
     private MemberSteps.Action ifInLog(List<Progress> progress, MemberSteps.Action store) {

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a seek accepts is stored even if no time passes after it. */
 class CommitAfterSeekTest extends OnKeptLog {
@@ -26,7 +25,6 @@ class CommitAfterSeekTest extends OnKeptLog {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/fixes-commit-after-seek-forgets-accepted-loss.md")
     void aCommitPassesHiddenMessages() {
         hideAll("plain");
         Reader first = open(member("audit", "plain"));
@@ -40,7 +38,6 @@ class CommitAfterSeekTest extends OnKeptLog {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/fixes-commit-after-seek-forgets-accepted-loss.md")
     void aCommitPassesATrimThoughTheReaderClosesAtOnce() {
         log.trimAll();
         Reader first = open(member("audit", "plain"));
@@ -66,7 +63,6 @@ class CommitAfterSeekTest extends OnKeptLog {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/fixes-commit-after-seek-forgets-accepted-loss.md")
     void aBookmarkPassesHiddenMessages() {
         hideAll("plain");
         Reader first = open(reader("audit", "plain").from(0));
