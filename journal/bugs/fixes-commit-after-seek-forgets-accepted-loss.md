@@ -8,6 +8,6 @@
 
 **Fix.** The commit waits in its turn for the answers to earlier seeks, also if the reader seeks again or closes. If none comes, it fails as `UNAVAILABLE`. A seek accepts at once what the reader knows to be hidden, so a bookmark has that.
 
-**Test.** `CommitAfterSeekTest`.
+**Test.** `StoredSeeksTest`.
 
 **Cost.** A bookmark cannot wait. Taken before the answer, it lacks what only the archive knows to be gone, so its next reader can be told again.

@@ -1,74 +1,97 @@
 package io.weft.testing.group;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.weft.client.Reader;
-import io.weft.testing.archive.KeptLog;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** What a seek accepts is stored even if no time passes after it. */
+/** A seek says where to read. It does not say that the work in hand is done. */
 class CommitAfterSeekTest extends OnKeptLog {
-    private List<Long> kept;
+    @ParameterizedTest
+    @CsvSource({"80,true", "80,false", "110,true", "110,false"})
+    void anEarlierMessagesCommitPassesNoUnfinishedOne(long sought, boolean byReceipt) {
+        List<Long> all = publish("t", 120);
+        Reader first = open(member("t"));
+        Got got = take(first, 100);
 
-    @BeforeEach
-    void publishAroundWhatIsKept() {
-        log.create("audit", KeptLog.FOR_EVER);
-        log.create("plain", Map.of());
-        read(member("audit", "plain"));
-        publish("plain", 5);
-        kept = publish("audit", 5);
-        publish("plain", 5);
-    }
-
-    @Test
-    void aCommitPassesHiddenMessages() {
-        hideAll("plain");
-        Reader first = open(member("audit", "plain"));
-
-        first.seek(take(first).told().start());
-        await(first.commitAsync());
+        first.seek(sought);
+        await(byReceipt ? first.commitAsync(got.messages().get(9).receipt()) : first.commitAsync(10));
         await(first.closeAsync());
 
-        read(member("audit", "plain")).assertIs(kept);
-        assertThat(log.lag("g").lost()).isZero();
+        take(open(member("t")), 90).assertIs(all.subList(10, 100));
     }
 
     @Test
-    void aCommitPassesATrimThoughTheReaderClosesAtOnce() {
-        log.trimAll();
-        Reader first = open(member("audit", "plain"));
+    void norAfterSeveralSeeks() {
+        List<Long> all = publish("t", 100);
+        Reader first = open(member("t"));
+        Got got = take(first);
+        for (long position : List.of(80L, 80L, 90L)) {
+            first.seek(position);
+            take(first);
+        }
 
-        first.seek(take(first).told().start());
-        await(CompletableFuture.allOf(first.commitAsync(), first.closeAsync()));
-
-        read(member("audit", "plain")).assertIs(kept);
-    }
-
-    @Test
-    void aCommitStoresNothingOfALaterSeek() {
-        hideAll("plain");
-        Reader first = open(member("audit", "plain"));
-        long start = take(first).told().start();
-
-        CompletableFuture<Void> commit = first.commitAsync();
-        first.seek(start);
-        await(commit);
+        await(first.commitAsync(got.messages().get(9).receipt()));
         await(first.closeAsync());
 
-        read(member("audit", "plain")).assertTold();
+        read(member("t")).assertIs(all.subList(10, 100));
     }
 
     @Test
-    void aBookmarkPassesHiddenMessages() {
-        hideAll("plain");
-        Reader first = open(reader("audit", "plain").from(0));
+    void aLaterSeekDoesNotLetAnOldReceiptEndAReplay() {
+        List<Long> all = publish("t", 100);
+        Reader first = open(member("t").from(50));
+        Got got = take(first);
+        first.seek(0);
+        take(first);
+        first.seek(90);
 
-        first.seek(take(first).told().start());
+        await(first.commitAsync(got.messages().get(9).receipt()).exceptionally(fenced -> null));
+        await(first.closeAsync());
 
-        read(reader("audit", "plain").from(first.bookmark())).assertIs(kept);
+        take(open(member("t")), 10).assertIs(all.subList(50, 60));
+    }
+
+    @Test
+    void whatASeekLeftOutIsPassedOnceTheWorkBeforeItIsDone() {
+        List<Long> all = publish("t", 120);
+        Reader first = open(member("t"));
+        Got got = take(first, 100);
+
+        first.seek(110);
+        await(first.commitAsync(got.messages().get(99).receipt()));
+        await(first.closeAsync());
+
+        read(member("t")).assertIs(all.subList(110, 120));
+    }
+
+    @Test
+    void theSeekPastALossLeavesOtherTopicsUnfinished() {
+        List<Long> orders = commitOrdersAfterALostClick(10);
+
+        take(open(member("orders", "clicks")), 90).assertIs(orders.subList(10, 100));
+    }
+
+    @Test
+    void withNothingUnfinishedTheCommitPassesThatLoss() {
+        commitOrdersAfterALostClick(100);
+
+        read(member("orders", "clicks")).assertIs(List.of());
+    }
+
+    private List<Long> commitOrdersAfterALostClick(int finished) {
+        log.create("clicks", Map.of());
+        read(member("orders", "clicks"));
+        List<Long> orders = publish("orders", 100);
+        publish("clicks", 1);
+        hideAll("clicks");
+        Reader first = open(member("orders", "clicks"));
+        Got got = take(first);
+        first.seek(got.told().start());
+        await(first.commitAsync(got.messages().get(finished - 1).receipt()));
+        await(first.closeAsync());
+        return orders;
     }
 }
