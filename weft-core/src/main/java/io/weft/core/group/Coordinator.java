@@ -259,11 +259,22 @@ public final class Coordinator implements Tenant<GroupTable> {
 
     private static Done commit(Owned<GroupTable> bucket, CommitSlots commit, Change change) {
         if (commit.sequence() > heardFrom(bucket, commit.group(), commit.member()).sequence) {
-            if (!existing(bucket, commit.group()).isCurrent(commit)) {
+            Group group = existing(bucket, commit.group());
+            if (!group.isCurrent(commit)) {
                 throw new Refusal(
                         Failure.Code.FENCED,
                         "some of this reader's keys in group " + commit.group()
                                 + " have gone to another member: poll again to get the new share");
+            }
+            List<Offset> lapsed = group.lapsedMarks();
+            if (!lapsed.isEmpty()) {
+                record(
+                        bucket,
+                        new CommitOffsets(
+                                commit.group(),
+                                group.fence(),
+                                lapsed,
+                                bucket.state().revision()));
             }
             record(bucket, change);
         }

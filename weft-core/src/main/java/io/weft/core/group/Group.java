@@ -338,6 +338,11 @@ final class Group {
         return SlotMarks.in(List.copyOf(offsets.values())).after(passing, whole(positions));
     }
 
+    /** The removals that go before a commit. Members that name no topics read the log, where no mark of tombstones holds. */
+    List<Offset> lapsedMarks() {
+        return topics.isEmpty() ? PassedFloors.removingTombstones(offsets.values()) : List.of();
+    }
+
     void release(ReleaseSlots release) {
         GroupMember member = Objects.requireNonNull(members.get(release.member()));
         member.sequence = release.sequence();

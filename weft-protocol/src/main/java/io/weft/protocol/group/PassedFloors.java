@@ -116,6 +116,14 @@ public final class PassedFloors {
         return mark.name().equals(FILES) || mark.name().endsWith(TOMBSTONES);
     }
 
+    /** What to commit, to take all such marks from among a group's offsets. */
+    public static List<Offset> removingTombstones(Collection<Offset> stored) {
+        return stored.stream()
+                .filter(offset -> isMark(offset) && isOfTombstones(offset))
+                .map(mark -> new Offset(mark.name(), -1, ""))
+                .toList();
+    }
+
     /** For a reader that does not miss what the archive has lost of a topic below a position. */
     public static Offset lossMark(String topic, long position) {
         return new Offset(PREFIX + topic + "/lost", position, "");

@@ -71,7 +71,6 @@ class DroppedTombstonesTest extends OnKeptLog {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/fixes-group-that-read-all-topics-misses-tombstones.md")
     void soDoesOneWhoseMemberNamedNoTopics() {
         log.create("t", COMPACT);
         log.send("t", "first", 10);
@@ -85,7 +84,6 @@ class DroppedTombstonesTest extends OnKeptLog {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/fixes-accepted-loss-hides-later-tombstones.md")
     void aResetToWhatIsKeptAcceptsNoTombstoneThatIsDroppedLater() {
         log.create("t", Map.of("compact", "true"));
         publish("t", 10);
@@ -116,6 +114,21 @@ class DroppedTombstonesTest extends OnKeptLog {
         refused.assertTold();
 
         read(reader("t").from(refused.told().clearPosition())).assertIs(List.of(2L, 3L, 5L));
+    }
+
+    @Test
+    void aNewGroupNeedsNoTombstoneWhoseValueHadGoneWhenItBegan() {
+        publish("t", 1);
+        log.trimAll();
+        log.set("t", Map.of("compact", "true"));
+        publish("t", 3);
+        delete(1);
+        log.trimAll();
+        consume(member("t"), 1).assertIs(List.of(2L));
+        log.set("t", COMPACT);
+        run(60);
+
+        read(member("t")).assertIs(List.of(3L, 5L));
     }
 
     @ParameterizedTest

@@ -30,6 +30,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -99,6 +100,7 @@ final class MissingMessages {
         return listing.kept().stream().mapToLong(KeptTopic::compactedTo).reduce(0, Math::max);
     }
 
+    /** What is gone by now. A reader that accepts this still needs the tombstones that are kept. */
     List<Offset> marks() {
         List<Offset> losses = listing.kept().stream()
                 .map(kept -> PassedFloors.lossMark(kept.name(), kept.lostTo()))
@@ -109,7 +111,7 @@ final class MissingMessages {
         return PassedFloors.of(topics.values())
                 .and(new PassedFloors(losses))
                 .and(new PassedFloors(forgotten))
-                .and(tombstoneMarks(topic -> true))
+                .and(tombstoneMarks(topic -> true, KeptTopic::tombstonesFrom))
                 .above(0)
                 .forRequest();
     }
@@ -118,14 +120,16 @@ final class MissingMessages {
     List<Offset> passedBy(ReadArchive request) {
         List<Offset> marks = request.wanted().passed();
         if (marks == null) {
-            return marks();
+            return new PassedFloors(marks())
+                    .and(unseenTombstones(topic -> true))
+                    .forRequest();
         }
         PassedFloors given = new PassedFloors(marks);
         if (given.needsAllTombstones()) {
             return marks;
         }
         long furthest = standsOf(request).stream().mapToLong(Progress::position).reduce(request.from(), Math::max);
-        PassedFloors unseen = tombstoneMarks(topic -> given.isNew(furthest) || furthest <= topic.firstCreated());
+        PassedFloors unseen = unseenTombstones(topic -> given.isNew(furthest) || furthest <= topic.firstCreated());
         long filesEnd = Math.max(request.from(), filesEnd());
         if (given.hasReadOnlyFiles(furthest)) {
             return given.and(unseen).with(PassedFloors.filesMark(filesEnd + 1)).marks();
@@ -134,12 +138,19 @@ final class MissingMessages {
                 .marks();
     }
 
-    private PassedFloors tombstoneMarks(Predicate<Topic> wanted) {
+    /** Those whose keys' values have left the files, be they dropped or still kept. */
+    private PassedFloors unseenTombstones(Predicate<Topic> wanted) {
+        return tombstoneMarks(wanted, MissingMessages::cleanTo);
+    }
+
+    private PassedFloors tombstoneMarks(Predicate<Topic> wanted, ToLongFunction<KeptTopic> end) {
         return new PassedFloors(listing.kept().stream()
-                .filter(kept ->
-                        cleanTo(kept) > 0 && topics.containsKey(kept.name()) && wanted.test(topics.get(kept.name())))
+                .filter(kept -> end.applyAsLong(kept) > 0
+                        && topics.containsKey(kept.name())
+                        && wanted.test(topics.get(kept.name())))
                 .flatMap(kept -> Stream.of(
-                        PassedFloors.filesMark(filesEnd() + 1), PassedFloors.tombstoneMark(kept.name(), cleanTo(kept))))
+                        PassedFloors.filesMark(filesEnd() + 1),
+                        PassedFloors.tombstoneMark(kept.name(), end.applyAsLong(kept))))
                 .toList());
     }
 
