@@ -19,6 +19,9 @@ Old nodes do not apply it, so it begins with format 5. The indexer's answer says
 
 An offset below the earliest stays in range if a kept record had it before. A file has those earlier offsets. In the log they are the count of records, if the topic has been counted from its beginning and this is its first range.
 
+A bare number does not say which numbering it is of, and a silent skip is worse than a false error. If a partition has lost n records, the n offsets below its earliest surely lie among their new offsets, so those are [always out of range](bugs/fixes-loss-after-forced-trim-untold-to-kafka.md).
+Lost records that lay among others reach lower than that, and a consumer there [may still not be told](bugs/loss-of-scattered-records-after-renumbering-untold.md).
+
 Where a recovery has lost the counts themselves, every lower offset stays in range.
 
 Otherwise they are not known, and such a commit is out of range. That is so for a topic without files after a forced trim, where any record up to the trim may have been lost.

@@ -100,9 +100,15 @@ public record PartitionExtent(
         return start.position() == Place.BOUND ? UNKNOWN : start.mostOffset();
     }
 
-    /** Whether it surely has lost a record at or after an offset, which may be from before its records were renumbered. */
+    /**
+     * Whether it has lost a record at or after an offset. One that a kept record had before it was renumbered is excused, unless it surely
+     * lies among the lost records' present offsets too.
+     */
     public boolean hasLostFrom(long offset) {
-        return offset < start.offsetAfterLast() && (offset < former.earliest || offset > former.latest);
+        // Each lost record took an offset, so the first of them has this one or a lower one.
+        long firstLostAtMost = start.offsetAfterLast() - start.messages();
+        boolean isExcused = offset >= former.earliest && offset <= former.latest && offset < firstLostAtMost;
+        return offset < start.offsetAfterLast() && !isExcused;
     }
 
     /** One past its last record, or {@link #UNKNOWN}. */

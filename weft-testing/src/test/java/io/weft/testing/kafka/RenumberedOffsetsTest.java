@@ -26,6 +26,7 @@ import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Forced trims and recoveries give records their positions as offsets. A consumer that goes on from any offset then skips nothing. */
 class RenumberedOffsetsTest {
@@ -84,6 +85,27 @@ class RenumberedOffsetsTest {
                 .extracting(Seen::position)
                 .containsAll(positions().subList(10, 100));
         assertThat(fetch(4).error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+    }
+
+    @Test
+    void aNewOffsetThatAKeptRecordHadBeforeIsToldOfALaterLoss() {
+        archiveAfterOthers(COPIED_SOON);
+
+        assertThat(resumeAfterRenumberingAndLoss(40, 60).error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/loss-of-scattered-records-after-renumbering-untold.md")
+    void aNewOffsetIsToldOfALaterLossOfRecordsThatLayAmongOthers() {
+        start();
+        create(COPIED_SOON);
+        log.publish("other", 30);
+        log.publish("t", 20);
+        log.publish("other", 100);
+        log.publish("t", 80);
+        log.world.run(ofSeconds(15));
+
+        assertThat(resumeAfterRenumberingAndLoss(15, 30).error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
     }
 
     @Test
@@ -188,6 +210,14 @@ class RenumberedOffsetsTest {
         }
         cluster.ids().forEach(cluster::start);
         recover();
+    }
+
+    private Fetched resumeAfterRenumberingAndLoss(int read, int deleted) {
+        cluster.await(log.weft.admin().forceTrim(10));
+        List<Seen> renumbered = consume(0);
+        cluster.await(listener.deleteRecords(PARTITION, renumbered.get(deleted).offset()));
+        log.trimAll();
+        return fetch(renumbered.get(read).offset());
     }
 
     private void recover() {

@@ -1,0 +1,11 @@
+# After a forced trim, a Kafka group passes consecutive records that it loses later, and is not told
+
+**Fixed.** An independent test of recent fixes found it. After a forced trim a group committed 700, `DeleteRecords` raised the earliest offset to 900, and the group went on there with no error.
+
+**Cause.** Any offset that a kept record had before the [renumbering](../renumbered-offsets.md#earlier-commits) stayed in range, although a commit in the new numbering can be the same number.
+
+**Fix.** An offset that surely lies among the lost records' new offsets is out of range. That covers all of them only if they were consecutive in the log: [the other case is open](loss-of-scattered-records-after-renumbering-untold.md).
+
+**Test.** `RenumberedOffsetsTest.aNewOffsetThatAKeptRecordHadBeforeIsToldOfALaterLoss`.
+
+**Cost.** An older commit with such a number gets `OFFSET_OUT_OF_RANGE` although it has lost nothing, and its group is reset as `auto.offset.reset` says.
