@@ -10,6 +10,7 @@ import io.weft.client.Weft;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -91,7 +92,8 @@ class HttpRepeatsTest {
 
     private void trimAll() throws IOException {
         Cli.at(cluster.servers()).run("admin trim", weft.log().bounds().end()).expect(0);
-        while (!user.get("topic=t").body().isEmpty()) {
+        // A read that the deletion of the files overtakes would break off.
+        while (weft.log().bounds(List.of("t")).start() < weft.log().bounds().end()) {
             Drill.sleep(ofMillis(200));
         }
     }
