@@ -159,7 +159,7 @@ final class BrokerChooser {
     private boolean isGood(Link link, long nowNs) {
         return link.hasSpare(nowNs)
                 && link.health().state(nowNs) == State.HEALTHY
-                && link.health().delayNs(nowNs) <= brokers.latency.queuedNs();
+                && link.health().isPrompt(nowNs);
     }
 
     /** Draws one of the healthy links that have room. With none, it takes the one that promises the shortest wait. */

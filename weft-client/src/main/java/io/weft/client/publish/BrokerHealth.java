@@ -1,5 +1,6 @@
 package io.weft.client.publish;
 
+import io.weft.protocol.time.Times;
 import io.weft.protocol.net.PeerHealth;
 import io.weft.protocol.net.PeerHealth.State;
 import java.util.function.BiConsumer;
@@ -17,6 +18,8 @@ final class BrokerHealth {
     private static final long MS = 1_000_000L;
     private static final long STUCK_NS = 60 * MS;
     private static final long NEVER = Long.MAX_VALUE;
+    /** Only a delay that has long been well above the others' brings a weight so low. */
+    private static final double LAGGING_WEIGHT = 1.0 / 8;
 
     private final Latency latency;
     private final PeerHealth health;
@@ -27,6 +30,7 @@ final class BrokerHealth {
     private long provenNs;
     private long pingedNs = NEVER;
     private long slowSinceNs = NEVER;
+    private long lagsUntilNs = Long.MIN_VALUE;
     private int owed;
     /** When it last brought an outcome, or began to owe one. */
     private long progressNs;
@@ -64,6 +68,9 @@ final class BrokerHealth {
     }
 
     State state(long nowNs) {
+        if (health.weight() < LAGGING_WEIGHT && delayNs(nowNs) > latency.queuedNs()) {
+            lagsUntilNs = nowNs + Times.CACHED_NS;
+        }
         if (delayNs(nowNs) <= 2 * latency.queuedNs()) {
             slowSinceNs = NEVER;
         } else if (slowSinceNs == NEVER) {
@@ -76,6 +83,11 @@ final class BrokerHealth {
         boolean overtaken = owed > 0 && latency.promptNs() > progressNs + STUCK_NS + 4 * latency.usualRoundTripNs();
         health.setLate(overtaken || missedBatch);
         return health.state();
+    }
+
+    /** Whether it has no queue. A starved broker seems so whenever it runs, so one that has long lagged must stay so for a while. */
+    boolean isPrompt(long nowNs) {
+        return delayNs(nowNs) <= latency.queuedNs() && nowNs >= lagsUntilNs;
     }
 
     /** Whether its lane says that it is far behind. That needs no other broker to compare with. */
