@@ -2,6 +2,7 @@ package io.weft.kafka;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.kafka.topic.TopicTable;
+import io.weft.protocol.wire.MalformedException;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -30,6 +31,7 @@ import org.apache.kafka.common.requests.ResponseHeader;
 
 /** The requests that a listener takes. Any other is not advertised, and closes its connection. */
 final class Apis {
+    private static final int MAX_OTHER_BYTES = 4 << 20;
     /** Each stops short of the version that names topics by their ids, or brings batched lookups, or a feature that Weft lacks. */
     private static final Map<ApiKeys, Integer> NEWEST = new EnumMap<>(Map.ofEntries(
             Map.entry(ApiKeys.PRODUCE, 11),
@@ -99,6 +101,12 @@ final class Apis {
             return delete.topics().stream().map(OffsetDeleteRequestTopic::name);
         }
         return Stream.of();
+    }
+
+    static void check(RequestHeader header, int bodyBytes) {
+        MalformedException.require(Apis.takes(header), header.apiKey().name + " is not offered in that version");
+        MalformedException.require(
+                header.apiKey() == ApiKeys.PRODUCE || bodyBytes <= MAX_OTHER_BYTES, "the request is too large");
     }
 
     static boolean isUnawaited(AbstractRequest request) {

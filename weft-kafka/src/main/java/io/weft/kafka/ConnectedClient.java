@@ -55,7 +55,6 @@ import org.slf4j.LoggerFactory;
 final class ConnectedClient extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(ConnectedClient.class);
     private static final int MAX_REQUESTS = 64;
-    private static final int MAX_OTHER_BYTES = 4 << 20;
     private static final int CONNECTION_BYTES = 48 << 10;
     private static final long CHECK_NS = 10_000_000_000L;
     private static final long IDLE_NS = 600_000_000_000L;
@@ -96,6 +95,8 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
     /** Whether this side has closed, and reads on until the client does. */
     private boolean hungUp;
 
+    private Runnable endHangUp = () -> {};
+    private @Nullable String clientId;
     private boolean aborted;
 
     /** Whether it takes no more requests, and closes once it has answered those that it has. */
@@ -213,6 +214,7 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
             hungUp = true;
             skimming = true;
             producer.abandon();
+            endHangUp = lane.control().hangUps.add(sender(), lane.loop(), () -> !draining && !framer.hasUnread());
             ((DuplexChannel) channel).shutdownOutput();
         }
     }
@@ -235,6 +237,7 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
         framer.close();
         producer.close();
         dispatcher.close();
+        endHangUp.run();
         send();
     }
 
@@ -270,6 +273,18 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
         return login.isDone();
     }
 
+    CompletableFuture<Void> predecessors() {
+        return lane.control().hangUps.before(sender(), connectedNs);
+    }
+
+    private HangUps.Sender sender() {
+        return new HangUps.Sender(host(), user(), clientId);
+    }
+
+    private String host() {
+        return ((InetSocketAddress) channel.remoteAddress()).getHostString();
+    }
+
     void abort(Throwable cause) {
         if (channel.isActive()) {
             LOG.info("Closing the Kafka connection of {}: {}", channel.remoteAddress(), cause.toString());
@@ -278,12 +293,6 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
         waitsForNothing = false;
         channel.close();
         endIfDrained();
-    }
-
-    /** Whether a request that is too large gets an answer, by its API, version and correlation id. */
-    boolean takesRefusalOf(ByteBuf start) {
-        return start.getShort(0) == ApiKeys.PRODUCE.id
-                && software.quirks().judgesWholeSends(start.getShort(Short.BYTES));
     }
 
     /** Takes over the start of such a request. */
@@ -311,6 +320,7 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
         Exchange exchange = new Exchange(header, frame);
         exchanges.add(exchange);
         holding = exchange;
+        clientId = isToken ? clientId : header.clientId();
         completedFuture(bytes)
                 .thenCompose(body -> isToken ? login.authenticateBare(body) : parse(exchange, body))
                 .whenComplete((response, thrown) -> {
@@ -330,9 +340,7 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
         }
         // Only a pause gets past the check for idleness, and what was sent before it may be older than a name's expiry.
         MalformedException.require(lane.loop().nowNs() - usedNs < IDLE_NS + 2 * CHECK_NS, "the listener was paused");
-        MalformedException.require(Apis.takes(header), header.apiKey().name + " is not offered in that version");
-        MalformedException.require(
-                header.apiKey() == ApiKeys.PRODUCE || body.remaining() <= MAX_OTHER_BYTES, "the request is too large");
+        Apis.check(header, body.remaining());
         return lane.parser().parse(header, body).thenCompose(parsed -> {
             exchange.parsedBytes = parsed.heldBytes();
             return answer(exchange, parsed.request());
@@ -378,12 +386,14 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
                 lane.users().onReadBeforeLogin(user(), exchange.frame.bytes().capacity());
             }
             CompletableFuture<ByteBuf> answered = producer.produce(caller(exchange, principal), produce)
-                    .thenApply(response -> produce.acks() == 0 ? silence(response) : encode(exchange, response));
+                    .thenApply(response ->
+                            produce.acks() == 0 ? silence(response) : exchange.encodeProduce(response, lane, user()));
             if (produce.acks() != 0 && produce.timeoutMs() > 0) {
                 Loop.Timer timer = lane.loop()
                         .schedule(
                                 MILLISECONDS.toNanos(produce.timeoutMs()),
-                                () -> respond(exchange, encode(exchange, Refusals.ofLateSend(request))));
+                                () -> respond(
+                                        exchange, exchange.encodeProduce(Refusals.ofLateSend(request), lane, user())));
                 answered.whenComplete((response, thrown) -> timer.cancel());
             }
             holding = null;
@@ -393,21 +403,13 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
         return dispatcher.answer(caller(exchange, principal), request, exchange::encode);
     }
 
-    private ByteBuf encode(Exchange exchange, ProduceResponseData response) {
-        long waitedNs = exchange.frame.waitedNs();
-        response.setThrottleTimeMs(
-                Math.max(lane.requests().throttleMs(waitedNs), lane.users().throttleMs(user(), waitedNs)));
-        return exchange.encode(Refusals.forVersion(response, exchange.header.apiVersion()));
-    }
-
     private Caller caller(Exchange exchange, Principal principal) {
-        String host = "/" + ((InetSocketAddress) channel.remoteAddress()).getHostString();
         return new Caller(
                 principal,
                 software,
                 exchange.header.apiVersion(),
                 exchange.header.clientId(),
-                host,
+                "/" + host(),
                 connectedNs,
                 channel::close);
     }

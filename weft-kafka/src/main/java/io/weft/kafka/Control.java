@@ -49,6 +49,7 @@ final class Control {
     final TopicTable topics;
     final Listeners listeners;
     final ClusterLiveness liveness;
+    final HangUps hangUps = new HangUps();
 
     private final Loop loop;
     private final Discovery discovery;

@@ -1,6 +1,7 @@
 package io.weft.kafka;
 
 import io.netty.buffer.ByteBuf;
+import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,13 @@ final class Exchange {
     Exchange(RequestHeader header, Framer.Request frame) {
         this.header = header;
         this.frame = frame;
+    }
+
+    ByteBuf encodeProduce(ProduceResponseData body, Lane lane, String user) {
+        long waitedNs = frame.waitedNs();
+        body.setThrottleTimeMs(
+                Math.max(lane.requests().throttleMs(waitedNs), lane.users().throttleMs(user, waitedNs)));
+        return encode(Refusals.forVersion(body, header.apiVersion()));
     }
 
     ByteBuf encode(ApiMessage body) {

@@ -8,6 +8,7 @@ import io.weft.protocol.net.netty.Transport;
 import io.weft.protocol.wire.MalformedException;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +67,7 @@ final class Framer {
     private int toDrop;
 
     private UserGate.@Nullable Pass pass;
+    private @Nullable CompletableFuture<Void> predecessors;
     private @Nullable ByteBuf frame;
 
     /** The frame as the last tick saw it. */
@@ -76,6 +78,7 @@ final class Framer {
     private long waitedNs;
     private int stillTicks;
     private boolean waiting;
+    private boolean behindHangUp;
     private boolean inService;
     private boolean ticking;
     private boolean running;
@@ -127,7 +130,7 @@ final class Framer {
 
     /** Whether it is the lane that keeps the connection from being read. */
     boolean isWaiting() {
-        return waiting;
+        return waiting || behindHangUp;
     }
 
     /** Gives back a request that was handed to the client. */
@@ -205,7 +208,7 @@ final class Framer {
         }
         boolean tooLarge = size > MAX_BYTES;
         if (tooLarge) {
-            if (!client.takesRefusalOf(request)) {
+            if (!takesRefusalOf(request)) {
                 throw outOfBounds();
             } else if (!client.hasLoggedIn()) {
                 return false;
@@ -221,7 +224,8 @@ final class Framer {
     }
 
     private @Nullable ByteBuf askForRoom() {
-        if (waiting || (size > SMALL_BYTES && size <= MAX_BYTES && !client.hasLoggedIn())) {
+        behindHangUp = isProduce() && !mayProduce();
+        if (isWaiting() || (size > SMALL_BYTES && size <= MAX_BYTES && !client.hasLoggedIn())) {
             return null;
         }
         toSkip = size > MAX_BYTES ? size - LEAST_BYTES : 0;
@@ -236,6 +240,23 @@ final class Framer {
             return null;
         }
         return begin();
+    }
+
+    /** Whether a request that is too large gets an answer, by its API, version and correlation id. */
+    private boolean takesRefusalOf(ByteBuf start) {
+        return start.getShort(0) == ApiKeys.PRODUCE.id
+                && client.software().quirks().judgesWholeSends(start.getShort(Short.BYTES));
+    }
+
+    /** Whether the client's earlier connections have published what they took. The wait holds no room that they may need. */
+    private boolean mayProduce() {
+        if (predecessors == null) {
+            predecessors = client.predecessors();
+            if (!predecessors.isDone()) {
+                predecessors.thenRun(() -> lane.loop().execute(this::resume));
+            }
+        }
+        return predecessors.isDone();
     }
 
     private boolean passesGate() {

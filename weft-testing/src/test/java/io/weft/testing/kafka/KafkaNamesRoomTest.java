@@ -5,16 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weft.client.Publisher;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.publish.Stamps;
+import io.weft.testing.process.Cli;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -68,6 +73,44 @@ class KafkaNamesRoomTest {
                 }
             }
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/fixes-plain-kafka-producer-takes-all-names.md",
+            withExceptions = AssertionError.class)
+    void aProducerWithoutIdempotenceLeavesRoomForAnotherUser(@TempDir Path folder) throws Exception {
+        try (KafkaCluster cluster = new KafkaCluster(folder, 1, true, "shard.names=40", "shards=1");
+                Line wide = asNewUser(cluster, "wide", 60);
+                Line shop = asNewUser(cluster, "shop", 1)) {
+            MemoryRecords records = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1]));
+            for (int partition = 0; partition < 60; partition++) {
+                ProduceRequestData request = Line.produce("wide", records).setTimeoutMs(10_000);
+                request.topicData().iterator().next().partitionData().get(0).setIndex(partition);
+                wide.send(request, 9);
+            }
+            for (int partition = 0; partition < 60; partition++) {
+                wide.outcome();
+            }
+
+            shop.send(Line.produce("shop", records).setTimeoutMs(10_000), 9);
+            assertThat(shop.outcome()).as("another user's first offset").isEqualTo(0L);
+        }
+    }
+
+    /** It has a topic of its own name. */
+    private static Line asNewUser(KafkaCluster cluster, String name, int partitions) throws Exception {
+        cluster.weft.admin().topics().create(name, partitions, Map.of()).join();
+        String token = Cli.at(cluster.nodes.servers())
+                .with("WEFT_CA_FILE", cluster.nodes.folder().resolve("ca.pem"))
+                .with("WEFT_TOKEN_FILE", cluster.nodes.folder().resolve("admin.token"))
+                .run("tokens create", name, "--publish", name)
+                .expect(0)
+                .out()
+                .strip();
+        Line line = SecureLines.sendBareToken(cluster, token);
+        line.receiveFrame();
+        return line;
     }
 
     /** A cluster that has deleted so many names that any new one may be among them. */

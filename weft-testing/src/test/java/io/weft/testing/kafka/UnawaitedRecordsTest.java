@@ -49,6 +49,33 @@ class UnawaitedRecordsTest extends OnThreeListeners {
         assertStored("moved", 1);
     }
 
+    /** Records are numbered by their sizes. */
+    @Test
+    void aNewConnectionDoesNotOvertakeTheOneThatARefusalClosed() throws Exception {
+        int last = 900;
+        cluster.weft
+                .admin()
+                .topics()
+                .create("ordered", 1, Map.of("max.message.bytes", "1000"))
+                .join();
+        int leader = leader(leader("ordered"), 3, "ordered");
+        try (Line line = line(leader)) {
+            line.send(unawaited("ordered", 0, 2000), 9);
+            for (int bytes = 1; bytes < last; bytes++) {
+                line.send(unawaited("ordered", 0, bytes), 9);
+            }
+            assertThat(line.isClosedByListener()).isTrue();
+        }
+        try (Line line = line(leader)) {
+            line.send(unawaited("ordered", 0, last), 9);
+        }
+
+        assertStored("ordered", last);
+        assertThat(cluster.values("ordered").stream().map(String::length).toList())
+                .hasSize(last)
+                .isSorted();
+    }
+
     @Test
     void addedPartitionsMoveNoOther() throws Exception {
         cluster.create("grown", 6);
