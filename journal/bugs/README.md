@@ -8,13 +8,18 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 
 | Bug | What happened |
 | --- | --- |
+| [loss-of-scattered-records-after-renumbering-untold](loss-of-scattered-records-after-renumbering-untold.md) | After a forced trim or a recovery, a Kafka group may not be told that it has lost records that lay among others |
+| [topics-held-batch-joins-recreated-topic](topics-held-batch-joins-recreated-topic.md) | A message that waits behind a missing batch does not bring its deleted topic back, and is then trimmed |
 | [backup-rollback-destroys-archive-files](backup-rollback-destroys-archive-files.md) | Accepting a rollback that forgets one message destroys all of a compacted topic |
 | [bucket-old-root-log-lists-deleted-objects](bucket-old-root-log-lists-deleted-objects.md) | After an accepted rollback, a compacted topic in a bucket cannot be read from its start or compacted, for good |
 | [backup-lost-page-drops-every-kept-topic](backup-lost-page-drops-every-kept-topic.md) | Giving up one small archive segment drops the files of up to every kept topic, though all are whole |
 | [backup-lost-file-hides-older-ones-from-kafka](backup-lost-file-hides-older-ones-from-kafka.md) | A recovery that drops one archive file hides all of the topic's older, whole files from Kafka's consumers |
 | [backup-given-up-message-comes-back](backup-given-up-message-comes-back.md) | A message that a recovery gave up is still read by key, still wins conflicts, and comes back after a trim |
 | [bucket-given-up-messages-come-back](bucket-given-up-messages-come-back.md) | Messages that a recovery gave up come back from the bucket, so readers disagree and a resumed publisher is doubled |
-| [record-conflict-names-stale-position](record-conflict-names-stale-position.md) | On a compacted topic, a conflict named a message that had been replaced before the call began |
+| [fixes-group-that-read-all-topics-misses-tombstones](fixes-group-that-read-all-topics-misses-tombstones.md) | A group misses tombstones untold after a member of release 0.4 has read the log |
+| [fixes-start-of-compacted-topic-is-refused](fixes-start-of-compacted-topic-is-refused.md) | After dropped tombstones, a 410's `position` can be refused too, and the next one passes live keys |
+| [topics-table-runs-nodes-out-of-memory](topics-table-runs-nodes-out-of-memory.md) | A table of topics within its stated limits runs a node of 1 GiB out of memory |
+| [empty-voter-follows-foreign-log](empty-voter-follows-foreign-log.md) | A voter with an empty disk follows another cluster's log, and the voter with the right one stops |
 | [rights-kafka-flood-fails-stored-records](rights-kafka-flood-fails-stored-records.md) | Under a lasting flood over its quota, Kafka's producer reports many stored records as failed |
 | [groups-key-or-until-reader-told-falsely](groups-key-or-until-reader-told-falsely.md) | A reader of one key, or with an end, is stopped by a trim of messages that it would never return |
 | [groups-share-told-of-message-hidden-before](groups-share-told-of-message-hidden-before.md) | A reader of a share of the keys gets `TrimmedException` for a message that was hidden before it began |
@@ -25,8 +30,10 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 | [bucket-away-stalls-kafkas-other-partitions](bucket-away-stalls-kafkas-other-partitions.md) | While the store is away, a Kafka consumer with one partition in the bucket gets nothing from its other partitions |
 | [crash-one-node-cut-from-store-stops-kafka](crash-one-node-cut-from-store-stops-kafka.md) | One node that cannot reach the object store stops Kafka's consumers of archived records, and status shows nothing |
 | [bucket-away-hides-every-groups-lag](bucket-away-hides-every-groups-lag.md) | While the store is away, one idle group makes `groups list` fail and takes every group's lag out of the metrics |
+| [upgrade-retention-goes-on-under-old-leader](upgrade-retention-goes-on-under-old-leader.md) | In an upgrade with Kafka listeners, retention goes on while a node of 0.3 leads |
 | [kafka-held-up-request-lands-late](kafka-held-up-request-lands-late.md) | Without idempotence, librdkafka's request that a failure held up is stored after later records, even with `max.in.flight=1` |
 | [kafka-short-lived-producers-use-up-names](kafka-short-lived-producers-use-up-names.md) | Thirty runs of a short job with an idempotent Kafka producer use up the names, and new producers are refused for hours |
+| [fixes-plain-kafka-producer-takes-all-names](fixes-plain-kafka-producer-takes-all-names.md) | One user's Kafka producer without idempotence takes all of a shard's names |
 | [forgotten-leader-of-replaced-voters](recovery/forgotten-leader-of-replaced-voters.md) | After a rollback with clocks behind, nodes can look for a forgotten leader for good |
 | [old-conditions-stall-after-takeover](publishing/old-conditions-stall-after-takeover.md) | After a takeover, conditions with old positions wait for seconds |
 | [restarts-outrun-slow-trims](retention/restarts-outrun-slow-trims.md) | Retention stands still while reads are slow and sequencers keep restarting |
@@ -102,10 +109,16 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [crash-rolled-back-voters-overwrite-objects](crash-rolled-back-voters-overwrite-objects.md) | A cluster that has stopped for a rollback overwrites the only copy of newer messages in its bucket |
 | [crash-slow-uplink-stops-archive-for-good](crash-slow-uplink-stops-archive-for-good.md) | An upload that takes over two minutes is thrown away, so a slow link never archives a backlog |
 | [crash-woken-archivers-object-stays](crash-woken-archivers-object-stays.md) | An archiver that wakes after two minutes leaves an object in the bucket that nothing ever deletes |
+| [fixes-accepted-loss-hides-later-tombstones](fixes-accepted-loss-hides-later-tombstones.md) | A group that accepted one topic's loss was not told when another's tombstones were dropped later |
+| [fixes-acks-0-hang-up-reorders-records](fixes-acks-0-hang-up-reorders-records.md) | One refused `acks=0` record makes the producer's other records land out of order |
 | [fixes-backup-fails-on-busy-machine](fixes-backup-fails-on-busy-machine.md) | On a busy machine, `weft admin backup` often fails with "loop weft-backup was used from main" |
 | [fixes-backup-in-upgrade-not-held](fixes-backup-in-upgrade-not-held.md) | A backup that is made during an upgrade says that its files are held, and a trim then deletes them |
 | [fixes-backup-of-restored-cluster-not-held](fixes-backup-of-restored-cluster-not-held.md) | A backup of a freshly restored cluster loses its archive, although it has a hold |
+| [fixes-commit-after-seek-forgets-accepted-loss](fixes-commit-after-seek-forgets-accepted-loss.md) | A commit straight after `seek(e.start())` did not store the accepted loss |
+| [fixes-http-pages-overlap-after-compaction](fixes-http-pages-overlap-after-compaction.md) | An HTTP read of a compacted topic ran past its `Weft-End`, so the next page repeated messages |
+| [fixes-loss-after-forced-trim-untold-to-kafka](fixes-loss-after-forced-trim-untold-to-kafka.md) | After a forced trim, a Kafka group passes consecutive records that it loses later, and is not told |
 | [fixes-release-ends-other-backups-hold](fixes-release-ends-other-backups-hold.md) | Releasing one replaced backup's hold also ends those of the others that were replaced that day |
+| [fixes-resets-use-up-groups-memory](fixes-resets-use-up-groups-memory.md) | With a few hundred topics, resets to the start used up the memory for groups |
 | [fixes-restart-during-move-trims-whole-log](fixes-restart-during-move-trims-whole-log.md) | A restart of one broker, while another's excess was being moved, deleted the whole log |
 | [fixes-restored-0.4-backup-stops-archive](fixes-restored-0.4-backup-stops-archive.md) | A cluster never archives again if the eight oldest files that it lists are missing |
 | [fixes-upgrade-restarts-sized-topics-retention](fixes-upgrade-restarts-sized-topics-retention.md) | After the upgrade from 0.4, topics with only `retention.bytes` stop expiring for a whole `retention.time` |
@@ -163,6 +176,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [order-idle-publisher-loses-place-to-newcomers](order-idle-publisher-loses-place-to-newcomers.md) | An open, idle publisher loses its place to newcomers, and its messages are then reported lost |
 | [order-one-large-batch-jams-all-brokers](order-one-large-batch-jams-all-brokers.md) | One batch that took over 10 s to copy stopped publishing on all brokers |
 | [record-calls-after-close-hang](record-calls-after-close-hang.md) | After `Weft.close()`, calls on an earlier `Log`, `Groups` or `Admin` hung for ever |
+| [record-conflict-names-stale-position](record-conflict-names-stale-position.md) | On a compacted topic, a conflict named a message that had been replaced before the call began |
 | [record-http-end-below-from](record-http-end-below-from.md) | An HTTP read from the end said that it stopped before it began |
 | [record-one-bad-tls-address-locks-clients-out](record-one-bad-tls-address-locks-clients-out.md) | If the first server's certificate was bad, no new client got in |
 | [record-second-reader-makes-catch-up-sleep](record-second-reader-makes-catch-up-sleep.md) | With a second reader in its client, a loop that caught up slept for its poll's whole timeout |
@@ -184,6 +198,8 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [rights-waiting-consumers-pass-the-quota](rights-waiting-consumers-pass-the-quota.md) | Kafka consumers that wait at the end passed their user's `read.rate` many times over |
 | [rights-wide-groups-hide-everyones-lag](rights-wide-groups-hide-everyones-lag.md) | One user's groups over many topics take every group's lag out of the metrics |
 | [small-answers-cut-reader-off](small-answers-cut-reader-off.md) | Several small answers from the disk cut a healthy reader off |
+| [starved-broker-raises-p99](starved-broker-raises-p99.md) | A broker with a fifth of its processor can raise publishers' p99 by more than half |
+| [starved-nodes-count-their-own-stalls](starved-nodes-count-their-own-stalls.md) | Starved nodes took their own stalls for others' silence, and batches timed out |
 | [starved-reader-downloads-twice](starved-reader-downloads-twice.md) | A reader on a starved link threw away pushed records, and fetched them again |
 | [starved-relay-hidden-by-small-delays](starved-relay-hidden-by-small-delays.md) | A reader stayed for over a second with a relay that was short of processors |
 | [store-damaged-old-copy-hides-repaired-one](store-damaged-old-copy-hides-repaired-one.md) | A damaged copy on a disk that returned hid the repaired copy on the broker's other disk |
@@ -195,6 +211,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [store-ready-while-disks-lack-inodes](store-ready-while-disks-lack-inodes.md) | Status and `/ready` said ready while disks without free inodes let no publish through |
 | [store-recovered-disk-never-freed](store-recovered-disk-never-freed.md) | A disk that failed for a while kept all its old copies, and no trim freed them |
 | [store-repair-keeps-choosing-disk-without-inodes](store-repair-keeps-choosing-disk-without-inodes.md) | Repair never ended if the emptier of a broker's disks could make no new file |
+| [store-scrub-stops-at-failed-disk](store-scrub-stops-at-failed-disk.md) | One failed disk stopped the scrub of a broker's other disks |
 | [store-short-copy-stops-repair-for-good](store-short-copy-stops-repair-for-good.md) | A copy that was too short gave repair none of its last records, so the log stopped for good |
 | [store-stalled-disks-destroy-both-copies](store-stalled-disks-destroy-both-copies.md) | Disks that stalled for over 20 s made brokers destroy both copies of a segment |
 | [store-start-deletes-repaired-copy](store-start-deletes-repaired-copy.md) | A start deleted a repaired copy, and kept the bad file that it replaced |
@@ -216,11 +233,11 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [topics-paused-delete-erases-new-messages](topics-paused-delete-erases-new-messages.md) | A deletion of an empty topic that is held up for a second erases messages that were published and archived meanwhile |
 | [topics-policy-append-uses-stale-table](topics-policy-append-uses-stale-table.md) | Appending to or subtracting from `cleanup.policy` just after a topic was made turns its compaction off |
 | [topics-sized-topic-hidden-early-after-more-partitions](topics-sized-topic-hidden-early-after-more-partitions.md) | After a partition is added, a topic's `retention.bytes` hides nearly all that it should keep |
-| [topics-table-runs-nodes-out-of-memory](topics-table-runs-nodes-out-of-memory.md) | A table of topics within its stated limits ran a node of 1 GiB out of memory |
 | [topics-unlimited-bytes-deletes-messages](topics-unlimited-bytes-deletes-messages.md) | Raising a topic's `retention.bytes` to unlimited deletes its archived messages |
 | [upgrade-failed-trim-deletes-later](upgrade-failed-trim-deletes-later.md) | An `admin trim` that had failed deleted the messages later |
 | [upgrade-forced-trim-kills-old-voters](upgrade-forced-trim-kills-old-voters.md) | A forced trim during an upgrade from 0.3 stopped the voters that still ran 0.3 |
 | [upgrade-from-0.1-full-disks-elect-no-leader](upgrade-from-0.1-full-disks-elect-no-leader.md) | Data of 0.1 on full disks elected no leader, so it could not be read |
+| [upgrade-from-0.1-topics-get-one-partition](upgrade-from-0.1-topics-get-one-partition.md) | An upgrade from 0.1 gave topics one partition, though `kafka.partitions` was 4 |
 | [upgrade-trim-succeeds-and-deletes-nothing](upgrade-trim-succeeds-and-deletes-nothing.md) | While a broker was down in an upgrade, `admin trim` reported success and deleted nothing |
 | [use-added-node-lacks-archive-url](use-added-node-lacks-archive-url.md) | A node added with the settings that `weft admin add` prints stops Kafka's consumers of archived topics |
 | [use-dispatch-spins-on-expired-events](use-dispatch-spins-on-expired-events.md) | The dispatch example hung where it should have refused to start |

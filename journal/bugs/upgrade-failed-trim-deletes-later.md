@@ -14,4 +14,6 @@ A list of requests by admin is not needed, since a waiting client asks again eac
 
 **Tests.** `TrimOutcomeTest`, of which 11 of 14 cases failed before. Five older tests expected a failed trim to follow. In `TrimTest` and `SlowTrimTest` the admin is now still waiting when the fault ends, and `TrimInAnUpgradeTest` lets retention make the trim due.
 
+The reproduction on real processes waited for the words "format 4" in the logs. With "format 5" in their place it passes.
+
 **Cost.** A command of format 5. An admin whose trim was refused must run it again.

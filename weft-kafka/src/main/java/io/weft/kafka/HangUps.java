@@ -1,6 +1,7 @@
 package io.weft.kafka;
 
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.time.Times;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -12,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  * connections must wait for that, to stay in order.
  */
 final class HangUps {
-    private static final long TICK_NS = 1_000_000_000L;
     private static final int CAUGHT_UP_TICKS = 3;
 
     private final Set<HangUp> unfinished = ConcurrentHashMap.newKeySet();
@@ -56,7 +56,7 @@ final class HangUps {
     Runnable add(Sender sender, Loop loop, BooleanSupplier caughtUp) {
         HangUp hangUp = new HangUp(sender);
         unfinished.add(hangUp);
-        Loop.Timer ticks = loop.every(TICK_NS, () -> hangUp.tick(caughtUp.getAsBoolean()));
+        Loop.Timer ticks = loop.every(Times.HOUSEKEEPING_NS, () -> hangUp.tick(caughtUp.getAsBoolean()));
         hangUp.finished.thenRun(() -> {
             ticks.cancel();
             unfinished.remove(hangUp);

@@ -1,8 +1,8 @@
 package io.weft.client.publish;
 
-import io.weft.protocol.time.Times;
 import io.weft.protocol.net.PeerHealth;
 import io.weft.protocol.net.PeerHealth.State;
+import io.weft.protocol.time.Times;
 import java.util.function.BiConsumer;
 
 /**
