@@ -13,8 +13,6 @@ import org.jspecify.annotations.Nullable;
  * connections must wait for that, to stay in order.
  */
 final class HangUps {
-    private static final int CAUGHT_UP_TICKS = 3;
-
     private final Set<HangUp> unfinished = ConcurrentHashMap.newKeySet();
 
     /** All that tells clients apart. The id is unknown before a connection's first request. */
@@ -30,15 +28,15 @@ final class HangUps {
         final Sender sender;
         final long atNs = System.nanoTime();
         final CompletableFuture<Void> finished = new CompletableFuture<>();
-        int caughtUpTicks;
+        long caughtUpNs;
 
         HangUp(Sender sender) {
             this.sender = sender;
         }
 
         void tick(boolean caughtUp) {
-            caughtUpTicks = caughtUp ? caughtUpTicks + 1 : 0;
-            if (caughtUpTicks == CAUGHT_UP_TICKS) {
+            caughtUpNs = caughtUp ? caughtUpNs + Times.HOUSEKEEPING_NS : 0;
+            if (caughtUpNs >= Times.IDLE_NS) {
                 finish();
             }
         }
