@@ -10,4 +10,4 @@
 
 **What is left.** A commit without marks by a member that names topics does not say whether it has read the files or the log. Removing the marks then too would stop each group of 0.4 that restarts in the middle of a compacted topic.
 
-**Test.** `DroppedTombstonesTest.soDoesOneWhoseMemberNamedNoTopics`. What is left has none.
+**Test.** `DroppedTombstonesTest.soDoesOneWhoseMemberNamedNoTopics`. `soDoesOneWhoseMemberSpokeTheReleaseBefore` is expected to fail.

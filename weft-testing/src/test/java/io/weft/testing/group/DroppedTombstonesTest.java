@@ -83,6 +83,24 @@ class DroppedTombstonesTest extends OnKeptLog {
         read(member("t")).assertTold();
     }
 
+    /** It commits without marks. */
+    @Test
+    @ExpectedToFail("journal/bugs/fixes-group-that-read-all-topics-misses-tombstones.md")
+    void soDoesOneWhoseMemberSpokeTheReleaseBefore() {
+        log.create("t", COMPACT);
+        log.send("t", "first", 10);
+        publish("t", 10);
+        deleteAndDrop(10);
+        log.cluster.clientMachine("old").speakRelease(4);
+
+        consume(member("t"), 1).assertIs(List.of(0L));
+        consume(log.cluster.client("old").reader().topics("t", "plain").group("g"), 10)
+                .assertIs(range(1, 11));
+        log.trimAll();
+
+        read(member("t", "plain")).assertTold();
+    }
+
     @Test
     void aResetToWhatIsKeptAcceptsNoTombstoneThatIsDroppedLater() {
         log.create("t", Map.of("compact", "true"));
