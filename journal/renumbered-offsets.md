@@ -19,8 +19,15 @@ Old nodes do not apply it, so it begins with format 5. The indexer's answer says
 
 An offset below the earliest stays in range if a kept record had it before. A file has those earlier offsets. In the log they are the count of records, if the topic has been counted from its beginning and this is its first range.
 
-A bare number does not say which numbering it is of, and a silent skip is worse than a false error. If a partition has lost n records, the n offsets below its earliest surely lie among their new offsets, so those are [always out of range](bugs/fixes-loss-after-forced-trim-untold-to-kafka.md).
-Lost records that lay among others reach lower than that, and a consumer there [may still not be told](bugs/loss-of-scattered-records-after-renumbering-untold.md).
+A bare number does not say which numbering it is of, and a silent skip is worse than a false error. So it must lie below every new offset that a consumer can have been given. Four positions bound those: the range's start, the topic's creation, its first message, and the partition's floor when the range began.
+The earliest offset is never given below that bound.
+
+| Other bound | Why it lost |
+| --- | --- |
+| None | [A later loss passed untold](bugs/fixes-loss-after-forced-trim-untold-to-kafka.md) |
+| The earliest offset less the number of lost records | [Right only if they were consecutive in the log](bugs/loss-of-scattered-records-after-renumbering-untold.md) |
+| Each partition's earliest offset, which the leader asks for after the renumbering | Exact, but retention can raise a floor before the index answers |
+| A stamp on each commit | Running consumers and programs that store their own offsets have none |
 
 Where a recovery has lost the counts themselves, every lower offset stays in range.
 

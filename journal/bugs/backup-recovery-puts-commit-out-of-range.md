@@ -8,4 +8,4 @@
 
 **Tests.** `RenumberedOffsetsTest.afterARecoveryAnOlderCommitAboveTheFloorStaysInRange` and `afterAForcedTrimAnOlderCommitAboveAFloorInAFileStaysInRange`.
 
-**Cost.** A bare number does not say which numbering it is of. An older commit that surely lies among the new offsets of lost records is [out of range](fixes-loss-after-forced-trim-untold-to-kafka.md). Below those, a consumer whose new offset has been trimmed [is not told](loss-of-scattered-records-after-renumbering-untold.md) if a kept record had that number before.
+**Cost.** A bare number does not say which numbering it is of. An older commit that may lie among the new offsets of lost records is [out of range](fixes-loss-after-forced-trim-untold-to-kafka.md). No group skips a record untold.

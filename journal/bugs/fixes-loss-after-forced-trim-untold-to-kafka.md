@@ -4,7 +4,7 @@
 
 **Cause.** Any offset that a kept record had before the [renumbering](../renumbered-offsets.md#earlier-commits) stayed in range, although a commit in the new numbering can be the same number.
 
-**Fix.** An offset that surely lies among the lost records' new offsets is out of range. That covers all of them only if they were consecutive in the log: [the other case is open](loss-of-scattered-records-after-renumbering-untold.md).
+**Fix.** An offset that may be a lost record's new offset is out of range. The first fix covered only records that were consecutive in the log: see [the other case](loss-of-scattered-records-after-renumbering-untold.md).
 
 **Test.** `RenumberedOffsetsTest.aNewOffsetThatAKeptRecordHadBeforeIsToldOfALaterLoss`.
 

@@ -237,7 +237,7 @@ public final class Node {
         topics.oldList().observe(table::onListing, table::forget);
         topics.inheritLosses(table::endsOfLoss);
         topics.awaitSettings(registry::admitSlice);
-        TopicIndex index = root.add(new TopicIndex(root.state(), catalog));
+        TopicIndex index = root.add(new TopicIndex(root.state(), catalog, topics::onRenumbered));
         root.add(new InheritedTotals(root.state(), table));
         root.add(new TrimNotes(root.state()));
         ArchiveRegistry archive = root.add(new ArchiveRegistry(root.state(), catalog, topics, host.settings()));

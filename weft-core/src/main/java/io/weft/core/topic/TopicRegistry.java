@@ -241,6 +241,15 @@ public final class TopicRegistry implements RootPart {
         }
     }
 
+    /** From a command that begins a range of positions as offsets. No consumer gets such an offset of what is hidden now. */
+    public void onRenumbered(long from) {
+        for (Topic topic : root.view().hasFormat(5) ? List.copyOf(all()) : List.<Topic>of()) {
+            if (!topic.isDeleted() && topic.highestFloor() > from) {
+                store().put(topic.renumberedFrom(from));
+            }
+        }
+    }
+
     @Override
     public void save(ByteBuf out) {
         if (store == null) {

@@ -332,12 +332,13 @@ final class TopicStore {
     }
 
     static long bytes(Topic topic) {
+        Topic.Renumbered then = topic.renumbered();
         return RECORD_BYTES
                 + topic.name().length()
                 + (long) SETTING_BYTES * topic.settings().values().size()
                 + (long) SPAN_BYTES
                         * (topic.spans().size() + topic.earlierSpans().size())
-                + (long) Long.BYTES * topic.floors().length;
+                + (long) Long.BYTES * (topic.floors().length + (then == null ? 0 : then.floors().length));
     }
 
     private static int hash(String name) {

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,7 +78,7 @@ final class Lookups {
         if (topic == null || !topic.name().equals(question.topic())) {
             List<Place> nothing = Collections.nCopies(question.lookups().size(), Place.ofCount(through, 0));
             return completedFuture(
-                    new Answer(-1, start, start, through, plan.countedFrom(), Numbering.DENSE, nothing, false));
+                    new Answer(-1, start, start, through, plan.countedFrom(), Numbering.DENSE, nothing, false, 0));
         }
         if (question.lookups().stream().anyMatch(lookup -> lookup.partition() >= 0)) {
             tail.noteRecent(recentBatches);
@@ -91,8 +92,34 @@ final class Lookups {
                         : countBetween(topic, numbering, lookup, lookup.slots(), search))
                 .toList();
         return Steps.<Place>all(places)
-                .thenApply(found -> new Answer(
-                        topic.version(), start, start, through, plan.countedFrom(), numbering, found, false));
+                .thenCombine(
+                        firstMessage(topic, deltas, through),
+                        (found, first) -> new Answer(
+                                topic.version(),
+                                start,
+                                start,
+                                through,
+                                plan.countedFrom(),
+                                numbering,
+                                found,
+                                false,
+                                first));
+    }
+
+    /** It is 0 unless every message of the name has been counted. */
+    private CompletableFuture<Long> firstMessage(Topic topic, List<Delta> deltas, long through) {
+        if (topic.forgottenEnd() > 0 || topic.firstCreated() < state.plan().countedFrom()) {
+            return completedFuture(0L);
+        }
+        long id = topic.id();
+        long unstored = deltas.stream()
+                .flatMap(delta -> Stream.ofNullable(delta.countsOf(id, topic)))
+                .mapToLong(TopicCounts::firstMessage)
+                .reduce(through, Math::min);
+        return samples.load(state.bucketOf(id).newest()).thenApply(newest -> {
+            TopicCounts stored = newest.countsOf(id, topic);
+            return stored == null ? unstored : stored.firstMessage();
+        });
     }
 
     /** Samples count by partition and by slot, but not by both. So they only give a bound, and a replay does the rest. */

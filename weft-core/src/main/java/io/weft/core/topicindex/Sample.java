@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 record Sample(List<Link> earlier, SortedMap<Long, TopicCounts> topics) {
     static final Sample EMPTY = new Sample(List.of(), Collections.emptySortedMap());
 
-    private static final int VERSION = 1;
+    private static final int VERSION_IN_FORMAT_4 = 1;
+    private static final int VERSION = 2;
     private static final int LINK_BYTES = 64;
 
     /**
@@ -63,19 +64,22 @@ record Sample(List<Link> earlier, SortedMap<Long, TopicCounts> topics) {
                 + topics.values().stream().mapToLong(TopicCounts::memoryBytes).sum();
     }
 
-    ByteBuf encode() {
-        ByteBuf out = Unpooled.buffer().writeByte(VERSION);
+    ByteBuf encode(boolean hasFormat5) {
+        int version = hasFormat5 ? VERSION : VERSION_IN_FORMAT_4;
+        ByteBuf out = Unpooled.buffer().writeByte(version);
         Wire.write(out, Links.class, new Links(earlier));
-        topics.forEach((id, counts) -> counts.write(out.writeLong(id)));
+        topics.forEach((id, counts) -> counts.write(out.writeLong(id), version));
         return out;
     }
 
     static Sample decode(ByteBuf in) {
-        MalformedException.require(in.readByte() == VERSION, "unknown version of a sample of the topic index");
+        int version = in.readByte();
+        MalformedException.require(
+                version == VERSION || version == VERSION_IN_FORMAT_4, "unknown version of a sample of the topic index");
         List<Link> earlier = Wire.read(in, Links.class).links;
         SortedMap<Long, TopicCounts> topics = new TreeMap<>();
         while (in.isReadable()) {
-            topics.put(in.readLong(), TopicCounts.read(in));
+            topics.put(in.readLong(), TopicCounts.read(in, version));
         }
         return new Sample(earlier, topics);
     }

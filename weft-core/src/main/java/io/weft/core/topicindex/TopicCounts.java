@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * One topic's {@link Count} for each partition, and its {@link SlotCounts}, in a stretch of the log. Partitions take memory a few
  * at a time, so a wide and quiet topic is small.
  *
- * <p>It is stored as varints: {@code firstCreated}, {@code changedFrom}, {@code created}, {@code sinceCreated}, the partitions that have messages, a 0, and the slots after their
+ * <p>It is stored as varints: {@code firstCreated}, {@code changedFrom}, {@code created}, {@code sinceCreated}, from version 2 on {@code firstMessage}, the partitions that have messages, a 0, and the slots after their
  * length. A partition is its number plus one, and for each of its five columns the difference from the partition before.
  */
 final class TopicCounts {
@@ -41,6 +41,9 @@ final class TopicCounts {
     private long created;
 
     private long sinceCreated;
+    /** No message lies below this position. Version 1 has 0. */
+    private long firstMessage;
+
     private long[][] pages = NO_PAGES;
     private int pagesInUse;
     private boolean lacksSlots;
@@ -48,6 +51,7 @@ final class TopicCounts {
     /** {@code changedFrom} is the position of its first message after the sample before it. */
     TopicCounts(Topic topic, long changedFrom) {
         this(topic.firstCreated(), changedFrom, topic.created());
+        firstMessage = changedFrom;
     }
 
     private TopicCounts(long firstCreated, long changedFrom, long created) {
@@ -65,6 +69,10 @@ final class TopicCounts {
     void follow(Topic topic) {
         sinceCreated = messagesSince(topic.created());
         created = topic.created();
+    }
+
+    long firstMessage() {
+        return firstMessage;
     }
 
     long changedFrom() {
@@ -127,6 +135,7 @@ final class TopicCounts {
         TopicCounts sum =
                 new TopicCounts(firstCreated, changedFrom, Math.max(created, earlier == null ? 0 : earlier.created));
         List<TopicCounts> parts = earlier == null ? List.of(this) : List.of(earlier, this);
+        sum.firstMessage = parts.get(0).firstMessage;
         for (TopicCounts part : parts) {
             part.used().forEach(each -> sum.set(each, sum.ofPartition(each).then(part.ofPartition(each), numbering)));
             sum.sinceCreated += part.messagesSince(sum.created);
@@ -135,11 +144,14 @@ final class TopicCounts {
         return sum;
     }
 
-    void write(ByteBuf out) {
+    void write(ByteBuf out, int version) {
         Varints.write(out, firstCreated);
         Varints.write(out, changedFrom);
         Varints.write(out, created);
         Varints.write(out, sinceCreated);
+        if (version > 1) {
+            Varints.write(out, firstMessage);
+        }
         long[] previous = new long[COLUMNS];
         used().forEach(partition -> {
             Varints.write(out, partition + 1L);
@@ -153,9 +165,10 @@ final class TopicCounts {
         slots.write(out);
     }
 
-    static TopicCounts read(ByteBuf in) {
+    static TopicCounts read(ByteBuf in, int version) {
         TopicCounts counts = new TopicCounts(Varints.read(in), Varints.read(in), Varints.read(in));
         counts.sinceCreated = Varints.read(in);
+        counts.firstMessage = version > 1 ? Varints.read(in) : 0;
         long[] values = new long[COLUMNS];
         for (long number = Varints.read(in); number != 0; number = Varints.read(in)) {
             MalformedException.require(number > 0 && number <= Topic.MAX_PARTITIONS, "a sample has no such partition");

@@ -33,6 +33,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,7 @@ public final class TopicIndex implements RootPart {
 
     private final RootState root;
     private final Catalog catalog;
+    private final LongConsumer onNewRange;
     private final Bucket[] buckets = new Bucket[Topics.BUCKETS];
     private final SortedMap<Integer, Link> atTrimPoint = new TreeMap<>();
 
@@ -63,9 +65,11 @@ public final class TopicIndex implements RootPart {
 
     record Saved(List<Bucket> buckets, long[] ready, List<Stored> atTrimPoint) {}
 
-    public TopicIndex(RootState root, Catalog catalog) {
+    /** {@code onNewRange} hears where a range of positions as offsets begins, if it touches no earlier one. */
+    public TopicIndex(RootState root, Catalog catalog, LongConsumer onNewRange) {
         this.root = root;
         this.catalog = catalog;
+        this.onNewRange = onNewRange;
         Arrays.setAll(buckets, number -> new Bucket(number, 0, null, null));
     }
 
@@ -276,6 +280,9 @@ public final class TopicIndex implements RootPart {
         Arrays.setAll(buckets, number -> new Bucket(number, start, null, buckets[number].first()));
         forgetTrimPoint();
         Numbering numbering = plan.numbering().plus(firstUnsure, root.end());
+        if (numbering.ranges().length > plan.numbering().ranges().length) {
+            onNewRange.accept(firstUnsure);
+        }
         if (numbering.ranges().length > 2 * MAX_RANGES) {
             numbering = numbering.plus(numbering.ranges()[1], numbering.ranges()[2]);
         }

@@ -5,6 +5,7 @@ import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topicindex.AskPlaces.Answer;
 import io.weft.protocol.topicindex.Numbering;
 import io.weft.protocol.topicindex.Place;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param found the answer to the query's lookup, or else the start
  * @param ofFiles what to apply to the offsets in the archive's files
  * @param former the offsets that would be in range if a recovery or a forced trim had not renumbered its records
+ * @param renumberedFrom no consumer has been given a lower offset that is the position of a lost record, or follows one
  * @param isEndCounted otherwise the index has lost the count, and the last record may have a lower offset than the end says
  */
 public record PartitionExtent(
@@ -28,6 +30,7 @@ public record PartitionExtent(
         Place found,
         Numbering ofFiles,
         Range former,
+        long renumberedFrom,
         boolean isEndCounted) {
     /** Stands for an offset that the index cannot tell, as during an upgrade. */
     public static final long UNKNOWN = -1;
@@ -43,10 +46,10 @@ public record PartitionExtent(
     public record Scheme(long created, int partitions, Numbering numbering) {}
 
     PartitionExtent(@Nullable Topic topic, Numbering numbering, long logStart, Place start, Place end, Place found) {
-        this(topic, numbering, logStart, start, end, found, Numbering.DENSE, Range.NONE, true);
+        this(topic, numbering, logStart, start, end, found, Numbering.DENSE, Range.NONE, 0, true);
     }
 
-    static PartitionExtent counted(Topic topic, Answer answer, Place start, Place end, Place found) {
+    static PartitionExtent counted(Topic topic, int partition, Answer answer, Place start, Place end, Place found) {
         Range former = formerRange(topic, answer, start, end.messages() - start.messages());
         return new PartitionExtent(
                 topic,
@@ -57,7 +60,16 @@ public record PartitionExtent(
                 found,
                 answer.numberingOfFiles(),
                 former,
+                renumberedFrom(topic, partition, answer, start),
                 end.lastEnd() != answer.countedFrom());
+    }
+
+    private static long renumberedFrom(Topic topic, int partition, Answer answer, Place start) {
+        long from = answer.numbering().startOfRange(start.lastEnd() - 1);
+        return from < 0
+                ? start.offsetAfterLast()
+                : LongStream.of(topic.firstCreated(), answer.firstMessage(), topic.floorWhenRenumbered(partition, from))
+                        .reduce(from, Math::max);
     }
 
     private static Range formerRange(Topic topic, Answer answer, Place start, long kept) {
@@ -94,20 +106,21 @@ public record PartitionExtent(
 
     /**
      * One past the last record that it has lost, or {@link #UNKNOWN} if the query did not need that. Records that compaction has dropped
-     * count as lost if they may lie below its start, so that it never falls.
+     * count as lost if they may lie below its start, so that it never falls. If that record was hidden before it was renumbered, this
+     * also passes the gap up to the floor of that time, where an offset would be taken for an earlier one.
      */
     public long earliest() {
-        return start.position() == Place.BOUND ? UNKNOWN : start.mostOffset();
+        return start.position() == Place.BOUND
+                ? UNKNOWN
+                : Math.max(start.mostOffset(), Math.min(renumberedFrom, latest()));
     }
 
     /**
-     * Whether it has lost a record at or after an offset. One that a kept record had before it was renumbered is excused, unless it surely
-     * lies among the lost records' present offsets too.
+     * Whether it has lost a record at or after an offset. One that a kept record had before it was renumbered is excused, unless a
+     * consumer may have been given the same number since.
      */
     public boolean hasLostFrom(long offset) {
-        // Each lost record took an offset, so the first of them has this one or a lower one.
-        long firstLostAtMost = start.offsetAfterLast() - start.messages();
-        boolean isExcused = offset >= former.earliest && offset <= former.latest && offset < firstLostAtMost;
+        boolean isExcused = offset >= former.earliest && offset <= former.latest && offset < renumberedFrom;
         return offset < start.offsetAfterLast() && !isExcused;
     }
 

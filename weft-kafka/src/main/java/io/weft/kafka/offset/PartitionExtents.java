@@ -196,7 +196,13 @@ public final class PartitionExtents {
             Place end = places.next();
             extents.put(
                     query,
-                    PartitionExtent.counted(topic, answer, start, end, query.lookup == null ? start : places.next()));
+                    PartitionExtent.counted(
+                            topic,
+                            query.partition.partition(),
+                            answer,
+                            start,
+                            end,
+                            query.lookup == null ? start : places.next()));
         }
     }
 

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The root's record of a topic.
@@ -20,6 +21,7 @@ import java.util.stream.IntStream;
  * @param floor its messages below this position are hidden. It never falls, even if the name is deleted and used again
  * @param floors the same for single partitions. It may be shorter than their number
  * @param deleted {@link #NOT_DELETED}, or the position below which its deletion knew every message. A later one brings it back
+ * @param renumbered null unless a recovery or a forced trim has renumbered messages that were hidden by then
  */
 @Sized
 public record Topic(
@@ -32,7 +34,8 @@ public record Topic(
         long floor,
         long[] floors,
         TopicSettings settings,
-        long deleted) {
+        long deleted,
+        @Added @Nullable Renumbered renumbered) {
     public static final int MAX_PARTITIONS = 4096;
     public static final long NO_BASE = Long.MAX_VALUE;
     public static final long NOT_DELETED = -1;
@@ -49,9 +52,13 @@ public record Topic(
         }
     }
 
+    /** The floors that a topic had when the records from a position on took their positions as offsets. */
+    @Sized
+    public record Renumbered(long from, long floor, long[] floors) {}
+
     public static Topic of(String name, long created, long base, int partitions, TopicSettings settings) {
         List<Span> spans = List.of(new Span(0, partitions));
-        return new Topic(name, 0, created, base, spans, List.of(), 0, new long[0], settings, NOT_DELETED);
+        return new Topic(name, 0, created, base, spans, List.of(), 0, new long[0], settings, NOT_DELETED, null);
     }
 
     /** As the successor of a deleted topic of its name, whose counts and offsets go on in it. */
@@ -62,7 +69,8 @@ public record Topic(
                 all.add(new Span(Math.max(span.from, earlier.created), span.partitions));
             }
         }
-        return new Topic(name, version, created, earlier.base, spans, all, floor, floors, settings, deleted);
+        return new Topic(
+                name, version, created, earlier.base, spans, all, floor, floors, settings, deleted, renumbered);
     }
 
     /** The position from which the messages of its name are counted. */
@@ -127,6 +135,13 @@ public record Topic(
         return partition < floors.length ? Math.max(floor, floors[partition]) : floor;
     }
 
+    /** A partition's floor when the range that begins at a position was first numbered by position, or 0 if that is not known. */
+    public long floorWhenRenumbered(int partition, long from) {
+        return renumbered == null || renumbered.from != from
+                ? 0
+                : withFloors(renumbered.floor, renumbered.floors).floor(partition);
+    }
+
     /** Every message below this position is hidden. It never falls, since a new partition has no message from before it was added. */
     public long lowestFloor() {
         long lowest = Long.MAX_VALUE;
@@ -158,22 +173,32 @@ public record Topic(
     }
 
     public Topic withVersion(long newVersion) {
-        return new Topic(name, newVersion, created, base, spans, earlierSpans, floor, floors, settings, deleted);
+        return new Topic(
+                name, newVersion, created, base, spans, earlierSpans, floor, floors, settings, deleted, renumbered);
     }
 
     public Topic withSpans(List<Span> newSpans) {
-        return new Topic(name, version, created, base, newSpans, earlierSpans, floor, floors, settings, deleted);
+        return new Topic(
+                name, version, created, base, newSpans, earlierSpans, floor, floors, settings, deleted, renumbered);
     }
 
     public Topic withFloors(long newFloor, long[] newFloors) {
-        return new Topic(name, version, created, base, spans, earlierSpans, newFloor, newFloors, settings, deleted);
+        return new Topic(
+                name, version, created, base, spans, earlierSpans, newFloor, newFloors, settings, deleted, renumbered);
     }
 
     public Topic withSettings(TopicSettings newSettings) {
-        return new Topic(name, version, created, base, spans, earlierSpans, floor, floors, newSettings, deleted);
+        return new Topic(
+                name, version, created, base, spans, earlierSpans, floor, floors, newSettings, deleted, renumbered);
+    }
+
+    public Topic renumberedFrom(long from) {
+        Renumbered now = new Renumbered(from, floor, floors);
+        return new Topic(name, version, created, base, spans, earlierSpans, floor, floors, settings, deleted, now);
     }
 
     public Topic withDeleted(long position) {
-        return new Topic(name, version, created, base, spans, earlierSpans, floor, floors, settings, position);
+        return new Topic(
+                name, version, created, base, spans, earlierSpans, floor, floors, settings, position, renumbered);
     }
 }

@@ -38,6 +38,7 @@ public record AskPlaces(long atLeast, List<Question> questions) implements Reque
      * @param numbering it holds below {@code through}
      * @param places one for each lookup
      * @param numbersFiles whether the numbering overrides the offsets in the archive's files. It does once every node applies it
+     * @param firstMessage no topic of this name has had a message below this position
      */
     @Sized
     public record Answer(
@@ -48,14 +49,24 @@ public record AskPlaces(long atLeast, List<Question> questions) implements Reque
             long countedFrom,
             Numbering numbering,
             List<Place> places,
-            @Added boolean numbersFiles) {
+            @Added boolean numbersFiles,
+            @Added long firstMessage) {
         public Answer with(long newStart, long newKeptFrom, List<Place> newPlaces) {
             return new Answer(
-                    topicVersion, newStart, newKeptFrom, through, countedFrom, numbering, newPlaces, numbersFiles);
+                    topicVersion,
+                    newStart,
+                    newKeptFrom,
+                    through,
+                    countedFrom,
+                    numbering,
+                    newPlaces,
+                    numbersFiles,
+                    firstMessage);
         }
 
         public Answer numberingFiles(boolean does) {
-            return new Answer(topicVersion, start, keptFrom, through, countedFrom, numbering, places, does);
+            return new Answer(
+                    topicVersion, start, keptFrom, through, countedFrom, numbering, places, does, firstMessage);
         }
 
         /** What to apply to offsets from files. */

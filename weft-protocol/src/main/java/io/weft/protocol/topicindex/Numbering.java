@@ -28,12 +28,17 @@ public record Numbering(long[] ranges) {
     }
 
     public boolean isByPosition(long position) {
+        return startOfRange(position) >= 0;
+    }
+
+    /** The first position of the range that has a position, or -1. */
+    public long startOfRange(long position) {
         for (int i = 0; i < ranges.length; i += 2) {
             if (position >= ranges[i] && position < ranges[i + 1]) {
-                return true;
+                return ranges[i];
             }
         }
-        return false;
+        return -1;
     }
 
     /** The end of the last range that lies wholly below a position, or 0. */

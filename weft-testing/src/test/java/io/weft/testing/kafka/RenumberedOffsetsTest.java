@@ -12,6 +12,7 @@ import io.netty.buffer.Unpooled;
 import io.weft.client.GroupInfo.Offset;
 import io.weft.client.KafkaGroups;
 import io.weft.core.store.StoredCopies;
+import io.weft.protocol.topic.TopicChange;
 import io.weft.testing.archive.KeptLog;
 import io.weft.testing.archive.KeptLog.Sent;
 import io.weft.testing.cluster.SimCluster;
@@ -26,7 +27,6 @@ import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Forced trims and recoveries give records their positions as offsets. A consumer that goes on from any offset then skips nothing. */
 class RenumberedOffsetsTest {
@@ -95,7 +95,6 @@ class RenumberedOffsetsTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/loss-of-scattered-records-after-renumbering-untold.md")
     void aNewOffsetIsToldOfALaterLossOfRecordsThatLayAmongOthers() {
         start();
         create(COPIED_SOON);
@@ -106,6 +105,72 @@ class RenumberedOffsetsTest {
         log.world.run(ofSeconds(15));
 
         assertThat(resumeAfterRenumberingAndLoss(15, 30).error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+    }
+
+    @Test
+    void theEarliestOffsetAfterARenumberingIsToldOfALaterLoss() {
+        start();
+        create(COPIED_SOON);
+        log.publish("other", 30);
+        log.publish("t", 5);
+        log.publish("other", 100);
+        log.publish("t", 95);
+        log.world.run(ofSeconds(15));
+        cluster.await(log.weft
+                .admin()
+                .topics()
+                .change(List.of(new TopicChange.RaiseFloors("t", 0, 100, new long[0])), false));
+        cluster.await(log.weft.admin().forceTrim(10));
+        long earliest = offsetAt(EARLIEST_TIMESTAMP);
+        assertThat(consume(earliest)).hasSize(95);
+        cluster.await(listener.deleteRecords(PARTITION, positions().get(10)));
+        log.trimAll();
+
+        assertThat(fetch(earliest).error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+        assertThat(consume(12)).as("from an older commit").hasSize(90);
+    }
+
+    @Test
+    void aSecondForcedTrimExcusesNoOffsetOfTheFirst() {
+        archiveAfterOthers(COPIED_SOON);
+        cluster.await(log.weft.admin().forceTrim(10));
+        cluster.await(listener.deleteRecords(PARTITION, positions().get(30)));
+        cluster.await(log.weft.admin().forceTrim(20));
+        log.trimAll();
+
+        assertThat(fetch(positions().get(15)).error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+    }
+
+    @Test
+    void afterARecoveryAnOlderCommitOutlastsTheRecordsThatItHasRead() throws IOException {
+        loseEarlierMessages(Map.of(), () -> {});
+        cluster.await(listener.deleteRecords(PARTITION, positions().get(5)));
+
+        assertThat(consume(10))
+                .extracting(Seen::position)
+                .containsAll(positions().subList(10, 30));
+        assertThat(fetch(4).error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+    }
+
+    @Test
+    void afterARecoveryThatLosesTheCountsAnOlderCommitStaysInRangeUntilARecordIsLost() {
+        start();
+        create(Map.of());
+        log.publish("other", 100);
+        log.publish("t", 10);
+        log.trimAll();
+        log.publish("other", 10);
+        BROKERS.forEach(id -> cluster.machine(id).cutPower());
+        BROKERS.forEach(id -> cluster.machine(id).disk().wipe());
+        BROKERS.forEach(cluster::start);
+        recover();
+        log.publish("t", 10);
+        List<Seen> later = consume(10);
+        assertThat(later).extracting(Seen::position).isEqualTo(positions().subList(10, 20));
+
+        cluster.await(listener.deleteRecords(PARTITION, later.get(1).offset()));
+
+        assertThat(fetch(10).error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
     }
 
     @Test
