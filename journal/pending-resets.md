@@ -12,4 +12,4 @@ Where "the start" is, and what is hidden there, depends on a reader's topics. A 
 A topic that has lost nothing, or just what the log has, takes [five characters in a list](bugs/fixes-resets-use-up-groups-memory.md) in place of a mark.
 
 The member completes the reset before it joins, with an ordinary reset at a revision that it learned before it read the group. So members that open at once agree, and no format is needed.
-A join removes the note, since its offset is 0. A member of release 0.4 ignores the note and heeds the marks.
+A join removes the note, since its offset is 0. A member of release 0.4 ignores the note and heeds the marks, so [its shard moves the group back](bugs/reset-across-releases-skips-archive.md).

@@ -18,8 +18,12 @@ public record Bounds(long start, long end) {
 
     /** Returns a position from which the log can be read, the end included, and throws for any other. */
     public long check(long position) {
+        return check(position, start);
+    }
+
+    long check(long position, long clear) {
         if (position < start) {
-            throw new TrimmedException(position, start);
+            throw new TrimmedException(position, start, clear);
         }
         if (position > end) {
             throw new WeftException(

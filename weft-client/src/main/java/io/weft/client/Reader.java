@@ -465,7 +465,7 @@ public final class Reader implements AutoCloseable {
             throw new TrimmedException(lost.what(), lost.position(), lost.clear());
         } else if (readFailure instanceof ReadFailure.Outside outside) {
             keptPosition = outside.position() < outside.start() ? outside.start() : NOWHERE;
-            new Bounds(outside.start(), outside.end()).check(outside.position());
+            new Bounds(outside.start(), outside.end()).check(outside.position(), outside.clear());
         }
     }
 

@@ -134,8 +134,11 @@ public final class ReaderBuilder {
         return this;
     }
 
-    /** The open fails if the position lies outside the log, unless the reader's group has a position of its own. */
+    /** The open fails if the position lies outside the log, unless the reader's group has a position of its own. It also takes any {@link TrimmedException#clearPosition}. */
     public ReaderBuilder from(long position) {
+        if (position == ReadBounds.ANEW) {
+            return fromStart();
+        }
         check(position >= 0, "a position cannot be negative");
         this.from = at(bounds -> position);
         this.fromKept = false;
@@ -300,7 +303,7 @@ public final class ReaderBuilder {
             ReadLoop home, ReadOptions options, Floors floors, long asked, boolean kept, PassedFloors given) {
         Bounds bounds = new Bounds(floors.bounds().start(), floors.bounds().end());
         if (!kept) {
-            return checkStart(home, options, bounds, asked, given)
+            return checkStart(home, options, floors.bounds(), asked, given)
                     .thenApply(position -> new Bookmark(position, given.isNew(asked) ? given.newAt(position) : given));
         }
         long first = Math.max(bounds.start(), Math.min(floors.lowest(), bounds.end()));
@@ -310,7 +313,8 @@ public final class ReaderBuilder {
 
     /** A start outside the log will do for a group that has a position, and a trimmed one if none of the reader's messages is gone. */
     private CompletableFuture<Long> checkStart(
-            ReadLoop home, ReadOptions options, Bounds bounds, long position, PassedFloors given) {
+            ReadLoop home, ReadOptions options, ReadBounds kept, long position, PassedFloors given) {
+        Bounds bounds = new Bounds(kept.start(), kept.end());
         if (position >= bounds.start() && position <= bounds.end()) {
             return CompletableFuture.completedFuture(position);
         }
@@ -320,7 +324,8 @@ public final class ReaderBuilder {
                 : Weft.start(
                                 home.loop(),
                                 ResumePoint.find(home, filter, options.readScope(), position, slot -> position, given))
-                        .thenApply(found -> found < bounds.start() ? bounds.check(position) : found);
+                        .thenApply(
+                                found -> found < bounds.start() ? bounds.check(position, kept.clearOfTrim()) : found);
         // Should the group be deleted just now, a start that has been trimmed still fails, at the first poll.
         return hasPosition(options.group())
                 .thenCompose(has ->

@@ -10,12 +10,16 @@ public final class TrimmedException extends WeftException {
     private final long clear;
 
     public TrimmedException(long position, long start) {
+        this(position, start, start);
+    }
+
+    TrimmedException(long position, long start, long clear) {
         super(
                 Failure.Code.TRIMMED,
                 "position " + position + " has been trimmed: the first position kept is " + start
                         + ", so read from there or later");
         this.start = start;
-        this.clear = start;
+        this.clear = clear;
     }
 
     TrimmedException(String what, long position, long clear) {
@@ -44,7 +48,7 @@ public final class TrimmedException extends WeftException {
 
     /**
      * A bare position at which a new reader is not told of this loss. That is where the loss ends, so it may pass kept messages. After
-     * dropped tombstones it is where the topics begin.
+     * dropped tombstones it is 0, or -2, which {@link ReaderBuilder#from(long)} takes for the start.
      */
     public long clearPosition() {
         return clear;

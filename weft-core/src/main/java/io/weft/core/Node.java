@@ -56,6 +56,7 @@ import io.weft.core.topicindex.IndexerDirectory;
 import io.weft.core.topicindex.Indexers;
 import io.weft.core.topicindex.TopicIndex;
 import io.weft.core.topicindex.TrimNotes;
+import io.weft.core.view.ArchiveBounds;
 import io.weft.protocol.admin.AccessMessages.KeyId;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Loop;
@@ -248,6 +249,6 @@ public final class Node {
     }
 
     private Coordinator groups() {
-        return new Coordinator(() -> agent.format() >= 4);
+        return new Coordinator(() -> agent.format() >= 4, () -> ArchiveBounds.logStart(agent.latestView()));
     }
 }

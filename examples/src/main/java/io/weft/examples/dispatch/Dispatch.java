@@ -104,7 +104,7 @@ public final class Dispatch implements AutoCloseable {
             } catch (TrimmedException fellBehind) {
                 Snapshot snapshot = Snapshot.latest(weft);
                 if (snapshot.position() <= reader.position()) {
-                    throw Snapshot.uncovered(fellBehind.clearPosition());
+                    throw Snapshot.uncovered(Math.max(fellBehind.start(), fellBehind.clearPosition()));
                 }
                 board = snapshot.board();
                 // Moving the slots by name accepts no loss, even if this is just the position that the exception gave.

@@ -176,7 +176,7 @@ public final class Membership {
         };
     }
 
-    /** Marks go along only if they differ from the last commit's, and once an upgrade has ended. */
+    /** Marks go along only if they differ from the last commit's or would lapse, and once an upgrade has ended. */
     private Call<Done> store(CommitSlots commit, @Nullable ToCommit losses, long leftNs) {
         Call<Done> bare = GuardedChange.unguarded(home.client(), commit, leftNs);
         if (losses == null || hasStored(commit, losses)) {
@@ -204,6 +204,7 @@ public final class Membership {
         long lowest =
                 commit.progress().stream().mapToLong(Progress::position).min().orElse(0);
         return stored != null
+                && !losses.passed().passesTombstones(lowest)
                 && stored.commit().member() == commit.member()
                 && stored.commit().generation() == commit.generation()
                 && stored.slots().equals(losses.slots())

@@ -19,11 +19,21 @@ import java.util.function.Consumer;
  * @param gone the marks of what those topics lack above {@code start}
  */
 public record ReadBounds(long start, long archiveEnd, long end, List<Offset> gone, boolean hasArchive) {
+    /** Stands for the start, where a number is needed. Any real position but 0 may be that of a reader that has seen values. */
+    public static final long ANEW = -2;
+
+    /** Where a new reader can begin in place of a position below the start. */
+    public long clearOfTrim() {
+        return new PassedFloors(gone).passesTombstones(start) ? ANEW : start;
+    }
+
     /** Where a new reader can begin without meeting the loss that the archive has found at a position. */
     long clearOf(Failure loss, long position) {
-        return position > start && loss.message().startsWith(ArchiveMessages.TOMBSTONES_DROPPED)
-                ? start
-                : Math.min(end, Math.max(position, new PassedFloors(gone).endOfLosses()));
+        PassedFloors all = new PassedFloors(gone);
+        if (!loss.message().startsWith(ArchiveMessages.TOMBSTONES_DROPPED)) {
+            return Math.min(end, Math.max(position, all.endOfLosses()));
+        }
+        return all.withTombstonesOf(PassedFloors.NONE).endOfLosses() == 0 ? 0 : ANEW;
     }
 
     /** With no topics, they are those of the gap-free log. */

@@ -10,5 +10,5 @@ public sealed interface ReadFailure {
     record Lost(long position, String what, long clear) implements ReadFailure {}
 
     /** Its next position is not among those that the log holds. */
-    record Outside(long position, long start, long end) implements ReadFailure {}
+    record Outside(long position, long start, long end, long clear) implements ReadFailure {}
 }

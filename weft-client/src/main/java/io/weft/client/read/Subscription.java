@@ -409,7 +409,7 @@ public final class Subscription implements ChunkSource.Listener {
 
     private void endOutside(long position, ReadBounds bounds) {
         stop();
-        inbox.fail(round, new ReadFailure.Outside(position, bounds.start(), bounds.end()));
+        inbox.fail(round, new ReadFailure.Outside(position, bounds.start(), bounds.end(), bounds.clearOfTrim()));
     }
 
     private void stop() {

@@ -43,6 +43,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,10 +58,12 @@ public final class Coordinator implements Tenant<GroupTable> {
     private static final int LIST_CHARS = 128 << 10;
 
     private final BooleanSupplier upgraded;
+    private final LongSupplier logStart;
 
-    /** {@code upgraded} tells any thread whether the cluster has format 4. */
-    public Coordinator(BooleanSupplier upgraded) {
+    /** {@code upgraded} tells any thread whether the cluster has format 4. {@code logStart} may lag. */
+    public Coordinator(BooleanSupplier upgraded, LongSupplier logStart) {
         this.upgraded = upgraded;
+        this.logStart = logStart;
     }
 
     /**
@@ -141,8 +144,8 @@ public final class Coordinator implements Tenant<GroupTable> {
                     passing.commit(),
                     new CommitPassing(passing.commit(), passing.slots(), fits ? passing.passed() : List.of(), 0));
         });
-        route(routes, lane, ReleaseSlots.class, Coordinator::release);
-        route(routes, lane, FinishMember.class, Coordinator::finish);
+        route(routes, lane, ReleaseSlots.class, this::release);
+        route(routes, lane, FinishMember.class, this::finish);
         route(routes, lane, LeaveGroup.class, Coordinator::leave);
         route(routes, lane, ResetGroup.class, this::reset);
         route(routes, lane, DeleteGroup.class, Coordinator::delete);
@@ -201,7 +204,7 @@ public final class Coordinator implements Tenant<GroupTable> {
     }
 
     /** Null if the join may be a late copy. */
-    private static @Nullable Assignment join(Owned<GroupTable> bucket, JoinGroup join, long revision) {
+    private @Nullable Assignment join(Owned<GroupTable> bucket, JoinGroup join, long revision) {
         Group group = existingOrNew(bucket, join.group());
         if (group.member(join.member()) == null) {
             KafkaUse.checkMayGetPosition(join.group(), group);
@@ -234,6 +237,8 @@ public final class Coordinator implements Tenant<GroupTable> {
             if (revision < Math.max(group.joinableFrom(join), bucket.state().leftAt(join.member()))) {
                 return null;
             }
+            OlderMarks.completion(join, group, bucket.state().revision()).ifPresent(reset -> record(bucket, reset));
+            remove(bucket, join.group(), OlderMarks.lapsedEarlier(group, logStart.getAsLong()));
             record(bucket, join);
         }
         heardFrom(bucket, join.group(), join.member());
@@ -251,14 +256,15 @@ public final class Coordinator implements Tenant<GroupTable> {
         }
     }
 
-    private static News keep(Owned<GroupTable> bucket, KeepMember keep) {
+    private News keep(Owned<GroupTable> bucket, KeepMember keep) {
         heardFrom(bucket, keep.group(), keep.member());
         Group group = existing(bucket, keep.group());
         return new News(group.generation() == keep.generation() ? null : group.assignment(keep.member()));
     }
 
-    private static Done commit(Owned<GroupTable> bucket, CommitSlots commit, Change change) {
-        if (commit.sequence() > heardFrom(bucket, commit.group(), commit.member()).sequence) {
+    private Done commit(Owned<GroupTable> bucket, CommitSlots commit, Change change) {
+        GroupMember member = heardFrom(bucket, commit.group(), commit.member());
+        if (commit.sequence() > member.sequence) {
             Group group = existing(bucket, commit.group());
             if (!group.isCurrent(commit)) {
                 throw new Refusal(
@@ -266,29 +272,36 @@ public final class Coordinator implements Tenant<GroupTable> {
                         "some of this reader's keys in group " + commit.group()
                                 + " have gone to another member: poll again to get the new share");
             }
-            List<Offset> lapsed = group.lapsedMarks();
-            if (!lapsed.isEmpty()) {
-                record(
-                        bucket,
-                        new CommitOffsets(
-                                commit.group(),
-                                group.fence(),
-                                lapsed,
-                                bucket.state().revision()));
+            if (change instanceof CommitSlots) {
+                remove(bucket, commit.group(), OlderMarks.lapsedBy(commit, group, member.logStart));
             }
             record(bucket, change);
         }
         return DONE;
     }
 
-    private static Done release(Owned<GroupTable> bucket, ReleaseSlots release) {
+    private static void remove(Owned<GroupTable> bucket, String name, List<Offset> marks) {
+        if (!marks.isEmpty()) {
+            List<Offset> removals =
+                    marks.stream().map(mark -> new Offset(mark.name(), -1, "")).toList();
+            record(
+                    bucket,
+                    new CommitOffsets(
+                            name,
+                            existing(bucket, name).fence(),
+                            removals,
+                            bucket.state().revision()));
+        }
+    }
+
+    private Done release(Owned<GroupTable> bucket, ReleaseSlots release) {
         if (release.sequence() > heardFrom(bucket, release.group(), release.member()).sequence) {
             record(bucket, release);
         }
         return DONE;
     }
 
-    private static Done finish(Owned<GroupTable> bucket, FinishMember finish) {
+    private Done finish(Owned<GroupTable> bucket, FinishMember finish) {
         if (finish.sequence() > heardFrom(bucket, finish.group(), finish.member()).sequence) {
             record(bucket, finish);
         }
@@ -306,7 +319,7 @@ public final class Coordinator implements Tenant<GroupTable> {
     private Attempt reset(Owned<GroupTable> bucket, ResetGroup asked) {
         // A shard of release 0.3 would never remove a mark. No topic has a floor while one may run.
         ResetGroup reset = upgraded.getAsBoolean()
-                ? asked
+                ? OlderMarks.asMeant(asked, logStart.getAsLong())
                 : new ResetGroup(asked.group(), asked.position(), asked.revision(), List.of(), asked.onlyIfNew());
         if (reset.onlyIfNew() && existingOrNew(bucket, reset.group()).hasBegun()) {
             return new Attempt(true, bucket.state().revision());
@@ -414,7 +427,7 @@ public final class Coordinator implements Tenant<GroupTable> {
         bucket.record(record);
     }
 
-    private static GroupMember heardFrom(Owned<GroupTable> bucket, String name, long id) {
+    private GroupMember heardFrom(Owned<GroupTable> bucket, String name, long id) {
         Group group = bucket.state().get(name);
         GroupMember member = group == null ? null : group.member(id);
         if (member == null) {
@@ -423,6 +436,7 @@ public final class Coordinator implements Tenant<GroupTable> {
                     "group " + name + " dropped this reader after it went silent: poll again to rejoin");
         }
         member.silentTicks = 0;
+        member.logStart = Math.min(member.logStart, logStart.getAsLong());
         return member;
     }
 

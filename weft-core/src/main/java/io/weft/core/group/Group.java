@@ -335,12 +335,13 @@ final class Group {
     }
 
     List<Offset> marksAfter(CommitPassing passing) {
-        return SlotMarks.in(List.copyOf(offsets.values())).after(passing, whole(positions));
+        return SlotMarks.in(List.copyOf(offsets.values())).after(passing, whole(positions)).stream()
+                .map(mark -> new Offset(mark.name(), mark.offset(), OlderMarks.COMMITTED))
+                .toList();
     }
 
-    /** The removals that go before a commit. Members that name no topics read the log, where no mark of tombstones holds. */
-    List<Offset> lapsedMarks() {
-        return topics.isEmpty() ? PassedFloors.removingTombstones(offsets.values()) : List.of();
+    List<Offset> marksOfTombstones() {
+        return PassedFloors.ofTombstones(offsets.values());
     }
 
     void release(ReleaseSlots release) {

@@ -11,6 +11,10 @@ final class GroupMember {
     long finishedIn = FinishMember.READING;
 
     int silentTicks;
+
+    /** The log's start when this shard first heard from it. */
+    long logStart = Long.MAX_VALUE;
+
     int holdingTicks;
 
     GroupMember(long id, int timeoutMs) {

@@ -157,6 +157,11 @@ public final class NodeAgent implements Agent {
         return knowledge.view().format();
     }
 
+    /** Any thread may ask. */
+    public ClusterView latestView() {
+        return knowledge.view();
+    }
+
     /** For any thread. Null until the cluster has one, which is after its upgrade. */
     public @Nullable Lineage lineage() {
         return knowledge.view().fact(Lineage.class);

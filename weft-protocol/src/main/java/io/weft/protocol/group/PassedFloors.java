@@ -116,11 +116,9 @@ public final class PassedFloors {
         return mark.name().equals(FILES) || mark.name().endsWith(TOMBSTONES);
     }
 
-    /** What to commit, to take all such marks from among a group's offsets. */
-    public static List<Offset> removingTombstones(Collection<Offset> stored) {
+    public static List<Offset> ofTombstones(Collection<Offset> stored) {
         return stored.stream()
                 .filter(offset -> isMark(offset) && isOfTombstones(offset))
-                .map(mark -> new Offset(mark.name(), -1, ""))
                 .toList();
     }
 
@@ -185,6 +183,11 @@ public final class PassedFloors {
     /** Below what it gives, a reader at a position needs no tombstone. */
     public long tombstones(String topic, long position) {
         return hasReadOnlyFiles(position) ? get(tombstoneMark(topic, 0).name()) : 0;
+    }
+
+    /** Whether a reader at a position would go without some tombstones. */
+    public boolean passesTombstones(long position) {
+        return hasReadOnlyFiles(position) && only(mark -> mark.name().endsWith(TOMBSTONES)).highest > position;
     }
 
     /** For a reader that has read nothing below a position. */

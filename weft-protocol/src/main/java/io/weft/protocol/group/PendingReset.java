@@ -41,6 +41,9 @@ public record PendingReset(long from, @Nullable Instant time, long logStart, lon
     /** Its note lists the topics that began where the log did. */
     private static final String AS_LOG = PassedFloors.PREFIX + "/as-log";
 
+    /** Stands for {@link PassedFloors#PENDING} where that came with the log's start. */
+    public static final Offset TO_START = new Offset(PassedFloors.PENDING.name(), 0, "start");
+
     /** For the topics that the group does not read. */
     public static final int MOST_OTHER_MARKS = 256;
 
@@ -52,7 +55,9 @@ public record PendingReset(long from, @Nullable Instant time, long logStart, lon
         Offset end = byName.get(END);
         if (reset == null || end == null) {
             return Optional.ofNullable(byName.get(PassedFloors.PENDING.name()))
-                    .map(bare -> new PendingReset(state.positions()[0], null, 0, Long.MAX_VALUE));
+                    .map(bare -> bare.equals(TO_START)
+                            ? new PendingReset(0, null, state.positions()[0], Long.MAX_VALUE)
+                            : new PendingReset(state.positions()[0], null, 0, Long.MAX_VALUE));
         }
         String[] words = reset.note().split(" ", -1);
         return Optional.of(new PendingReset(
@@ -112,6 +117,16 @@ public record PendingReset(long from, @Nullable Instant time, long logStart, lon
                                 ""));
         return Stream.concat(topics.stream().flatMap(topic -> noted.getOrDefault(topic, List.of()).stream()), rest)
                 .toList();
+    }
+
+    /** Where it takes a reader of some topics, as far as the stored marks tell. */
+    public long positionFor(List<String> topics, List<Offset> stored) {
+        Map<String, List<Offset>> noted = byTopic(stored);
+        PassedFloors passed = new PassedFloors(stored);
+        long start = topics.stream()
+                .mapToLong(topic -> noted.containsKey(topic) ? passed.floor(topic) : mostGone(topic, stored))
+                .reduce(logStart, Math::min);
+        return Math.max(from, start);
     }
 
     /** At the reset, a topic had lost nothing from this position on. */

@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.Decision;
+import io.weft.client.Reader;
+import io.weft.client.ReaderBuilder;
+import io.weft.protocol.batch.Routing;
 import io.weft.testing.sim.SimMachine;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +14,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whoever may have seen a key's value gets its tombstone or is told. Nobody else is stopped by a dropped one. */
 class DroppedTombstonesTest extends OnKeptLog {
@@ -85,7 +87,6 @@ class DroppedTombstonesTest extends OnKeptLog {
 
     /** It commits without marks. */
     @Test
-    @ExpectedToFail("journal/bugs/fixes-group-that-read-all-topics-misses-tombstones.md")
     void soDoesOneWhoseMemberSpokeTheReleaseBefore() {
         log.create("t", COMPACT);
         log.send("t", "first", 10);
@@ -99,6 +100,52 @@ class DroppedTombstonesTest extends OnKeptLog {
         log.trimAll();
 
         read(member("t", "plain")).assertTold();
+    }
+
+    @Test
+    void alsoIfThatMemberSoughtAndCommittedOnlyAfterTheTrim() {
+        log.create("t", COMPACT);
+        log.send("t", "first", 10);
+        publish("t", 10);
+        deleteAndDrop(10);
+        Reader old = open(olderMember());
+        old.seek(1);
+        take(old, 10).assertIs(range(1, 11));
+        log.trimAll();
+        await(old.commitAsync());
+        await(old.closeAsync());
+
+        read(member("t")).assertTold();
+    }
+
+    @Test
+    void suchAMemberCanStillRestartInTheFilesBelowTheLog() {
+        log.create("t", COMPACT);
+        publish("t", 6);
+        deleteAndDrop(1);
+        log.trimAll();
+        ReaderBuilder old = olderMember();
+
+        for (long position : List.of(1L, 2L, 3L, 4L, 5L, 7L)) {
+            consume(old, 1).assertIs(List.of(position));
+        }
+    }
+
+    @Test
+    void aMemberThatCommitsOftenInTheFilesIsNotToldAfterATrim() {
+        log.create("t", COMPACT);
+        publish("t", 6);
+        deleteAndDrop(1);
+        Reader member = open(member("t"));
+        for (long position : range(1, 4)) {
+            take(member, 1).assertIs(List.of(position));
+            await(member.commitAsync());
+        }
+        await(member.closeAsync());
+        read(member("t")).assertIs(List.of(4L, 5L, 7L));
+        log.trimAll();
+
+        read(member("t")).assertIs(List.of(4L, 5L, 7L));
     }
 
     @Test
@@ -119,19 +166,36 @@ class DroppedTombstonesTest extends OnKeptLog {
         read(member("t", "plain")).assertTold();
     }
 
-    @Test
-    @ExpectedToFail("journal/bugs/fixes-start-of-compacted-topic-is-refused.md")
-    void theClearPositionGivesEveryLiveKeyOfATopicThatHasLostItsFirstMessage() {
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 3})
+    void theClearPositionGivesEveryLiveKeyOfATopicThatHasLostItsFirstMessage(long position) {
         publish("t", 1);
         log.trimAll();
         log.set("t", COMPACT);
         publish("t", 3);
         deleteAndDrop(1);
         log.trimAll();
-        Got refused = read(reader("t").from(3));
+        Reader reader = open(reader("t"));
+        reader.seek(position);
+        Got refused = take(reader);
         refused.assertTold();
 
         read(reader("t").from(refused.told().clearPosition())).assertIs(List.of(2L, 3L, 5L));
+    }
+
+    @Test
+    void soItDoesIfOnlyOnePartitionHasLostOne() {
+        log.create("t", COMPACT);
+        log.send("t", "first", 10);
+        publish("t", 6);
+        deleteAndDrop(1);
+        long[] floors = new long[3];
+        floors[Routing.ofKey("first".getBytes(UTF_8)) % 3] = 1;
+        hide("t", floors);
+        log.trimAll();
+
+        read(reader("t").from(read(reader("t").from(3)).told().clearPosition()))
+                .assertIs(read(reader("t")).positions());
     }
 
     @Test
@@ -177,6 +241,11 @@ class DroppedTombstonesTest extends OnKeptLog {
         return await(log.weft
                 .publishIf("t", key.getBytes(UTF_8), unchangedSince, value)
                 .handle((decision, thrown) -> String.valueOf(thrown == null ? decision : thrown)));
+    }
+
+    private ReaderBuilder olderMember() {
+        log.cluster.clientMachine("old").speakRelease(4);
+        return log.cluster.client("old").reader().topics("t").group("g");
     }
 
     private void deleteAndDrop(int keys) {

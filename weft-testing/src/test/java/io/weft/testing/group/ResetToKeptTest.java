@@ -1,13 +1,28 @@
 package io.weft.testing.group;
+import java.util.stream.LongStream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.Reader;
+import io.weft.protocol.group.GroupMessages.JoinAt;
+import io.weft.protocol.group.GroupMessages.JoinGroup;
+import io.weft.protocol.group.GroupMessages.Joined;
+import io.weft.protocol.group.GroupMessages.ResetGroup;
+import io.weft.protocol.group.PassedFloors;
+import io.weft.protocol.net.Endpoint;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Routes;
+import io.weft.protocol.net.Service;
+import io.weft.protocol.net.Session;
+import io.weft.protocol.time.Times;
+import io.weft.protocol.wire.Guarded;
+import io.weft.protocol.wire.Request;
 import io.weft.testing.archive.KeptLog;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -108,6 +123,50 @@ class ResetToKeptTest extends OnKeptLog {
         resetToStart();
 
         read(namesTopic ? member("plain") : member()).assertIs(kept);
+    }
+
+    /** It gives the log's start, and a bare note. */
+    @Test
+    void aResetByTheReleaseBeforeAlsoReachesBelowTheLog() {
+        log.create("t", KeptLog.FOR_EVER);
+        List<Long> kept = publish("t", 50);
+        long start = log.trimAll();
+
+        change(revision -> new ResetGroup("g", start, revision, List.of(PassedFloors.PENDING), false));
+
+        read(member("t")).assertIs(kept);
+    }
+
+    /** It joins without completing the reset. */
+    @Test
+    void soDoesAMemberOfTheReleaseBefore() {
+        log.create("t", KeptLog.FOR_EVER);
+        publish("t", 50);
+        hide("t", 10, 10, 10);
+        log.trimAll();
+        resetToStart();
+
+        Joined joined =
+                change(revision -> new JoinAt(new JoinGroup("g", 1, false, List.of("t"), 0, 5000, 0), revision));
+
+        assertThat(LongStream.of(joined.assignment().positions())).allMatch(position -> position <= 10);
+    }
+
+    private <A extends Guarded.Answer> A change(LongFunction<Request<A>> atRevision) {
+        return ask(atRevision.apply(ask(atRevision.apply(Guarded.NO_REVISION)).revision()));
+    }
+
+    private <A> A ask(Request<A> request) {
+        CompletableFuture<A> answer = new CompletableFuture<>();
+        Loop loop = log.cluster.clientMachine("old").newLoop();
+        Endpoint front = new Endpoint(log.cluster.machine(1).address(), Service.FRONT);
+        loop.execute(() -> Session.connect(loop, front, new Routes())
+                .call(
+                        request,
+                        Times.LONG_CALL_NS,
+                        answer::complete,
+                        failure -> answer.completeExceptionally(new AssertionError(failure))));
+        return await(answer);
     }
 
     private void resetToStart() {
