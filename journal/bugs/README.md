@@ -18,14 +18,11 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 | [bucket-old-root-log-lists-deleted-objects](bucket-old-root-log-lists-deleted-objects.md) | After an accepted rollback, a compacted topic in a bucket cannot be read from its start or compacted, for good |
 | [crash-one-node-cut-from-store-stops-kafka](crash-one-node-cut-from-store-stops-kafka.md) | One node that cannot reach the object store stops Kafka's consumers of archived records, and status shows nothing |
 | [empty-voter-follows-foreign-log](empty-voter-follows-foreign-log.md) | A voter with an empty disk follows another cluster's log, and the voter with the right one stops |
-| [fixes-group-that-read-all-topics-misses-tombstones](fixes-group-that-read-all-topics-misses-tombstones.md) | A group misses tombstones untold after a member of release 0.4 has read the log |
 | [fixes-plain-kafka-producer-takes-all-names](fixes-plain-kafka-producer-takes-all-names.md) | One user's Kafka producer without idempotence takes all of a shard's names |
-| [fixes-start-of-compacted-topic-is-refused](fixes-start-of-compacted-topic-is-refused.md) | After dropped tombstones, a 410's `position` can be refused too, and the next one passes live keys |
 | [groups-key-or-until-reader-told-falsely](groups-key-or-until-reader-told-falsely.md) | A reader of one key, or with an end, is stopped by a trim of messages that it would never return |
 | [groups-share-told-of-message-hidden-before](groups-share-told-of-message-hidden-before.md) | A reader of a share of the keys gets `TrimmedException` for a message that was hidden before it began |
 | [kafka-held-up-request-lands-late](kafka-held-up-request-lands-late.md) | Without idempotence, librdkafka's request that a failure held up is stored after later records, even with `max.in.flight=1` |
 | [kafka-short-lived-producers-use-up-names](kafka-short-lived-producers-use-up-names.md) | Thirty runs of a short job with an idempotent Kafka producer use up the names, and new producers are refused for hours |
-| [loss-of-scattered-records-after-renumbering-untold](loss-of-scattered-records-after-renumbering-untold.md) | After a forced trim or a recovery, a Kafka group may not be told that it has lost records that lay among others |
 | [order-healed-node-blocks-next-handover](order-healed-node-blocks-next-handover.md) | A slow leader keeps the lead for 10, 20 and then 40 s if another node was slow shortly before |
 | [order-leader-cut-from-brokers-keeps-lead](order-leader-cut-from-brokers-keeps-lead.md) | A leader that is cut off from the brokers, but not from the voters, keeps the lead and declares all brokers dead |
 | [order-leader-losing-large-packets-keeps-lead](order-leader-losing-large-packets-keeps-lead.md) | A leader that receives no full-sized packets stops all publishing, and keeps the lead and its shards |
@@ -115,12 +112,14 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [fixes-backup-in-upgrade-not-held](fixes-backup-in-upgrade-not-held.md) | A backup that is made during an upgrade says that its files are held, and a trim then deletes them |
 | [fixes-backup-of-restored-cluster-not-held](fixes-backup-of-restored-cluster-not-held.md) | A backup of a freshly restored cluster loses its archive, although it has a hold |
 | [fixes-commit-after-seek-forgets-accepted-loss](fixes-commit-after-seek-forgets-accepted-loss.md) | A commit straight after `seek(e.start())` did not store the accepted loss |
+| [fixes-group-that-read-all-topics-misses-tombstones](fixes-group-that-read-all-topics-misses-tombstones.md) | A group missed tombstones untold after a member that commits no marks had read the log |
 | [fixes-http-pages-overlap-after-compaction](fixes-http-pages-overlap-after-compaction.md) | An HTTP read of a compacted topic ran past its `Weft-End`, so the next page repeated messages |
 | [fixes-loss-after-forced-trim-untold-to-kafka](fixes-loss-after-forced-trim-untold-to-kafka.md) | After a forced trim, a Kafka group passes consecutive records that it loses later, and is not told |
 | [fixes-release-ends-other-backups-hold](fixes-release-ends-other-backups-hold.md) | Releasing one replaced backup's hold also ends those of the others that were replaced that day |
 | [fixes-resets-use-up-groups-memory](fixes-resets-use-up-groups-memory.md) | With a few hundred topics, resets to the start used up the memory for groups |
 | [fixes-restart-during-move-trims-whole-log](fixes-restart-during-move-trims-whole-log.md) | A restart of one broker, while another's excess was being moved, deleted the whole log |
 | [fixes-restored-0.4-backup-stops-archive](fixes-restored-0.4-backup-stops-archive.md) | A cluster never archives again if the eight oldest files that it lists are missing |
+| [fixes-start-of-compacted-topic-is-refused](fixes-start-of-compacted-topic-is-refused.md) | After dropped tombstones, a 410's `position` could be refused too, and the next one passed live keys |
 | [fixes-upgrade-restarts-sized-topics-retention](fixes-upgrade-restarts-sized-topics-retention.md) | After the upgrade from 0.4, topics with only `retention.bytes` stop expiring for a whole `retention.time` |
 | [groups-forgotten-topic-loss-untold-in-archive](groups-forgotten-topic-loss-untold-in-archive.md) | A reader in the archive was not told of trimmed messages of a forgotten topic |
 | [groups-forgotten-topic-loss-untold-to-shares](groups-forgotten-topic-loss-untold-to-shares.md) | Shares of all topics were not told of trimmed messages of a forgotten topic |
@@ -165,6 +164,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [kafka-wide-fetch-crashes-node](kafka-wide-fetch-crashes-node.md) | One Kafka consumer of very many partitions ran its listener's node out of memory |
 | [kafka-wide-produce-refused-for-room](kafka-wide-produce-refused-for-room.md) | An idle listener refused part of one wide produce request, and with `acks=0` those records vanished |
 | [kafka-wide-time-search-never-ends](kafka-wide-time-search-never-ends.md) | A Kafka search by time over a few hundred partitions never ended |
+| [loss-of-scattered-records-after-renumbering-untold](loss-of-scattered-records-after-renumbering-untold.md) | After a forced trim or a recovery, a Kafka group was not always told that it had lost records that lay among others |
 | [operator-backup-fails-under-read-quota](operator-backup-fails-under-read-quota.md) | Under a low read quota a backup fails, and says that no broker serves a segment |
 | [operator-one-added-node-binds-cluster-to-bucket](operator-one-added-node-binds-cluster-to-bucket.md) | One added node with an archive.url binds the cluster to that bucket for good |
 | [operator-one-brokers-limit-trims-whole-log](operator-one-brokers-limit-trims-whole-log.md) | A limit for one broker deleted most of the log, though the others could take its copies |
@@ -181,6 +181,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [record-one-bad-tls-address-locks-clients-out](record-one-bad-tls-address-locks-clients-out.md) | If the first server's certificate was bad, no new client got in |
 | [record-second-reader-makes-catch-up-sleep](record-second-reader-makes-catch-up-sleep.md) | With a second reader in its client, a loop that caught up slept for its poll's whole timeout |
 | [record-sized-topic-hidden-early](record-sized-topic-hidden-early.md) | With no fault, a topic keeps less than its `retention.bytes` |
+| [reset-across-releases-skips-archive](reset-across-releases-skips-archive.md) | A new group's reset to the start skipped the archive, if the command or the next member was of release 0.4 |
 | [rights-chunked-posts-pass-the-quota](rights-chunked-posts-pass-the-quota.md) | Streamed HTTP publishes passed a user's `publish.rate` many times over |
 | [rights-conditional-publish-loses-lines-to-quota](rights-conditional-publish-loses-lines-to-quota.md) | Under a quota, `weft publish --if-unchanged-since` lost lines instead of slowing its input |
 | [rights-group-star-sees-every-topic](rights-group-star-sees-every-topic.md) | A user with `--group '*'` sees every topic's name, count and rate |
