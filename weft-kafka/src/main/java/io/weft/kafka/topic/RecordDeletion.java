@@ -60,6 +60,7 @@ public final class RecordDeletion {
                     return ask(
                             all,
                             cut -> List.of(
+                                    Lookup.start(cut.partition),
                                     Lookup.end(cut.partition),
                                     Lookup.atOffset(cut.partition, Math.max(0, cut.offset))));
                 })
@@ -126,16 +127,17 @@ public final class RecordDeletion {
         return changes.submit(false);
     }
 
-    /** Each cut has two places: its partition's end, and the first record that stays. */
+    /** Each cut has three places: its partition's start and end, and the first record that stays. Below the start there may be files
+     * from before a loss, which Weft's readers still get, so a cut there moves no floor. */
     private static long[] floors(Cuts topic, List<Place> places) {
         long[] floors = new long[topic.topic.partitions()];
         for (int i = 0; i < topic.cuts.size(); i++) {
             Cut cut = topic.cuts.get(i);
-            Place end = places.get(2 * i);
+            Place end = places.get(3 * i + 1);
             if (cut.offset > end.offset()) {
                 cut.result.setErrorCode(Errors.OFFSET_OUT_OF_RANGE.code());
-            } else {
-                floors[cut.partition] = (cut.offset < 0 ? end : places.get(2 * i + 1)).lastEnd();
+            } else if (cut.offset < 0 || cut.offset >= places.get(3 * i).offsetAfterLast()) {
+                floors[cut.partition] = (cut.offset < 0 ? end : places.get(3 * i + 2)).lastEnd();
             }
         }
         return floors;
