@@ -109,12 +109,17 @@ public final class Node {
     }
 
     public void start() {
+        start(root -> {});
+    }
+
+    /** {@code onRoot} gets the node's root, if it has that role, before any entry is applied. */
+    public void start(Consumer<Root> onRoot) {
         Set<Role> roles = host.settings().get(NodeSettings.ROLES);
         QuotaAgent.start(host, agent, front.loop());
         LocalIndex epochs = IndexServer.start(host, agent);
         ArchiveServer archive = new ArchiveServer(host, agent, epochs, front.loop());
         LagService lags = new LagService(host, agent);
-        Root root = roles.contains(Role.ROOT) ? startRoot(lags) : null;
+        Root root = roles.contains(Role.ROOT) ? startRoot(lags, onRoot) : null;
         if (roles.contains(Role.BROKER)) {
             Pusher pusher = new Pusher(host);
             Store.start(host, agent, pusher);
@@ -208,9 +213,10 @@ public final class Node {
         agent.depart(onDone);
     }
 
-    private Root startRoot(LagService lags) {
+    private Root startRoot(LagService lags, Consumer<Root> onRoot) {
         Root root = new Root(host, agent);
         root.addAll(each -> addParts(each, lags));
+        onRoot.accept(root);
         root.start(machine -> {
             Consensus consensus = RaftConsensus.start(host, root.loop(), machine);
             agent.onJoined(root.loop(), consensus::onJoined);

@@ -140,6 +140,11 @@ public final class Root implements Requests, LocalRoot {
         });
     }
 
+    /** For the simulator: shows the parts to a check after every command, and after a snapshot is loaded. */
+    public void inspect(Consumer<List<RootPart>> check) {
+        machine.inspect(() -> check.accept(machine.parts()));
+    }
+
     /** The entry that makes a backup's state that of a cluster with this id and origin. */
     public static byte[] restoredEntry(String clusterId, Origin origin) {
         List<Entry.Command> commands = List.of(

@@ -54,6 +54,7 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
     private final ByteBuf epochBytes = Unpooled.buffer();
     private int grantedSlices;
     private Observer observer = (entryId, results, changed) -> {};
+    private Runnable inspection = () -> {};
     private Supplier<@Nullable RootMachine> blanks = () -> null;
     private ClusterView view = ClusterView.EMPTY;
     private long nextEpoch;
@@ -118,6 +119,10 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
         observer = newObserver;
     }
 
+    void inspect(Runnable newInspection) {
+        inspection = newInspection;
+    }
+
     void setBlanks(Supplier<@Nullable RootMachine> newBlanks) {
         blanks = newBlanks;
     }
@@ -157,6 +162,7 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
                 beginEpoch();
                 finishEpoch();
             }
+            inspection.run();
         }
         List<ViewChange> changed = changes.isEmpty() ? List.of() : List.copyOf(changes);
         changes.clear();
@@ -319,6 +325,7 @@ public final class RootMachine implements Consensus.StateMachine, RootState {
         viewConfirmedByShards = ledger.lowestViewVersion();
         saved.parts.forEach(name -> part(name).load(in.readSlice(in.readInt())));
         saved.parts.forEach(name -> part(name).loadBlocks(in));
+        inspection.run();
         observer.onApplied(0, List.of(), List.of());
     }
 

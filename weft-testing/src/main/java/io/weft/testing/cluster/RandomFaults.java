@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * Draws faults and stages them on a loaded cluster. Any number of nodes may crash, pause or be cut off. Only f nodes,
  * drawn at the start, may lose or damage what they had synced, since beyond that nothing is promised.
  */
-final class RandomFaults {
+public final class RandomFaults {
     /** The kinds of fault. A run uses a random subset, so that each kind sometimes has the stage to itself. */
     enum Kind {
         KILL,
@@ -63,7 +63,7 @@ final class RandomFaults {
     private int staged;
 
     /** With {@code drains}, an operator drains nodes and takes that back, beside the faults. No trim passes {@code checked}. */
-    RandomFaults(SimCluster cluster, SimClients load, LongSupplier checked, boolean drains) {
+    public RandomFaults(SimCluster cluster, SimClients load, LongSupplier checked, boolean drains) {
         this.checked = checked;
         this.drains = drains;
         this.cluster = cluster;
@@ -95,7 +95,7 @@ final class RandomFaults {
             if (garbles && random.nextInt(3) == 0) {
                 cutPowerInWritesEverywhere();
             }
-            stage(pick(kinds));
+            stageAny();
             world.run(Duration.ofMillis(random.nextInt(2 * meanGapMs)));
             for (int id : cluster.ids()) {
                 if (random.nextInt(3) == 0) {
@@ -105,7 +105,12 @@ final class RandomFaults {
         }
     }
 
-    void heal() {
+    /** Stages one fault, and lets no time pass. A node that it ends stays down. */
+    public void stageAny() {
+        stage(pick(kinds));
+    }
+
+    public void heal() {
         LOG.debug("{} ms: healing", world.nowNs() / 1_000_000);
         world.network().heal();
         for (int id : cluster.ids()) {

@@ -4,7 +4,7 @@ import io.weft.testing.sim.SimMachine;
 import java.util.List;
 
 /** The clients of a load, as {@link RandomFaults} sees them. */
-interface SimClients {
+public interface SimClients {
     List<SimMachine> machines();
 
     /** The log may be trimmed up to here. */

@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Meter;
 import io.weft.client.Weft;
 import io.weft.core.Node;
 import io.weft.core.host.Settings;
+import io.weft.core.root.Root;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -51,6 +53,7 @@ public final class SimCluster {
     private final List<Map<String, String>> ownSettings = new ArrayList<>();
     private final Map<Integer, Node> started = new HashMap<>();
     private final Loop observer;
+    private Consumer<Root> onRoot = root -> {};
 
     /** Describes 2f+1 nodes with every default role. Nothing runs until {@link #start()}. */
     public SimCluster(long seed, int faults) {
@@ -73,6 +76,11 @@ public final class SimCluster {
     public SimCluster set(int node, String key, String value) {
         ownSettings.get(node - 1).put(key, value);
         return this;
+    }
+
+    /** Hands over the root of each process that starts from now on. */
+    public void onEachRoot(Consumer<Root> watch) {
+        onRoot = watch;
     }
 
     /** Describes one more node, and returns its id. */
@@ -229,7 +237,7 @@ public final class SimCluster {
         host.newLoop("main").execute(() -> {
             Node node = new Node(host);
             started.put(id, node);
-            node.start();
+            node.start(onRoot);
         });
     }
 

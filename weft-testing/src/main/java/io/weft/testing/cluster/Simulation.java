@@ -42,7 +42,7 @@ public final class Simulation {
     }
 
     /** It ends the process. */
-    static void runSeeds(String[] args, LongConsumer run, Supplier<String> summary) {
+    public static void runSeeds(String[] args, LongConsumer run, Supplier<String> summary) {
         ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
         long first = Long.parseLong(args[0]);
         long end = args.length > 1 ? Long.parseLong(args[1]) : first + 1;

@@ -66,7 +66,7 @@ import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.common.requests.FetchResponse;
 
 /** A listener's side for consumers, without sockets, on a node of the simulator. It ends with that node's process. */
-final class SimFetching {
+public final class SimFetching {
     private static final long NONE = Long.MAX_VALUE;
     private static final SharedSettings SETTINGS = new SharedSettings(1, 2, NONE, NONE, NONE, NONE, 1 << 20);
 
@@ -76,10 +76,10 @@ final class SimFetching {
     private boolean expectsGaps;
 
     /** A record as a consumer gets it. Its position is -1 unless the consumer has asked for that. */
-    record Seen(long offset, long position, long timestampMs) {}
+    public record Seen(long offset, long position, long timestampMs) {}
 
     /** One partition's part of a fetch's response. */
-    record Fetched(
+    public record Fetched(
             TopicPartition partition,
             long from,
             Errors error,
@@ -88,7 +88,7 @@ final class SimFetching {
             List<Seen> records,
             long next) {}
 
-    SimFetching(SimCluster cluster, int id) {
+    public SimFetching(SimCluster cluster, int id) {
         host = Objects.requireNonNull(cluster.machine(id).host());
         Loop loop = host.newLoop("kafka");
         String address = cluster.machine(id).address();
@@ -124,12 +124,12 @@ final class SimFetching {
     }
 
     /** For a log in which a recovery may have left gaps, which are passed with empty batches. */
-    SimFetching expectGaps() {
+    public SimFetching expectGaps() {
         expectsGaps = true;
         return this;
     }
 
-    boolean isAlive() {
+    public boolean isAlive() {
         return host.isAlive();
     }
 
@@ -143,7 +143,7 @@ final class SimFetching {
     }
 
     /** What OffsetFetch gives. */
-    CompletableFuture<Long> committed(String group, TopicPartition partition) {
+    public CompletableFuture<Long> committed(String group, TopicPartition partition) {
         Loop loop = context.loop();
         KafkaCoordinator coordinator = new KafkaCoordinator(
                 loop,
@@ -164,7 +164,7 @@ final class SimFetching {
     }
 
     /** Gives the low watermark. */
-    CompletableFuture<Long> deleteRecords(TopicPartition partition, long below) {
+    public CompletableFuture<Long> deleteRecords(TopicPartition partition, long below) {
         DeleteRecordsRequestData request = new DeleteRecordsRequestData()
                 .setTopics(List.of(new DeleteRecordsRequestData.DeleteRecordsTopic()
                         .setName(partition.topic())
@@ -193,12 +193,12 @@ final class SimFetching {
     }
 
     /** A consumer with every right, which asks for positions. */
-    Connection connect() {
+    public Connection connect() {
         return new Connection(Principal.TRUSTED, "test-weft.position");
     }
 
     /** One client's connection. */
-    final class Connection {
+    public final class Connection {
         private final Caller caller;
         private final FetchHandler fetchHandler = new FetchHandler(context);
 
@@ -206,7 +206,8 @@ final class SimFetching {
             caller = new Caller(principal, Software.JAVA, (short) 7, clientId, "", 0, () -> {});
         }
 
-        CompletableFuture<List<Fetched>> fetch(Map<TopicPartition, Long> offsets, int partitionBytes, int waitMs) {
+        public CompletableFuture<List<Fetched>> fetch(
+                Map<TopicPartition, Long> offsets, int partitionBytes, int waitMs) {
             List<TopicPartition> partitions = List.copyOf(offsets.keySet());
             List<FetchTopic> topics = partitions.stream()
                     .map(partition -> new FetchTopic()
@@ -238,7 +239,7 @@ final class SimFetching {
         }
 
         /** Takes a time, or one of the negative numbers of {@link ListOffsetsRequest}. */
-        CompletableFuture<ListOffsetsPartitionResponse> list(TopicPartition partition, long timestamp) {
+        public CompletableFuture<ListOffsetsPartitionResponse> list(TopicPartition partition, long timestamp) {
             return list(List.of(partition), timestamp).thenApply(answers -> answers.get(0));
         }
 

@@ -29,14 +29,14 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** What an operator does to a cluster's folders, and messages of one length by which to tell its logs apart. */
-final class Site {
+public final class Site {
     private static final ByteBuf END_OF_A_CHECKPOINT =
             Unpooled.wrappedBuffer(HexFormat.of().parseHex("C4EC90177A110001"));
 
     final SimCluster cluster;
     private int clients;
 
-    Site(SimCluster cluster) {
+    public Site(SimCluster cluster) {
         this.cluster = cluster;
     }
 
@@ -64,16 +64,16 @@ final class Site {
         return cluster.await(client().historyAsync());
     }
 
-    void killAll() {
+    public void killAll() {
         cluster.machines().forEach(SimMachine::kill);
     }
 
-    void wipeAll() {
+    public void wipeAll() {
         killAll();
         cluster.machines().forEach(machine -> machine.disk().wipe());
     }
 
-    void restartAll() {
+    public void restartAll() {
         killAll();
         cluster.ids().forEach(cluster::start);
         cluster.awaitHealthy();
@@ -118,13 +118,13 @@ final class Site {
         return cluster.await(beginBackup(name));
     }
 
-    CompletableFuture<Snapshot> beginBackup(String name) {
+    public CompletableFuture<Snapshot> beginBackup(String name) {
         List<String> seeds =
                 cluster.machines().stream().map(SimMachine::address).toList();
         return Backup.take(cluster.clientMachine("vault").newLoop(), seeds, History.FIRST_MET, vault(name));
     }
 
-    void restore(String name, int... nodes) {
+    public void restore(String name, int... nodes) {
         for (int node : nodes) {
             try {
                 Restore.node(cluster.machine(node).start(cluster.settings(node)), vault(name));

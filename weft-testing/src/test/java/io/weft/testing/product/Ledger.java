@@ -1,0 +1,99 @@
+package io.weft.testing.product;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.testing.product.Removal.Effect;
+import io.weft.testing.product.Removal.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * All that was acknowledged, and all that has removed any of it. An acknowledgement can come long after its message was read or
+ * removed, so checks wait until the ledger is {@linkplain #settle settled}.
+ */
+final class Ledger {
+    final NavigableMap<Long, Sent> messages = new TreeMap<>();
+    private final List<Removal> removals = new ArrayList<>();
+    private final List<Runnable> checks = new ArrayList<>();
+    private final Map<String, Set<Policy>> everInForce = new HashMap<>();
+    private final Map<Long, List<Removal>> removalsByPosition = new HashMap<>();
+    private Map<List<String>, List<Sent>> byKey = Map.of();
+
+    void add(Sent sent) {
+        Sent other = messages.put(sent.position(), sent);
+        checkLater(() ->
+                assertThat(other).as("another at the position of %s", sent).isNull());
+    }
+
+    void add(Removal removal) {
+        removals.add(removal);
+    }
+
+    void notePolicy(String topic, Policy policy) {
+        everInForce.computeIfAbsent(topic, name -> new HashSet<>()).add(policy);
+    }
+
+    void checkLater(Runnable check) {
+        checks.add(check);
+    }
+
+    /** Call it when every publish has its outcome, and before the questions below. */
+    void settle() {
+        removalsByPosition.clear();
+        byKey = messages.values().stream().collect(Collectors.groupingBy(sent -> List.of(sent.topic(), sent.key())));
+        checks.forEach(Runnable::run);
+        checks.clear();
+    }
+
+    /** Goes back to a backup with this end, which was taken between two times. */
+    void rollBack(long end, long earliestNs, long latestNs) {
+        messages.tailMap(end).clear();
+        removals.removeIf(removal -> removal.atNs() > latestNs);
+        removals.replaceAll(removal -> removal.atNs() >= earliestNs ? removal.inDoubt() : removal);
+    }
+
+    /** What may have taken a message from a path, in order, up to the first that surely has. */
+    List<Removal> removalsOf(Sent sent, Path path) {
+        List<Removal> found = new ArrayList<>();
+        for (Removal removal : removalsByPosition.computeIfAbsent(
+                sent.position(),
+                position ->
+                        removals.stream().filter(any -> any.takes().test(sent)).toList())) {
+            if (removal.paths().contains(path)) {
+                found.add(removal);
+                if (removal.effect() != Effect.POSSIBLE) {
+                    break;
+                }
+            }
+        }
+        return found;
+    }
+
+    boolean mayBeGone(Sent sent, Path path, long atNs) {
+        return removalsOf(sent, path).stream().anyMatch(removal -> removal.atNs() <= atNs);
+    }
+
+    boolean isGivenUp(Sent sent, Path path) {
+        return removalsOf(sent, path).stream().anyMatch(removal -> removal.effect() == Effect.GIVEN_UP);
+    }
+
+    boolean hasEverHad(String topic, Predicate<Policy> test) {
+        return everInForce.getOrDefault(topic, Set.of()).stream().anyMatch(test);
+    }
+
+    List<Sent> ofKey(String topic, String key) {
+        return byKey.getOrDefault(List.of(topic, key), List.of());
+    }
+
+    long end() {
+        return messages.isEmpty() ? 0 : messages.lastKey() + 1;
+    }
+}

@@ -1,0 +1,114 @@
+package io.weft.testing.product;
+
+import static java.time.Duration.ofSeconds;
+
+import io.weft.testing.cluster.Simulation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
+
+/**
+ * One seed's run of all features together. In each round an operator gives random commands amid load, readers and faults. Then the
+ * faults heal, and everything is read on every path. Odd seeds have a bucket.
+ *
+ * <p>The rule: each acknowledged message is readable on every path, at one position and one offset, unless a setting, a command or an
+ * accepted plan removed it. A reader is told of each real loss, and of no other. {@link RemovalCheck} holds the root to that, {@link
+ * Account} each reader, and {@link OffsetBook} the offsets.
+ */
+public final class ProductSimulation {
+    private static final int ROUNDS = 3;
+    private static final int COMMANDS_IN_A_ROUND = 20;
+
+    private final Stage stage;
+    private final RootWatch watch;
+    private final OffsetBook book;
+    private final Writers writers;
+    private final Audience audience;
+    private final Operator operator;
+    private final TopicOperator topics;
+    private final Backups backups;
+
+    /** What a run did. Two runs of one seed give equal results. */
+    record Result(int acknowledged, long checkedCommands, long events) {}
+
+    private ProductSimulation(long seed) {
+        stage = new Stage(seed);
+        watch = new RootWatch(stage);
+        book = new OffsetBook(stage);
+        writers = new Writers(stage);
+        audience = new Audience(stage, book);
+        operator = new Operator(stage, book);
+        topics = new TopicOperator(stage, operator, writers);
+        backups = new Backups(stage);
+    }
+
+    /** Runs the seeds from the first argument to below the second on all cores, and prints each failure. */
+    public static void main(String[] args) {
+        LongAdder messages = new LongAdder();
+        Simulation.runSeeds(
+                args, seed -> messages.add(run(seed).acknowledged), () -> messages + " messages acknowledged");
+    }
+
+    static Result run(long seed) {
+        return new ProductSimulation(seed).run();
+    }
+
+    private Result run() {
+        stage.cluster.start();
+        TopicOperator.NAMES.forEach(topics::establish);
+        audience.gather();
+        for (int round = 0; round < ROUNDS; round++) {
+            playRound();
+            boolean hasBackup = backups.finish();
+            audit();
+            if (hasBackup && stage.random.nextInt(ROUNDS - round) == 0) {
+                restore();
+            }
+        }
+        return new Result(stage.ledger.messages.size(), watch.commands(), stage.world.eventCount());
+    }
+
+    private void playRound() {
+        List<Runnable> commands = drawCommands();
+        writers.start();
+        FaultSpells faults = new FaultSpells(stage);
+        for (int i = 0; i < COMMANDS_IN_A_ROUND; i++) {
+            stage.world.run(stage.upTo(ofSeconds(6)));
+            stage.pick(commands).run();
+        }
+        faults.end();
+        writers.stop();
+    }
+
+    /** A round leaves some kinds out, so that those which remove much do not always hide the others' mistakes. */
+    private List<Runnable> drawCommands() {
+        List<Runnable> commands = new ArrayList<>(List.of(operator::trim, topics::changeSetting, topics::moveLoad));
+        Stream.<Runnable>of(
+                        topics::changeSetting,
+                        topics::addPartition,
+                        topics::delete,
+                        topics::deleteAnyIfEmpty,
+                        operator::deleteRecords,
+                        operator::changeLogRetention,
+                        operator::forceTrim,
+                        backups::begin,
+                        audience::addAny)
+                .filter(command -> stage.random.nextBoolean())
+                .forEach(commands::add);
+        return commands;
+    }
+
+    private void restore() {
+        audience.leaveDuring(() -> book.renumberDuring(() -> backups.restore(watch)));
+        book.forget();
+        audience.gather();
+        audit();
+    }
+
+    private void audit() {
+        stage.cluster.awaitHealthy();
+        stage.note("an audit begins");
+        audience.audit();
+    }
+}

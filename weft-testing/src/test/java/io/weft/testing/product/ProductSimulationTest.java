@@ -1,0 +1,25 @@
+package io.weft.testing.product;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class ProductSimulationTest {
+    static LongStream seeds() {
+        return LongStream.range(0, 12);
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void everyMessageIsReadOnEveryPathUnlessItWasRemoved(long seed) {
+        assertThat(ProductSimulation.run(seed).checkedCommands()).isPositive();
+    }
+
+    @Test
+    void aSeedReplaysExactly() {
+        assertThat(ProductSimulation.run(1)).isEqualTo(ProductSimulation.run(1));
+    }
+}

@@ -1,0 +1,101 @@
+package io.weft.testing.product;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.core.archive.ArchiveCover;
+import io.weft.core.archive.ArchiveRegistry;
+import io.weft.core.archive.FileEntry;
+import io.weft.core.root.RootPart;
+import io.weft.core.root.RootState;
+import io.weft.core.topic.TopicRegistry;
+import io.weft.core.view.ArchiveBounds;
+import io.weft.protocol.topic.Topic;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+
+/** Checks the root's invariants on every voter after every command, and passes on each change when the first voter makes it. */
+final class RootWatch {
+    private final Stage stage;
+    private final RemovalCheck removals;
+    private final Map<String, SortedMap<FileEntry.Key, FileEntry>> trees = new HashMap<>();
+    private final Set<ArchiveCover.Gap> gaps = new HashSet<>();
+    private long newestStart;
+    private long commands;
+
+    RootWatch(Stage stage) {
+        this.stage = stage;
+        this.removals = new RemovalCheck(stage);
+        stage.cluster.onEachRoot(root -> root.inspect(new Voter(root.state())::check));
+    }
+
+    long commands() {
+        return commands;
+    }
+
+    /** For a restore, which takes the root back. */
+    void forget() {
+        stage.records.clear();
+        gaps.clear();
+        newestStart = 0;
+    }
+
+    private static <P> P part(List<RootPart> parts, Class<P> type) {
+        return parts.stream().filter(type::isInstance).map(type::cast).findAny().orElseThrow();
+    }
+
+    private final class Voter {
+        private final RootState root;
+        private final ArchiveCover cover = new ArchiveCover(trees);
+        private final Map<String, Topic> topics = new HashMap<>();
+        private Map<String, Long> copiedEnds = Map.of();
+        private long start;
+
+        Voter(RootState root) {
+            this.root = root;
+        }
+
+        void check(List<RootPart> parts) {
+            commands++;
+            checkStart(ArchiveBounds.logStart(root.view()));
+            part(parts, TopicRegistry.class).all().forEach(this::checkTopic);
+            ArchiveRegistry archive = part(parts, ArchiveRegistry.class);
+            cover.check(archive).stream().filter(gaps::add).forEach(removals::onGap);
+            copiedEnds = ArchiveCover.copiedEnds(archive);
+        }
+
+        private void checkStart(long next) {
+            assertThat(next).as("the log's start").isBetween(start, root.end());
+            start = next;
+            if (start > newestStart) {
+                removals.onTrim(newestStart, start, root.end(), copiedEnds);
+                newestStart = start;
+            }
+        }
+
+        private void checkTopic(Topic topic) {
+            Topic before = topics.put(topic.name(), topic);
+            if (before != null && before.version() != topic.version()) {
+                assertThat(topic.lowestFloor())
+                        .as("the lowest floor of %s", topic)
+                        .isBetween(before.lowestFloor(), root.end());
+                for (int partition = 0; partition < before.partitions(); partition++) {
+                    assertThat(topic.floor(partition))
+                            .as("floor %d of %s", partition, topic)
+                            .isBetween(before.floor(partition), root.end());
+                }
+            }
+            Topic newest = stage.records.get(topic.name());
+            if (newest == null || topic.version() > newest.version()) {
+                stage.records.put(topic.name(), topic);
+                if (newest == null || !newest.settings().equals(topic.settings())) {
+                    removals.onLeftToLog(topic.name(), start);
+                }
+                removals.onFloors(topic, root.end());
+            }
+        }
+    }
+}

@@ -1,0 +1,137 @@
+package io.weft.testing.product;
+
+import io.weft.client.Admin;
+import io.weft.client.Weft;
+import io.weft.protocol.memory.MemoryUse;
+import io.weft.protocol.topic.Topic;
+import io.weft.testing.archive.KeptLog;
+import io.weft.testing.cluster.SimClients;
+import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.kafka.SimFetching;
+import io.weft.testing.sim.SimMachine;
+import io.weft.testing.sim.SimWorld;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.apache.kafka.common.TopicPartition;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What all parts of one run share: the cluster, its clients' processes, chance, and the record of what has happened. */
+final class Stage implements SimClients {
+    /** No fault lasts half as long. */
+    static final Duration PATIENCE = Duration.ofMinutes(8);
+
+    private static final Logger LOG = LoggerFactory.getLogger(Stage.class);
+    private static final List<String> CLIENTS = List.of("readers", "writers", "admin");
+
+    final SimCluster cluster;
+    final SimWorld world;
+    final SplittableRandom random;
+    final boolean hasBucket;
+    final Ledger ledger = new Ledger();
+    /** The newest record of each topic that any voter has had. */
+    final Map<String, Topic> records = new TreeMap<>();
+
+    Mandate mandate = new Mandate();
+
+    private final Map<String, Weft> clients = new HashMap<>();
+    private final Map<Integer, SimFetching> listeners = new HashMap<>();
+
+    Stage(long seed) {
+        random = new SplittableRandom(~seed);
+        hasBucket = seed % 2 != 0;
+        cluster = KeptLog.clusterOf(seed, hasBucket)
+                .set("kafka.partitions", "2")
+                .set("shards", oneOf("1", "2"))
+                .set("index.sample.messages", oneOf("50", "16384"));
+        // Most of a run's events are heartbeats.
+        String timeout = oneOf("250ms", "1s", "1s", "2s");
+        cluster.set("failure.timeout", timeout).set("root.election.timeout", timeout);
+        world = cluster.world();
+        if (random.nextInt(3) == 0) {
+            cluster.addNode(oneOf("archiver", "broker", "broker,sequencer"));
+        }
+        cluster.machines().forEach(machine -> machine.limitMemory(MemoryUse.ARCHIVE_WRITES, 2 << 20));
+    }
+
+    Weft readers() {
+        return clients.computeIfAbsent("readers", cluster::client);
+    }
+
+    Weft writers() {
+        return clients.computeIfAbsent("writers", cluster::client);
+    }
+
+    Admin admin() {
+        return clients.computeIfAbsent("admin", cluster::client).admin();
+    }
+
+    /** Of a node that is drawn at random, unless that is down. */
+    Optional<SimFetching> anyListener() {
+        listeners.values().removeIf(listener -> !listener.isAlive());
+        return Optional.of(pick(cluster.ids()))
+                .filter(id -> cluster.machine(id).isRunning())
+                .map(id -> listeners.computeIfAbsent(id, node -> new SimFetching(cluster, node).expectGaps()));
+    }
+
+    /** For a new history. */
+    void endClients() {
+        machines().forEach(SimMachine::kill);
+        clients.clear();
+    }
+
+    /** From now on the cluster may go by this policy too. */
+    void propose(String topic, Policy policy) {
+        mandate.propose(topic, policy);
+        ledger.notePolicy(topic, policy);
+    }
+
+    int partitionOf(Sent sent) {
+        return sent.partitionIn(records.get(sent.topic()));
+    }
+
+    boolean isIn(TopicPartition partition, Sent sent) {
+        return sent.topic().equals(partition.topic()) && partitionOf(sent) == partition.partition();
+    }
+
+    @Override
+    public List<SimMachine> machines() {
+        return CLIENTS.stream().map(cluster::clientMachine).toList();
+    }
+
+    /** Only the {@link Operator} trims. */
+    @Override
+    public long delivered() {
+        return 0;
+    }
+
+    /** Only readers crash, so that every publish and command has an outcome. */
+    @Override
+    public void crashClient(int index) {
+        cluster.clientMachine("readers").kill();
+        clients.remove("readers");
+    }
+
+    void note(String format, Object... arguments) {
+        if (LOG.isDebugEnabled()) {
+            LOG.debug("{} ms: {}", world.nowNs() / 1_000_000, format.formatted(arguments));
+        }
+    }
+
+    Duration upTo(Duration most) {
+        return Duration.ofNanos(random.nextLong(most.toNanos()));
+    }
+
+    String oneOf(String... values) {
+        return pick(List.of(values));
+    }
+
+    <T> T pick(List<T> items) {
+        return items.get(random.nextInt(items.size()));
+    }
+}

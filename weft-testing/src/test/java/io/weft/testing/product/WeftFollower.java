@@ -1,0 +1,167 @@
+package io.weft.testing.product;
+
+import static java.time.Duration.ofSeconds;
+
+import io.weft.client.Bookmark;
+import io.weft.client.Message;
+import io.weft.client.Reader;
+import io.weft.client.ReaderBuilder;
+import io.weft.client.TrimmedException;
+import io.weft.client.Weft;
+import io.weft.client.WeftException;
+import io.weft.protocol.wire.Failure;
+import io.weft.testing.product.Account.Claim;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.function.Function;
+
+/** Reads with Weft's client, accepts each loss that it is told of, and resumes from its bookmark or its group. */
+final class WeftFollower extends Follower {
+    private static final Set<Failure.Code> PASSING =
+            EnumSet.of(Failure.Code.UNREACHABLE, Failure.Code.UNAVAILABLE, Failure.Code.FENCED);
+
+    private final Kind kind;
+    private final Function<ReaderBuilder, ReaderBuilder> filter;
+    private Weft weft;
+    private Reader reader;
+    private String bookmark;
+    private long storedPosition;
+    private long lastPosition;
+    private boolean hasUnstoredNotice;
+
+    enum Kind {
+        BOOKMARK,
+        GROUP,
+        /** One of several members that share the keys, and an account. */
+        SHARED
+    }
+
+    WeftFollower(Stage stage, Account account, Kind kind, Function<ReaderBuilder, ReaderBuilder> filter) {
+        super(stage, account);
+        this.kind = kind;
+        this.filter = filter;
+    }
+
+    @Override
+    boolean noticeCrash() {
+        if (stage.readers().equals(weft)) {
+            return false;
+        }
+        weft = stage.readers();
+        reader = null;
+        return true;
+    }
+
+    @Override
+    void step() {
+        if (reader == null) {
+            open();
+        } else if (isHurried() || stage.random.nextInt(8) > 0) {
+            poll();
+            rest(ofSeconds(stage.random.nextInt(100) == 0 ? 30 : 1));
+        } else {
+            store(stage.random.nextInt(3) == 0 ? this::close : () -> {});
+        }
+    }
+
+    @Override
+    boolean hasReached(long end) {
+        return reader != null
+                && reader.isActive()
+                && reader.hasCaughtUp(end)
+                && (kind != Kind.SHARED || reader.slots().size() == 128);
+    }
+
+    @Override
+    void onFailure(Throwable cause) {
+        if (cause instanceof TrimmedException told && reader == null && kind == Kind.BOOKMARK) {
+            when(builder().fromKept(told.start()).openAsync(), opened -> {
+                hear(told, storedPosition);
+                onOpened(opened);
+            });
+        } else if (!(cause instanceof WeftException failure && PASSING.contains(failure.code()))) {
+            throw new AssertionError(account + " has failed: " + cause, cause);
+        }
+    }
+
+    @Override
+    void leave() {
+        close();
+    }
+
+    private ReaderBuilder builder() {
+        return filter.apply(weft.reader().bufferBytes(64 << 10));
+    }
+
+    private void open() {
+        when((bookmark == null ? builder() : builder().from(Bookmark.parse(bookmark))).openAsync(), this::onOpened);
+    }
+
+    private void onOpened(Reader opened) {
+        stage.note("%s opens at %d", account, opened.position());
+        reader = opened;
+        lastPosition = storedPosition - 1;
+        account.onBegun();
+        if (kind == Kind.BOOKMARK) {
+            store(() -> {});
+        }
+    }
+
+    private void poll() {
+        try {
+            for (Message message : reader.poll(Duration.ZERO, isHurried() ? 1000 : 1 + stage.random.nextInt(40))) {
+                if (kind == Kind.BOOKMARK && message.position() <= lastPosition) {
+                    throw account.violation("got %d after %d", message.position(), lastPosition);
+                }
+                lastPosition = message.position();
+                account.onMessage(message.position(), sent -> sent.matches(message));
+            }
+        } catch (TrimmedException told) {
+            hear(told, reader.position());
+            reader.seek(told.start());
+        } catch (WeftException failure) {
+            onFailure(failure);
+            close();
+        }
+    }
+
+    private void hear(TrimmedException told, long position) {
+        Claim claim = hasUnstoredNotice || kind == Kind.SHARED ? Claim.LOSS : Claim.NEW_LOSS;
+        if (position < stage.mandate.forcedTo) {
+            claim = Claim.NOTHING;
+        } else if (told.getMessage().contains("tombstones")) {
+            claim = Claim.TOMBSTONES;
+        }
+        account.onTold(position, claim, told.getMessage());
+        hasUnstoredNotice = true;
+    }
+
+    private void store(Runnable then) {
+        long position = reader.position();
+        boolean isActive = reader.isActive();
+        Runnable stored = () -> {
+            stage.note("%s has stored %d", account, position);
+            storedPosition = position;
+            hasUnstoredNotice &= !isActive;
+            then.run();
+        };
+        if (kind == Kind.BOOKMARK) {
+            bookmark = reader.bookmark().toString();
+            stored.run();
+        } else {
+            when(reader.commitAsync(), done -> stored.run());
+        }
+    }
+
+    private void close() {
+        when(reader.closeAsync(), closed -> {});
+        reader = null;
+        rest(ofSeconds(stage.random.nextInt(3) == 0 ? 60 : 3));
+    }
+
+    @Override
+    public String toString() {
+        return super.toString() + (reader == null ? ", closed" : " at " + reader.position());
+    }
+}

@@ -1,0 +1,140 @@
+package io.weft.testing.product;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.Duration.ofMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.client.ConditionalBatch;
+import io.weft.client.Decision;
+import io.weft.client.LostException;
+import io.weft.client.OutcomeUnknownException;
+import io.weft.client.Publisher;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+
+/** Publishes to all topics in the background, with conditions where a topic takes those, and enters what is acknowledged in the ledger. */
+final class Writers {
+    /** Topics that get no message for now. */
+    final Set<String> quiet = new TreeSet<>();
+
+    private final Stage stage;
+    private final Ledger ledger;
+    /** Conditional calls whose outcome is unknown, which is allowed if the key's past is gone. Their positions are guesses. */
+    private final List<Sent> unknown = new ArrayList<>();
+
+    private Publisher publisher;
+    private int unanswered;
+
+    Writers(Stage stage) {
+        this.stage = stage;
+        this.ledger = stage.ledger;
+        tick();
+    }
+
+    /** Some keys are busy, and some rare. */
+    static String anyKey(Stage stage) {
+        return "key-" + stage.random.nextInt(1 + stage.random.nextInt(60));
+    }
+
+    void start() {
+        publisher = stage.cluster.await(
+                stage.writers().publisher().deliveryTimeout(Stage.PATIENCE).openAsync());
+    }
+
+    /** Runs until every publish has its outcome. */
+    void stop() {
+        publisher = null;
+        stage.world.runUntil("every publish has its outcome", Stage.PATIENCE, () -> unanswered == 0);
+        long end = stage.cluster.status().end();
+        LongStream.range(0, end)
+                .filter(position -> !ledger.messages.containsKey(position))
+                .forEach(this::fill);
+        unknown.clear();
+    }
+
+    void send(String topic) {
+        String key = anyKey(stage);
+        byte[] value = stage.random.nextInt(6) == 0 ? null : new byte[stage.random.nextInt(8, 2000)];
+        if (value != null) {
+            stage.random.nextBytes(value);
+        }
+        long sentNs = stage.world.nowNs();
+        Consumer<Long> onStored = position -> ledger.add(new Sent(position, topic, key, value, sentNs));
+        Sent guess = new Sent(ledger.end(), topic, key, value, sentNs);
+        unanswered++;
+        CompletableFuture<Void> outcome = topic.equals(TopicOperator.CONDITIONAL)
+                ? sendIf(topic, key, value, onStored)
+                : publisher.publish(topic, key.getBytes(UTF_8), value).thenAccept(onStored);
+        outcome.whenComplete((done, thrown) -> {
+            unanswered--;
+            if (thrown != null
+                    && thrown.getCause() instanceof OutcomeUnknownException
+                    && thrown.getMessage().contains("too old")) {
+                unknown.add(guess);
+            } else if (thrown != null
+                    && !(topic.equals(TopicOperator.CONDITIONAL) && thrown.getCause() instanceof LostException)) {
+                ledger.checkLater(() -> {
+                    throw new AssertionError(
+                            "a publish to " + topic + " from " + sentNs / 1_000_000 + " ms has failed: " + thrown,
+                            thrown);
+                });
+            }
+        });
+    }
+
+    private CompletableFuture<Void> sendIf(String topic, String key, byte[] value, Consumer<Long> onStored) {
+        long since = stage.random.nextInt(3) > 0 ? ledger.end() : stage.random.nextLong(ledger.end() + 1);
+        ConditionalBatch batch = new ConditionalBatch(topic, key.getBytes(UTF_8), since)
+                .add(value)
+                .timeout(Stage.PATIENCE);
+        return stage.writers().publishIf(batch).thenAccept(decision -> {
+            if (!decision.isConflict()) {
+                onStored.accept(decision.position());
+            }
+            long created = stage.records.get(topic).created();
+            ledger.checkLater(() -> check(decision, ledger.ofKey(topic, key), since, created));
+        });
+    }
+
+    /** A topic that is created again has all its keys free. */
+    private void check(Decision decision, List<Sent> ofKey, long since, long created) {
+        if (decision.isConflict()) {
+            assertThat(ofKey)
+                    .as("the key of %s, since %d", decision, since)
+                    .anyMatch(sent -> sent.position() == decision.position() && sent.position() >= since);
+        } else {
+            assertThat(ofKey.stream()
+                            .filter(sent -> sent.position() >= Math.max(since, created)
+                                    && sent.position() < decision.position()
+                                    && !ledger.isGivenUp(sent, Removal.Path.WHOLE_LOG)))
+                    .as("what %s, since %d, has passed over", decision, since)
+                    .isEmpty();
+        }
+    }
+
+    /** Positions are dense, so one that nobody was told belongs to an unknown outcome. Readers show it if that is the wrong one. */
+    private void fill(long position) {
+        Sent sent = unknown.stream()
+                .filter(any -> any.position() <= position)
+                .max(Comparator.comparingLong(Sent::position))
+                .orElseThrow(() -> new AssertionError("no publish was acknowledged with position " + position));
+        unknown.remove(sent);
+        ledger.add(new Sent(position, sent.topic(), sent.key(), sent.value(), sent.sentNs()));
+    }
+
+    private void tick() {
+        for (int burst = stage.random.nextInt(8); publisher != null && unanswered < 200 && burst > 0; burst--) {
+            String topic = stage.pick(TopicOperator.NAMES);
+            if (!quiet.contains(topic)) {
+                send(topic);
+            }
+        }
+        stage.world.after(stage.upTo(ofMillis(600)), this::tick);
+    }
+}
