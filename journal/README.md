@@ -152,11 +152,12 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [How many times does the code declare?](time-constants.md) | About 400. Those that many parts share have one home |
 | [Does release 0.4 keep its promises?](final-check-0.4.md) | Each promise with its check and verdict, every run, and what is not checked |
 | [How is speed measured without flattering it?](benchmark.md) | Open loop, with every byte checked, and one generator for Weft and its peers |
+| [Which runs gave the figures of release 0.4?](runs-of-0.4.md) | Each run, with 0.3 and BookKeeper beside it |
 | [What breaks on hundreds of machines?](many-machines.md) | Uneven brokers, cold code, resends after a failure, and nodes that crowd the root |
 
 ## Bugs
 
-[The list of bugs](bugs/README.md) has the open ones, and the fixed ones by subject. [Tests that ask less](tests-asking-less.md) than they did have a page too.
+[The list of bugs](bugs/README.md) has the open ones, and the fixed ones by subject. [Tests that ask less](tests-asking-less.md) than they did have a page too, and [leads](leads/) has the verdict on each suspicion.
 
 ## Entries by number
 

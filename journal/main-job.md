@@ -761,7 +761,7 @@ Before the [second sync](bugs/storage/last-block-rewritten.md), the p99 of 0.3 w
 
 ## Release 0.4 beside 0.3, BookKeeper and the disk
 
-0.4 is 581e9bb5, before 9891da64 (four commits in flight), ddd32895 (the choice of brokers) and 3e35ea59 (smaller chunks). 0.3 is d17d22c1. [performance.md](../docs/performance.md#release-04-against-03) has the command. No run had a violation.
+0.4 is 581e9bb5, before 9891da64 (four commits in flight), ddd32895 (the choice of brokers) and 3e35ea59 (smaller chunks). 0.3 is d17d22c1. [performance.md](runs-of-0.4.md#release-04-against-03) has the command. No run had a violation.
 Each run shows ack p50/p99, delivery p99, server cores, client cores, and thousands acknowledged a second.
 Seconds that the vCPUs waited for the host: 0.3 and BookKeeper (BK) together 407, 239, 4; 0.4 and the disk together 109, 187, 2.
 
