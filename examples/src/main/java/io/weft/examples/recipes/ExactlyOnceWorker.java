@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns each message of one topic into one of another, exactly once. Results and the input's bookmark go into the log as one batch, so
@@ -27,23 +28,33 @@ public final class ExactlyOnceWorker implements AutoCloseable {
     private final Publisher publisher;
     private final Reader reader;
 
-    /** The topic {@code name.checkpoints} must be kept for as long as the input. */
+    /** The topic {@code name.checkpoints} must keep its last message, so create it with {@code compact=true}. */
     public ExactlyOnceWorker(Weft weft, String name, String input, String output) {
         this.output = output;
         checkpoints = name + ".checkpoints";
         // Fence first. Only then is the last checkpoint final.
         publisher = weft.publisher().name(name).open();
         ReaderBuilder resumed = weft.reader().topics(input);
-        try (Reader saved = weft.reader().topics(checkpoints).untilEnd().open()) {
-            while (!saved.isFinished()) {
-                saved.poll(
-                        ofSeconds(1),
-                        checkpoint ->
-                                resumed.from(Bookmark.parse(UTF_8.decode(Objects.requireNonNull(checkpoint.value()))
-                                        .toString())));
-            }
+        Bookmark last = lastCheckpoint(weft, checkpoints);
+        if (last != null) {
+            resumed.from(last);
+        } else if (publisher.orderedBefore() > 0) {
+            publisher.close();
+            throw new IllegalStateException(checkpoints + " has lost its messages, so any start could skip or repeat");
         }
         reader = resumed.open();
+    }
+
+    private static @Nullable Bookmark lastCheckpoint(Weft weft, String checkpoints) {
+        Bookmark last = null;
+        try (Reader saved = weft.reader().topics(checkpoints).untilEnd().open()) {
+            while (!saved.isFinished()) {
+                for (Message checkpoint : saved.poll(ofSeconds(1))) {
+                    last = Bookmark.parse(new String(Objects.requireNonNull(checkpoint.value()), UTF_8));
+                }
+            }
+        }
+        return last;
     }
 
     /** Works on the next messages, and returns how many there were. If it throws, close this worker and make another. */

@@ -123,6 +123,46 @@ class RecipesTest {
     }
 
     @Test
+    void aWorkerWhoseCheckpointsAreGoneNeitherSkipsNorRepeats() {
+        workOnceAndTrim("forgetful");
+
+        assertThatThrownBy(() -> new ExactlyOnceWorker(weft, "forgetful", "forgetful.in", "forgetful.out").close())
+                .hasMessageContaining("forgetful.checkpoints has lost");
+    }
+
+    @Test
+    void compactedCheckpointsOutliveTheLog() {
+        weft.admin()
+                .topics()
+                .create("steady.checkpoints", Map.of("compact", "true"))
+                .join();
+        workOnceAndTrim("steady");
+        workOnceAndTrim("steady");
+
+        assertThat(count("steady.out")).isEqualTo(2);
+    }
+
+    private void workOnceAndTrim(String name) {
+        for (String topic : List.of(name + ".in", name + ".out")) {
+            if (!weft.topics().contains(topic)) {
+                weft.admin()
+                        .topics()
+                        .create(topic, Map.of("retention.time", "unlimited"))
+                        .join();
+            }
+        }
+        try (Publisher publisher = weft.publisher().open();
+                ExactlyOnceWorker worker = new ExactlyOnceWorker(weft, name, name + ".in", name + ".out")) {
+            publisher.publish(name + ".in", new byte[1]).join();
+            int done = 0;
+            while (done == 0) {
+                done = worker.step(Message::value);
+            }
+        }
+        weft.admin().trim(weft.log().bounds().end()).join();
+    }
+
+    @Test
     void curlPublishesRetriesDecidesAndReads() throws IOException, InterruptedException {
         Assumptions.assumeTrue(
                 new ProcessBuilder("sh", "-c", "command -v curl").start().waitFor() == 0, "no curl");
