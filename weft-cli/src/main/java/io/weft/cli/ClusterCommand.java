@@ -5,10 +5,12 @@ import io.weft.cli.common.UsageException;
 import io.weft.cli.local.Layout;
 import io.weft.cli.local.LocalCluster;
 import io.weft.cli.local.LocalNode;
+import io.weft.client.Weft;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.Setting;
 import io.weft.node.Configuration;
 import io.weft.node.ProcessSettings;
+import io.weft.protocol.admin.SettingsMessages.ClusterSetting;
 import io.weft.protocol.net.netty.Addresses;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -77,9 +79,10 @@ final class ClusterCommand {
                     "--nodes must be from 1 to " + Layout.MAX_NODES);
             UsageException.require(port == null || port >= 1 && port <= 65_000, "--port must be from 1 to 65000");
             LocalCluster cluster;
+            boolean existed = LocalCluster.existsIn(folder.path);
             try {
                 Configuration.checkEach(settings);
-                cluster = LocalCluster.existsIn(folder.path) ? change(LocalCluster.open(folder.path)) : create();
+                cluster = existed ? change(LocalCluster.open(folder.path)) : create();
             } catch (IllegalArgumentException e) {
                 throw new UsageException(Output.describe(e));
             }
@@ -95,11 +98,28 @@ final class ClusterCommand {
                 }
                 throw e;
             }
+            if (existed && !settings.isEmpty()) {
+                nameIgnoredSettings(cluster);
+            }
             List<LocalNode> running =
                     cluster.nodes().stream().filter(LocalNode::isRunning).toList();
             System.out.println(running.size() + (running.size() == 1 ? " node is" : " nodes are") + " up in "
                     + folder.path + ". Connect to " + running.get(0).address());
             return 0;
+        }
+
+        /** Files only seed the cluster's settings, so that an old start script deletes nothing. */
+        private void nameIgnoredSettings(LocalCluster cluster) throws IOException {
+            try (Weft weft = cluster.connect()) {
+                for (ClusterSetting setting : weft.admin().settings().join()) {
+                    String wanted = settings.getOrDefault(setting.key(), setting.value());
+                    if (!wanted.equals(setting.value())) {
+                        System.err.printf(
+                                "weft: the cluster's %1$s stays %2$s. To change it, run `weft admin settings %1$s=%3$s`%n",
+                                setting.key(), setting.value(), wanted);
+                    }
+                }
+            }
         }
 
         private LocalCluster create() throws IOException {

@@ -69,7 +69,10 @@ final class TrimCommand implements Runnable {
                 long positions = Math.max(0, position - status.start());
                 boolean someGivenUp =
                         positions > 0 && weft.admin().endOfGivenUp().join() > status.start();
-                System.err.println("This would delete " + (someGivenUp ? "up to " : "") + positions + " messages.");
+                boolean someKept = positions > 0 && status.archive() != null;
+                System.err.println("This would delete " + (someGivenUp || someKept ? "up to " : "") + positions
+                        + " messages."
+                        + (someKept ? " Topics with a retention of their own, or with compaction, keep theirs." : ""));
                 return;
             }
             if (position <= status.end()) {

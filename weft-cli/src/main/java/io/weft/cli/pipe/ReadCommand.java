@@ -180,7 +180,7 @@ public final class ReadCommand implements Callable<Integer> {
             System.err.println("weft: --from is ignored, since the group has a position. `weft groups reset` moves it");
         }
         if (known.position().isPresent() && !Set.copyOf(known.topics()).equals(Set.copyOf(topics))) {
-            System.err.println("weft: the group last read other topics. It has one position for all, which is "
+            System.err.println("weft: the group has one position for all topics, which is "
                     + known.position().getAsLong());
         }
     }

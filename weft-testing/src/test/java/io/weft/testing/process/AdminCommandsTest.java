@@ -76,6 +76,29 @@ class AdminCommandsTest {
     }
 
     @Test
+    void aDryRunDoesNotCountKeptMessagesAsDeleted() throws IOException {
+        weft.run("topics set default retention.time=7d").expect(0);
+
+        assertThat(weft.run("admin trim 3 --dry-run").expect(0).err()).contains("would delete up to 3", "keep theirs");
+    }
+
+    @Test
+    void clusterUpSaysThatFilesDoNotChangeTheClustersSettings() throws IOException {
+        assertThat(weft.run("cluster up --set retention.time=30d --dir", cluster.folder())
+                        .expect(0)
+                        .err())
+                .contains("retention.time stays unlimited", "weft admin settings retention.time=30d");
+    }
+
+    @Test
+    void aResetGroupsFirstReaderIsNotToldOfEarlierReads() throws IOException {
+        weft.run("groups reset fresh --to start").expect(0);
+
+        assertThat(weft.run("read --group fresh --topic default").expect(0).err())
+                .doesNotContain("last read");
+    }
+
+    @Test
     void retentionIsChangedLiveAndShown() throws Exception {
         assertThat(weft.run("status").expect(0).out()).contains("retention.time=unlimited");
         assertThat(weft.run("admin settings retention.time=1").expect(2).err()).contains("expected a duration");
