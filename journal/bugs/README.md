@@ -17,7 +17,6 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 | [bucket-given-up-messages-come-back](bucket-given-up-messages-come-back.md) | Messages that a recovery gave up come back from the bucket, so readers disagree and a resumed publisher is doubled |
 | [bucket-old-root-log-lists-deleted-objects](bucket-old-root-log-lists-deleted-objects.md) | After an accepted rollback, a compacted topic in a bucket cannot be read from its start or compacted, for good |
 | [crash-one-node-cut-from-store-stops-kafka](crash-one-node-cut-from-store-stops-kafka.md) | One node that cannot reach the object store stops Kafka's consumers of archived records, and status shows nothing |
-| [empty-voter-follows-foreign-log](empty-voter-follows-foreign-log.md) | A voter with an empty disk follows another cluster's log, and the voter with the right one stops |
 | [fixes-plain-kafka-producer-takes-all-names](fixes-plain-kafka-producer-takes-all-names.md) | One user's Kafka producer without idempotence takes all of a shard's names |
 | [groups-key-or-until-reader-told-falsely](groups-key-or-until-reader-told-falsely.md) | A reader of one key, or with an end, is stopped by a trim of messages that it would never return |
 | [groups-share-told-of-message-hidden-before](groups-share-told-of-message-hidden-before.md) | A reader of a share of the keys gets `TrimmedException` for a message that was hidden before it began |
@@ -106,6 +105,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [crash-rolled-back-voters-overwrite-objects](crash-rolled-back-voters-overwrite-objects.md) | A cluster that has stopped for a rollback overwrites the only copy of newer messages in its bucket |
 | [crash-slow-uplink-stops-archive-for-good](crash-slow-uplink-stops-archive-for-good.md) | An upload that takes over two minutes is thrown away, so a slow link never archives a backlog |
 | [crash-woken-archivers-object-stays](crash-woken-archivers-object-stays.md) | An archiver that wakes after two minutes leaves an object in the bucket that nothing ever deletes |
+| [empty-voter-follows-foreign-log](empty-voter-follows-foreign-log.md) | A voter with an empty disk follows another cluster's log, and the voter with the right one stops |
 | [fixes-accepted-loss-hides-later-tombstones](fixes-accepted-loss-hides-later-tombstones.md) | A group that accepted one topic's loss was not told when another's tombstones were dropped later |
 | [fixes-acks-0-hang-up-reorders-records](fixes-acks-0-hang-up-reorders-records.md) | One refused `acks=0` record makes the producer's other records land out of order |
 | [fixes-backup-fails-on-busy-machine](fixes-backup-fails-on-busy-machine.md) | On a busy machine, `weft admin backup` often fails with "loop weft-backup was used from main" |

@@ -54,8 +54,13 @@ record Descent(
         return lineage == null ? log.era() < Consensus.FIRST_OWN_ERA : lineage.era() == log.era();
     }
 
+    /** Whether terms and indexes tell which of the two logs is better. */
+    boolean isComparableTo(Descent other) {
+        return origin.isSameAs(other.origin) && !forksFrom(other);
+    }
+
     /** For logs of one origin: whether each has been through a recovery or a leader term that the other has not. */
-    boolean forksFrom(Descent other) {
+    private boolean forksFrom(Descent other) {
         boolean settledInOneEra = log.era() == other.log.era() && isSettled() && other.isSettled();
         if (settledInOneEra && (hasLost(other) || other.hasLost(this))) {
             return true;

@@ -1,5 +1,7 @@
 package io.weft.core.consensus;
 
+import static java.util.Objects.requireNonNull;
+
 import io.weft.core.consensus.Change.Entry;
 import io.weft.core.consensus.Image.Summary;
 import io.weft.core.consensus.Messages.Standing;
@@ -18,8 +20,10 @@ import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -54,6 +58,9 @@ final class OriginCheck {
     /** Where logs of this origin have answered. */
     private final ArrayDeque<String> kin = new ArrayDeque<>();
 
+    /** The others' logs, while this node has stored nothing to compare them with. */
+    private final SortedMap<Integer, Descent> offered = new TreeMap<>();
+
     private @Nullable Summary examined;
     private @Nullable Descent own;
     private boolean halting;
@@ -80,7 +87,9 @@ final class OriginCheck {
     /** Compares this node's log with that of the process which has just answered on a session, and passes on the latter's descent. */
     void check(Session session, String address, Standing peer, BiConsumer<Verdict, @Nullable Descent> onVerdict) {
         strangers.remove(peer.node());
-        if ((own() == null && !peer.leads()) || peer.log() == null) {
+        offered.remove(peer.node());
+        Summary log = peer.log();
+        if (log == null || (own() == null && !peer.leads() && (log.isRoster() || !log.isFormed()))) {
             onVerdict.accept(Verdict.COMPARABLE, null);
             return;
         }
@@ -99,6 +108,23 @@ final class OriginCheck {
     Origin origin() {
         Descent mine = own();
         return mine == null ? null : mine.origin();
+    }
+
+    /** Why a node that has stored nothing may take none of these nodes' logs, or nothing. Its copy would outvote the other. */
+    String obstacle(Set<Integer> heard) {
+        List<Integer> nodes = own() == null
+                ? offered.keySet().stream().filter(heard::contains).toList()
+                : List.of();
+        for (int one : nodes) {
+            for (int other : nodes) {
+                if (one < other
+                        && !requireNonNull(offered.get(one)).isComparableTo(requireNonNull(offered.get(other)))) {
+                    return "an operator: nodes " + one + " and " + other
+                            + " have the logs of different clusters, runs of a backup or recoveries, and this one has none. Give the nodes their own folders";
+                }
+            }
+        }
+        return "";
     }
 
     /** What to add to the reason for a wait. */
@@ -121,11 +147,14 @@ final class OriginCheck {
         }
         if (halting) {
             return Verdict.MISSING;
-        } else if (mine == null || theirs == null) {
+        } else if (theirs == null) {
+            return Verdict.COMPARABLE;
+        } else if (mine == null) {
+            offered.put(peer.node(), theirs);
             return Verdict.COMPARABLE;
         }
         boolean sameOrigin = mine.origin().isSameAs(theirs.origin());
-        if (sameOrigin && !mine.forksFrom(theirs)) {
+        if (mine.isComparableTo(theirs)) {
             // Under such a leader this node's term would take the others into an era that their logs know nothing of.
             return peer.leads() && mine.hasEnded(theirs) ? Verdict.MISSING : Verdict.COMPARABLE;
         }
@@ -211,7 +240,7 @@ final class OriginCheck {
         ClusterView committed = blank.view();
         for (Entry entry : entries) {
             committed = blank.view();
-            applier.apply(entry.index(), Objects.requireNonNull(entry.data()));
+            applier.apply(entry.index(), requireNonNull(entry.data()));
             committed = RestoredLog.isFirstEntry(log, entry) ? blank.view() : committed;
         }
         return Descent.of(committed, blank.view(), summary);

@@ -326,8 +326,9 @@ final class Restart {
         Identity seat = best.members().seatOf(self.node());
         String shortage =
                 best.isFormed() ? "" : NewLog.shortage(best.members().voters().size(), faults);
-        String disagreement =
-                best.isFormed() || seat == null ? "" : faultsCheck.obstacle(best.members(), heard.keySet());
+        String disagreement = best.isFormed() || seat == null
+                ? origins.obstacle(heard.keySet())
+                : faultsCheck.obstacle(best.members(), heard.keySet());
         if (seat == null) {
             sleep();
         } else if (!shortage.isEmpty()) {

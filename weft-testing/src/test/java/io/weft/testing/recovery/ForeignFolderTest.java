@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Folders of another cluster with the same {@code cluster.id}, or of another run of a backup. */
 class ForeignFolderTest {
@@ -109,21 +108,18 @@ class ForeignFolderTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/empty-voter-follows-foreign-log.md")
     void anEmptyVoterDoesNotChooseBetweenTheLogsOfTwoClusters() {
         startWithRolesApart();
         SimDisk.Backup earlier = startAfresh(3);
         site.publish("new", 50);
         site.killAll();
         site.disk(1).wipe();
-        site.disk(3).restore(earlier);
 
-        assertTheRightVoterOutlivesAStart();
+        assertTheRightVoterOutlivesAStart(earlier);
     }
 
     /** The foreign folder is the only disk at fault here. */
     @Test
-    @ExpectedToFail("journal/bugs/empty-voter-follows-foreign-log.md")
     void norDoesOneThatHasLaggedSinceTheClusterWasCreated() {
         startWithRolesApart();
         SimDisk.Backup earlier = endEarlierCluster(3);
@@ -140,12 +136,13 @@ class ForeignFolderTest {
         site.publish("new", 50);
         site.killAll();
         cluster.world().network().intercept(frame -> Verdict.DELIVER);
-        site.disk(3).restore(earlier);
 
-        assertTheRightVoterOutlivesAStart();
+        assertTheRightVoterOutlivesAStart(earlier);
     }
 
-    private void assertTheRightVoterOutlivesAStart() {
+    private void assertTheRightVoterOutlivesAStart(SimDisk.Backup foreign) {
+        SimDisk.Backup own = site.disk(3).backUp();
+        site.disk(3).restore(foreign);
         for (int voter : List.of(1, 2, 3)) {
             cluster.machine(voter).expectHalt();
             cluster.start(voter);
@@ -155,6 +152,12 @@ class ForeignFolderTest {
         assertThat(cluster.machine(2).isRunning())
                 .as("the only voter with this cluster's log")
                 .isTrue();
+
+        cluster.machine(3).kill();
+        site.disk(3).restore(own);
+        List.of(3, 4, 5, 6).forEach(cluster::start);
+        cluster.awaitHealthy();
+        assertThat(site.read()).hasSize(50);
     }
 
     /** Both stored clusters count their segments from 1, and neither has marked its folders. */
