@@ -1,6 +1,7 @@
 package io.weft.core.broker;
 
 import io.weft.core.broker.TopicRegistration.AskDrained;
+import io.weft.core.broker.TopicRegistration.Drained;
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.ShardRequests;
@@ -28,7 +29,9 @@ import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Wires the serving side of publishing into a node: lanes for batches, and publishers' requests at the front. */
@@ -63,24 +66,26 @@ public final class Broker {
         }
         // Each loop gets its task above before any connection, since one thread gives it both.
         agent.onJoined(() -> host.serve(Service.BROKER, lanes));
-        front.onRequest(AskDrained.class, (Cluster cluster, AskDrained ask, Reply<Done> reply) -> {
+        front.onRequest(AskDrained.class, (Cluster cluster, AskDrained ask, Reply<Drained> reply) -> {
             if (FrontRoutes.isAdmin(reply)) {
-                checkDrained(cluster.loop(), started, ask.viewVersion(), reply);
+                checkDrained(cluster.loop(), started, ask, reply);
             }
         });
     }
 
-    private static void checkDrained(Loop loop, List<BrokerLane> lanes, long deletion, Reply<Done> reply) {
+    private static void checkDrained(Loop loop, List<BrokerLane> lanes, AskDrained ask, Reply<Drained> reply) {
         Steps.await(
                 loop,
                 Steps.all(lanes.stream()
-                        .map(lane -> lane.isDrained(deletion).thenApplyAsync(same -> same, loop))
+                        .map(lane -> lane.drained(ask).thenApplyAsync(same -> same, loop))
                         .toList()),
                 drained -> {
-                    if (drained.contains(false)) {
+                    if (drained.contains(Optional.empty())) {
                         reply.fail(Failure.Code.UNAVAILABLE, "batches from before the deletion are on their way");
                     } else {
-                        reply.send(new Done());
+                        reply.send(Drained.of(drained.stream()
+                                .flatMapToLong(
+                                        lane -> LongStream.of(lane.orElseThrow().held()))));
                     }
                 },
                 reply::fail);

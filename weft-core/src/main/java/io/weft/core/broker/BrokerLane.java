@@ -3,6 +3,8 @@ package io.weft.core.broker;
 import static io.weft.protocol.wire.MalformedException.require;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.core.broker.TopicRegistration.AskDrained;
+import io.weft.core.broker.TopicRegistration.Drained;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings.Role;
@@ -25,8 +27,12 @@ import io.weft.protocol.publish.Submissions;
 import io.weft.protocol.record.Records;
 import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.MalformedException;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -115,10 +121,20 @@ final class BrokerLane {
         return admission.mayBegin(session.attachment(newClient), frameBytes, loop.nowNs());
     }
 
-    /** From any thread: see {@link TopicRegistration.AskDrained}. */
-    CompletableFuture<Boolean> isDrained(long deletion) {
+    /** From any thread: see {@link AskDrained}. It is empty if the lane is not drained. */
+    CompletableFuture<Optional<Drained>> drained(AskDrained ask) {
         return CompletableFuture.supplyAsync(
-                () -> admission.topics.knownDeletion() >= deletion && !ring.hasBatchFromBefore(deletion), loop);
+                () -> {
+                    List<Slot> earlier = ring.batchesFromBefore(ask.viewVersion());
+                    if (admission.topics.knownDeletion() < ask.viewVersion()
+                            || !earlier.stream().allMatch(slot -> slot.held)) {
+                        return Optional.empty();
+                    }
+                    LongSet deleted = new LongOpenHashSet(ask.topics());
+                    return Optional.of(Drained.of(
+                            earlier.stream().flatMapToLong(Slot::topics).filter(deleted::contains)));
+                },
+                loop);
     }
 
     void onArriving(Session session) {
@@ -204,6 +220,7 @@ final class BrokerLane {
         slot.describe(Descriptors.ORDER, sequence, batch.messages(), confirmed);
         slot.key = key;
         slot.tag = Tags.of(batch);
+        slot.noteTopics(batch);
         slot.admittedNs = nowNs;
         slot.awaitsRoot = admission.topics.holds(batch, slot);
         laneWeight.onBatch(batchBytes);

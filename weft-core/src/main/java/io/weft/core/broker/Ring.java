@@ -4,6 +4,7 @@ import io.weft.core.broker.Slot.State;
 import io.weft.core.shard.Descriptors;
 import io.weft.protocol.publish.BrokerOutcomes;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -161,6 +162,7 @@ final class Ring {
         }
         change(slot, State.FREE, 0);
         slot.attach(null, null);
+        slot.otherTopics = LongArrays.EMPTY_ARRAY;
     }
 
     /** Counts a slot against its bucket's new owner. */
@@ -178,13 +180,11 @@ final class Ring {
                 .toList();
     }
 
-    /** A batch that its shard holds does not count, since the one before it may be waiting for that deletion to be settled. */
-    boolean hasBatchFromBefore(long deletion) {
+    List<Slot> batchesFromBefore(long deletion) {
         return slots.stream()
-                .anyMatch(slot -> slot.state != State.FREE
-                        && slot.kind == Descriptors.ORDER
-                        && !slot.held
-                        && slot.knownDeletion < deletion);
+                .filter(slot ->
+                        slot.state != State.FREE && slot.kind == Descriptors.ORDER && slot.knownDeletion < deletion)
+                .toList();
     }
 
     boolean refersTo(long segment) {

@@ -1,8 +1,12 @@
 package io.weft.core.broker;
 
+import io.weft.protocol.batch.BatchReader;
 import io.weft.protocol.index.DigestHeader;
 import io.weft.protocol.index.Tags;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** One descriptor that a lane has yet to see answered. {@link Ring} reuses these objects. */
@@ -47,6 +51,11 @@ final class Slot {
     /** The last deletion of topics that the lane had heard of when it looked them up. */
     long knownDeletion;
 
+    /** The ids of its topics. Most batches have one, and then need no array. */
+    long firstTopic;
+
+    long[] otherTopics = LongArrays.EMPTY_ARRAY;
+
     byte refusal;
     int refusedTopic;
 
@@ -86,6 +95,19 @@ final class Slot {
         timed = false;
         refusedTopic = KnownTopics.ALL_KNOWN;
         held = false;
+    }
+
+    void noteTopics(BatchReader batch) {
+        firstTopic = batch.topicId(0);
+        otherTopics = batch.topicCount() == 1
+                ? LongArrays.EMPTY_ARRAY
+                : IntStream.range(1, batch.topicCount())
+                        .mapToLong(batch::topicId)
+                        .toArray();
+    }
+
+    LongStream topics() {
+        return LongStream.concat(LongStream.of(firstTopic), LongStream.of(otherTopics));
     }
 
     long touch() {

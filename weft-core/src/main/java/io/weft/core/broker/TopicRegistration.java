@@ -3,12 +3,12 @@ package io.weft.core.broker;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.view.ClusterView;
 import io.weft.protocol.wire.Added;
-import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Since;
 import io.weft.protocol.wire.Tag;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** What lanes and the root say to each other about topics. */
@@ -52,10 +52,17 @@ public final class TopicRegistration {
 
     /** Fails unless a broker has heard of a {@link TopicsDeleted}, and its shards have answered for the batches that it accepted before. */
     @Tag(0x70C1A026)
-    public record AskDrained(long viewVersion) implements Request<Done> {
+    public record AskDrained(long viewVersion, long[] topics) implements Request<Drained> {
         @Override
         public int release() {
             return 5;
+        }
+    }
+
+    /** The ids of the topics asked about that have such a batch which a shard holds behind a gap. */
+    public record Drained(long[] held) {
+        static Drained of(LongStream held) {
+            return new Drained(held.distinct().toArray());
         }
     }
 

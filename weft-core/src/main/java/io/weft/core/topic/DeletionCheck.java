@@ -23,14 +23,20 @@ import io.weft.protocol.topicindex.AskPlaces.Answer;
 import io.weft.protocol.topicindex.AskPlaces.Question;
 import io.weft.protocol.topicindex.Lookup;
 import io.weft.protocol.topicindex.Place;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's work of settling deletions. It waits until no broker has a batch that it accepted before it heard of them, and then
  * asks the topic index where each topic's messages end. It reads no file, so nothing that the archive has lost can mislead it.
+ *
+ * <p>It cannot wait for a batch that a shard holds, since the one before it may be waiting for the deletion. Such a batch brings its
+ * topic back at once.
  */
 final class DeletionCheck {
     private final Leadership leadership;
@@ -78,10 +84,14 @@ final class DeletionCheck {
                 .filter(member -> member.up() && member.has(Role.BROKER))
                 .map(Member::address)
                 .toList();
-        AskDrained ask = new AskDrained(deletion.viewVersion());
+        AskDrained ask = new AskDrained(
+                deletion.viewVersion(), round.stream().mapToLong(Topic::id).toArray());
         OneCall.sendToAll(leadership.loop(), brokers, Service.FRONT, ask, Times.CALL_NS, drained -> {
             if (leadership.isActive() && drained.size() == brokers.size() && areLostBrokersFenced()) {
-                count(round);
+                count(
+                        round,
+                        LongOpenHashSet.toSet(
+                                drained.values().stream().flatMapToLong(broker -> LongStream.of(broker.held()))));
             } else {
                 later(() -> drain(round, deletion));
             }
@@ -96,7 +106,7 @@ final class DeletionCheck {
                 .allMatch(writer -> root.view().isUp(writer.node(), writer.incarnation()));
     }
 
-    private void count(List<Topic> round) {
+    private void count(List<Topic> round, LongSet held) {
         if (client == null) {
             client = Weft.inNode(List.of(leadership.loop()), address);
             leadership.onEnd(client::closeAsync);
@@ -112,14 +122,14 @@ final class DeletionCheck {
             if (answers == null || answers.isEmpty()) {
                 later(this::endRound);
             } else {
-                leadership.loop().execute(() -> settle(round, answers.get()));
+                leadership.loop().execute(() -> settle(round, held, answers.get()));
             }
         });
     }
 
-    private void settle(List<Topic> round, List<Answer> answers) {
+    private void settle(List<Topic> round, LongSet held, List<Answer> answers) {
         List<Settlement> settlements = IntStream.range(0, round.size())
-                .mapToObj(i -> settlement(round.get(i), answers.get(i).places()))
+                .mapToObj(i -> settlement(round.get(i), answers.get(i).places(), held))
                 .toList();
         leadership.submit(
                 new SettleDeletions(settlements),
@@ -131,14 +141,15 @@ final class DeletionCheck {
     }
 
     /** The index takes a forgotten topic of the same name to have had messages up to its end. */
-    private static Settlement settlement(Topic topic, List<Place> ends) {
+    private static Settlement settlement(Topic topic, List<Place> ends, LongSet held) {
         long shownEnd = IntStream.range(0, ends.size())
                 .filter(part -> ends.get(part).lastEnd() > Math.max(topic.floor(part), topic.forgottenEnd()))
                 .mapToLong(part -> ends.get(part).lastEnd())
                 .max()
                 .orElse(0);
         long end = ends.stream().mapToLong(Place::lastEnd).max().orElseThrow();
-        return new Settlement(topic.name(), topic.version(), end, shownEnd);
+        return new Settlement(
+                topic.name(), topic.version(), end, held.contains(topic.id()) ? Long.MAX_VALUE : shownEnd);
     }
 
     private void endRound() {

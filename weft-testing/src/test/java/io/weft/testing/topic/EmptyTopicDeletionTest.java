@@ -26,8 +26,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A topic is deleted as empty only if it is, whatever its deleter has seen. */
 class EmptyTopicDeletionTest {
@@ -81,9 +81,9 @@ class EmptyTopicDeletionTest {
         assertIsAsItWas();
     }
 
-    @Test
-    @ExpectedToFail("journal/bugs/topics-held-batch-joins-recreated-topic.md")
-    void soDoesOneThatWaitsForItsPublishersEarlierBatch() {
+    @ParameterizedTest
+    @CsvSource({"other, false", "other, true", "t, false", "t, true"})
+    void soDoesOneThatWaitsForItsPublishersEarlierBatch(String earlierTopic, boolean withMessages) {
         log.create("t", FOR_EVER);
         Publisher publisher =
                 log.cluster.await(log.cluster.client("late").publisher().openAsync());
@@ -94,12 +94,12 @@ class EmptyTopicDeletionTest {
                 .intercept(frame -> ByteBufUtil.indexOf(Unpooled.wrappedBuffer(missing), frame.body()) >= 0
                         ? Verdict.DROP
                         : Verdict.DELIVER);
-        publisher.publish("other", missing);
+        publisher.publish(earlierTopic, missing);
         log.world.run(ofMillis(20));
         CompletableFuture<Long> held = publisher.publish("t", new byte[1]);
         log.world.run(ofMillis(50));
 
-        change(new TopicChange.DeleteEmpty("t", 1));
+        change(withMessages ? new TopicChange.Delete("t") : new TopicChange.DeleteEmpty("t", 1));
         log.world.run(ofMillis(200));
         log.publish("t", 1);
         assertThat(held).isNotDone();
