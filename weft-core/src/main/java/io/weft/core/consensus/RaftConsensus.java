@@ -330,6 +330,7 @@ public final class RaftConsensus implements Consensus {
         joined = cluster;
         cluster.onChange(this::suggestLeader);
         suggestLeader();
+        new LeadClaim(context, cluster, () -> replica).watch();
     }
 
     private void suggestLeader() {

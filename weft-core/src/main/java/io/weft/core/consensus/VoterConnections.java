@@ -78,6 +78,12 @@ final class VoterConnections {
         return addresses.getOrDefault(peer.node(), peer.address());
     }
 
+    /** False unless that node has connected to this one. */
+    boolean runsReleaseBefore(int node, int release) {
+        Session session = askers.get(node);
+        return session != null && session.isOpen() && session.connection().peerRelease() < release;
+    }
+
     void send(Envelope envelope) {
         Session session = envelope.body().isAnswer() ? askers.get(envelope.to().node()) : asking(envelope.to());
         if (session != null && session.isOpen() && session.connection().isWritable()) {

@@ -29,7 +29,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What nodes and clients of release 0.3 send, to a cluster on its disks. */
 class OldRequestsTest {
@@ -55,7 +54,6 @@ class OldRequestsTest {
 
     /** The test sends what the retention of a leader of 0.3 would, if such a node still leads. */
     @Test
-    @ExpectedToFail("journal/bugs/upgrade-retention-goes-on-under-old-leader.md")
     void itsRetentionEndsOnceAVoterIsUpgraded() {
         cluster.machines().forEach(machine -> machine.speakRelease(3));
         start(3);

@@ -1,0 +1,61 @@
+package io.weft.core.consensus;
+
+import io.weft.core.cluster.Cluster;
+import io.weft.core.consensus.Messages.TakeOver;
+import io.weft.core.host.NodeSettings.Role;
+import io.weft.core.view.SlowNodes;
+import io.weft.protocol.net.Backoff;
+import io.weft.protocol.time.Times;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes the lead from a voter of release 0.3, in a cluster with Kafka listeners. Nothing may be trimmed during its upgrade, and only a
+ * later release knows that.
+ *
+ * <p>This voter stands as if the leader had asked it to. It can lose to a longer log, so it tries again, ever more seldom.
+ */
+final class LeadClaim {
+    private static final int HOLDS_TRIMS = 4;
+
+    private final RaftContext context;
+    private final Cluster cluster;
+    private final Supplier<@Nullable Replica> replica;
+    private final Backoff pauses = new Backoff(Times.SLOW_TICK_NS, Times.RECENT_FAILURE_NS);
+
+    LeadClaim(RaftContext context, Cluster cluster, Supplier<@Nullable Replica> replica) {
+        this.context = context;
+        this.cluster = cluster;
+        this.replica = replica;
+    }
+
+    /** It goes on until the upgrade has ended. */
+    void watch() {
+        if (cluster.view().hasFormat(HOLDS_TRIMS)) {
+            return;
+        }
+        Replica running = replica.get();
+        boolean stood = running != null && isWanted() && standAgainstOld(running.instance());
+        context.loop().schedule(stood ? pauses.nextNs() : Times.POLL_NS, this::watch);
+    }
+
+    private boolean isWanted() {
+        return cluster.self().takes(Role.ROOT)
+                && !SlowNodes.in(cluster.view()).includes(cluster.self())
+                && cluster.view().members().values().stream()
+                        .anyMatch(member -> !member.kafkaAddress().isEmpty());
+    }
+
+    private boolean standAgainstOld(RaftInstance instance) {
+        Identity leader = instance.leader();
+        if (leader == null || !instance.isVoter()) {
+            return false;
+        } else if (!context.links().runsReleaseBefore(leader.node(), HOLDS_TRIMS)) {
+            pauses.reset();
+            return false;
+        }
+        instance.receive(
+                leader, instance.term(), new TakeOver(instance.summary().lastTerm(), instance.lastIndex()));
+        return true;
+    }
+}
