@@ -27,9 +27,7 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 | [order-leader-losing-large-packets-keeps-lead](order-leader-losing-large-packets-keeps-lead.md) | A leader that receives no full-sized packets stops all publishing, and keeps the lead and its shards |
 | [order-sequencer-cut-from-brokers-keeps-shards](order-sequencer-cut-from-brokers-keeps-shards.md) | A sequencer that no broker can reach keeps its shards, so their publishers stall while the status says ready |
 | [rights-kafka-flood-fails-stored-records](rights-kafka-flood-fails-stored-records.md) | Under a lasting flood over its quota, Kafka's producer reports many stored records as failed |
-| [topics-held-batch-joins-recreated-topic](topics-held-batch-joins-recreated-topic.md) | A message that waits behind a missing batch does not bring its deleted topic back, and is then trimmed |
 | [topics-table-runs-nodes-out-of-memory](topics-table-runs-nodes-out-of-memory.md) | A table of topics within its stated limits runs a node of 1 GiB out of memory |
-| [upgrade-retention-goes-on-under-old-leader](upgrade-retention-goes-on-under-old-leader.md) | In an upgrade with Kafka listeners, retention goes on while a node of 0.3 leads |
 | [forgotten-leader-of-replaced-voters](recovery/forgotten-leader-of-replaced-voters.md) | After a rollback with clocks behind, nodes can look for a forgotten leader for good |
 | [old-conditions-stall-after-takeover](publishing/old-conditions-stall-after-takeover.md) | After a takeover, conditions with old positions wait for seconds |
 | [restarts-outrun-slow-trims](retention/restarts-outrun-slow-trims.md) | Retention stands still while reads are slow and sequencers keep restarting |
@@ -95,6 +93,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [bucket-recovery-hides-archived-log-from-kafka](bucket-recovery-hides-archived-log-from-kafka.md) | After a recovery, Kafka's consumers skip all that is in the bucket, and its topics count as empty |
 | [bucket-recovery-never-deletes-old-objects](bucket-recovery-never-deletes-old-objects.md) | After a recovery, the objects written before it are never deleted |
 | [bucket-restored-cluster-loses-files-after-a-week](bucket-restored-cluster-loses-files-after-a-week.md) | A restored cluster loses its archive's files a week after the backup, when the original deletes them |
+| [checked-change-drops-deleted-topics](checked-change-drops-deleted-topics.md) | A change of topics that is only validated, or is refused, makes the root forget deleted topics |
 | [clients-acks-0-lost-in-new-partitions](clients-acks-0-lost-in-new-partitions.md) | Records sent with `acks=0` to partitions that were just added are dropped by their leaders |
 | [clients-acks-0-move-costs-other-partitions](clients-acks-0-move-costs-other-partitions.md) | When a listener stops, `acks=0` records are lost in partitions that never moved, at healthy listeners |
 | [clients-acks-0-refusal-drops-earlier-records](clients-acks-0-refusal-drops-earlier-records.md) | With `acks=0`, one refused record takes the valid records that were sent before it along |
@@ -121,6 +120,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [fixes-restored-0.4-backup-stops-archive](fixes-restored-0.4-backup-stops-archive.md) | A cluster never archives again if the eight oldest files that it lists are missing |
 | [fixes-start-of-compacted-topic-is-refused](fixes-start-of-compacted-topic-is-refused.md) | After dropped tombstones, a 410's `position` could be refused too, and the next one passed live keys |
 | [fixes-upgrade-restarts-sized-topics-retention](fixes-upgrade-restarts-sized-topics-retention.md) | After the upgrade from 0.4, topics with only `retention.bytes` stop expiring for a whole `retention.time` |
+| [floor-hides-tombstone-of-moved-key](floor-hides-tombstone-of-moved-key.md) | A deleted key comes back when `retention.bytes` hides its tombstone in a partition that was added |
 | [groups-forgotten-topic-loss-untold-in-archive](groups-forgotten-topic-loss-untold-in-archive.md) | A reader in the archive was not told of trimmed messages of a forgotten topic |
 | [groups-forgotten-topic-loss-untold-to-shares](groups-forgotten-topic-loss-untold-to-shares.md) | Shares of all topics were not told of trimmed messages of a forgotten topic |
 | [groups-gained-keys-loss-untold-after-seek](groups-gained-keys-loss-untold-after-seek.md) | After a seek to a time, a member was not told what keys that it gained had lost |
@@ -137,6 +137,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [groups-seek-to-kept-throws-after-trim](groups-seek-to-kept-throws-after-trim.md) | `seekToKept` below the log's start threw |
 | [groups-seek-to-snapshot-hides-later-loss](groups-seek-to-snapshot-hides-later-loss.md) | A seek to a snapshot after a `TrimmedException` skipped hidden messages beyond it |
 | [groups-standby-not-told-once-topic-is-kept](groups-standby-not-told-once-topic-is-kept.md) | A standby was not told of its group's trimmed messages |
+| [held-up-archiver-shortens-tombstones](held-up-archiver-shortens-tombstones.md) | Tombstones go early if the archiver is held up between a cleaning and its commit |
 | [http-410-for-each-hidden-message](http-410-for-each-hidden-message.md) | An HTTP reader of two topics got a 410 for every hidden message |
 | [http-410-gives-no-position-to-go-on](http-410-gives-no-position-to-go-on.md) | On a compacted topic, HTTP's 410 named the position that it had refused |
 | [http-conditions-time-out-after-topic-recreated](http-conditions-time-out-after-topic-recreated.md) | Once a conditional topic had hidden messages, shards stopped loading its keys |
@@ -231,6 +232,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [topics-earliest-offset-falls](topics-earliest-offset-falls.md) | A compacted partition's earliest offset falls after a trim |
 | [topics-forced-trim-empties-sized-topic](topics-forced-trim-empties-sized-topic.md) | After a forced trim, a topic with `retention.bytes` hides all that it had archived |
 | [topics-forgotten-conditional-name-turns-plain](topics-forgotten-conditional-name-turns-plain.md) | A deleted conditional topic's name takes plain messages once the root has dropped its record |
+| [topics-held-batch-joins-recreated-topic](topics-held-batch-joins-recreated-topic.md) | A message that waits behind a missing batch does not bring its deleted topic back, and is then trimmed |
 | [topics-late-registration-creates-deleted-topic](topics-late-registration-creates-deleted-topic.md) | A late copy of a broker's registration creates a deleted topic again |
 | [topics-one-deleted-topic-blocks-deleting](topics-one-deleted-topic-blocks-deleting.md) | One deleted topic with a message in the log makes empty deleted topics count against the limit, until no topic can be deleted |
 | [topics-paused-delete-erases-new-messages](topics-paused-delete-erases-new-messages.md) | A deletion of an empty topic that is held up for a second erases messages that were published and archived meanwhile |
@@ -241,6 +243,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [upgrade-forced-trim-kills-old-voters](upgrade-forced-trim-kills-old-voters.md) | A forced trim during an upgrade from 0.3 stopped the voters that still ran 0.3 |
 | [upgrade-from-0.1-full-disks-elect-no-leader](upgrade-from-0.1-full-disks-elect-no-leader.md) | Data of 0.1 on full disks elected no leader, so it could not be read |
 | [upgrade-from-0.1-topics-get-one-partition](upgrade-from-0.1-topics-get-one-partition.md) | An upgrade from 0.1 gave topics one partition, though `kafka.partitions` was 4 |
+| [upgrade-retention-goes-on-under-old-leader](upgrade-retention-goes-on-under-old-leader.md) | In an upgrade with Kafka listeners, retention goes on while a node of 0.3 leads |
 | [upgrade-trim-succeeds-and-deletes-nothing](upgrade-trim-succeeds-and-deletes-nothing.md) | While a broker was down in an upgrade, `admin trim` reported success and deleted nothing |
 | [use-added-node-lacks-archive-url](use-added-node-lacks-archive-url.md) | A node added with the settings that `weft admin add` prints stops Kafka's consumers of archived topics |
 | [use-dispatch-spins-on-expired-events](use-dispatch-spins-on-expired-events.md) | The dispatch example hung where it should have refused to start |

@@ -105,6 +105,7 @@ public final class ArchiveRegistry implements RootPart {
         this.leases = new Leases(root, catalog, manifest);
         topics.observe(this::onTopic);
         topics.locateKept(this::keptFrom);
+        topics.locateClean(kept::cleanTo);
     }
 
     /** The brokers' disks hold nothing below this position that the archive still needs. */

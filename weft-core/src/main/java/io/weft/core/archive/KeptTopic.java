@@ -146,10 +146,22 @@ public record KeptTopic(
                 name, series, compact, eager, from, end, lostTo, copiedFiles + 1, copiedBytes + bytes, tidied);
     }
 
-    KeptTopic withAgesAtZero() {
+    /** Whether it has tombstones whose time the {@link TidyClock} has yet to begin. */
+    boolean awaitsClock() {
+        return tidied.cleaned.agingTo > 0 && tidied.cleaned.agingSinceMs == TidyClock.NOT_YET;
+    }
+
+    KeptTopic withTimes(long cleanedMs, long agingSinceMs) {
         Cleaned last = tidied.cleaned;
         Cleaned next = new Cleaned(
-                0, last.seenEnd, last.seenBytes, last.floorsHash, last.cleanTo, last.tombstonesFrom, last.agingTo, 0);
+                cleanedMs,
+                last.seenEnd,
+                last.seenBytes,
+                last.floorsHash,
+                last.cleanTo,
+                last.tombstonesFrom,
+                last.agingTo,
+                agingSinceMs);
         return with(new Tidied(tidied.firstEnd, tidied.smallFrom, tidied.seenFiles, tidied.freedBytes, next));
     }
 

@@ -101,4 +101,9 @@ final class KeptTopics {
             dropped.add(topic.series());
         }
     }
+
+    long cleanTo(String name) {
+        KeptTopic topic = find(name);
+        return topic == null ? 0 : topic.tidied().cleaned().cleanTo();
+    }
 }

@@ -9,6 +9,7 @@ import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -17,12 +18,15 @@ import org.jspecify.annotations.Nullable;
  * and stores it now and then for the next. So it never runs faster than real time, whatever the time of day does.
  */
 final class TidyClock implements RootPart {
+    /** A job cannot know when its files will replace the old ones. So its tombstones begin to age once a leader has seen that. */
+    static final long NOT_YET = Long.MAX_VALUE;
+
     private final ArchiveRegistry archive;
     private long storedMs;
     private @Nullable Running running;
 
     @Tag(0x41C4B0C1)
-    record AdvanceTidyClock(long clockMs) implements Request<Done>, Upgrade.Format5 {}
+    record AdvanceTidyClock(long clockMs, List<Long> agingSeries) implements Request<Done>, Upgrade.Format5 {}
 
     TidyClock(ArchiveRegistry archive) {
         this.archive = archive;
@@ -47,6 +51,9 @@ final class TidyClock implements RootPart {
     public void register(Requests requests) {
         requests.command(AdvanceTidyClock.class, command -> {
             storedMs = Math.max(storedMs, command.clockMs);
+            archive.kept.update(kept -> kept.awaitsClock() && command.agingSeries.contains(kept.series())
+                    ? kept.withTimes(kept.tidied().cleaned().wallMs(), storedMs)
+                    : kept);
             return new Done();
         });
     }
@@ -56,7 +63,7 @@ final class TidyClock implements RootPart {
     public void onFormatRaised(int format) {
         if (format == 5) {
             archive.leases.fence(lease -> lease.task().kind() == Task.Kind.TIDY);
-            archive.kept.update(KeptTopic::withAgesAtZero);
+            archive.kept.update(kept -> kept.withTimes(0, 0));
         }
     }
 
@@ -91,9 +98,13 @@ final class TidyClock implements RootPart {
 
         void tick() {
             long nowMs = advance();
-            if (clockNs - sentNs >= Times.IDLE_NS) {
+            List<Long> aging = archive.kept.all().stream()
+                    .filter(KeptTopic::awaitsClock)
+                    .map(KeptTopic::series)
+                    .toList();
+            if (!aging.isEmpty() || clockNs - sentNs >= Times.IDLE_NS) {
                 sentNs = clockNs;
-                leadership.submit(new AdvanceTidyClock(nowMs));
+                leadership.submit(new AdvanceTidyClock(nowMs, aging));
             }
         }
 

@@ -106,7 +106,9 @@ final class TidyJob {
                     cleanTo,
                     Math.max(cleaned.tombstonesFrom(), result.tombstoneEnds().getOrDefault(topic.name(), 0L)),
                     isAging ? cleaned.agingTo() : result.keptTombstones() > 0 ? cleanTo : 0,
-                    isAging ? cleaned.agingSinceMs() : nowMs);
+                    isAging
+                            ? cleaned.agingSinceMs()
+                            : job.worker.cluster().view().hasFormat(5) ? TidyClock.NOT_YET : nowMs);
             seenFiles = compact && !isUnfinished ? kept.copiedFiles() : seenFiles;
         });
     }

@@ -15,6 +15,7 @@ record TidyRules(Topic topic, KeptTopic kept, long nowMs) {
 
     boolean isDue() {
         return kept.bytes() > 0
+                && !kept.awaitsClock()
                 && (kept.tidied().firstEnd() <= topic.lowestFloor()
                         || kept.copiedFiles() - kept.tidied().seenFiles() >= NEW_FILES
                         || isCleaningDue());

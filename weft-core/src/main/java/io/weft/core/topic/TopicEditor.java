@@ -11,7 +11,6 @@ import io.weft.core.host.Settings;
 import io.weft.core.root.Refusal;
 import io.weft.core.root.RootState;
 import io.weft.core.settings.KafkaSettings;
-import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.ViewChange;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.topic.Topic;
@@ -44,16 +43,19 @@ final class TopicEditor {
     private final TopicStore store;
     private final OwnerLimit owners;
     private final Settings settings;
-    private boolean mayDrop = true;
+    private final TableRoom room;
+    private final boolean checkOnly;
 
-    TopicEditor(RootState root, TopicStore store, OwnerLimit owners) {
+    TopicEditor(RootState root, TopicStore store, OwnerLimit owners, boolean checkOnly) {
+        this.checkOnly = checkOnly;
+        this.room = new TableRoom(root.view(), store, checkOnly);
         this.owners = owners;
         this.root = root;
         this.store = store;
         this.settings = SettingsInForce.of(root.view());
     }
 
-    Refusals change(List<TopicChange> changes, boolean checkOnly) {
+    Refusals change(List<TopicChange> changes) {
         if (changes.stream().map(TopicChange::topic).anyMatch(store.unsettled()::contains)) {
             throw new Refusal(TopicRegistry.UNSETTLED.code(), TopicRegistry.UNSETTLED.message());
         }
@@ -300,32 +302,20 @@ final class TopicEditor {
     private Topic fitted(Topic topic) {
         Topic before = store.find(topic.name());
         long added = TopicStore.bytes(topic) - (before == null ? 0 : TopicStore.bytes(before));
-        while (added > 0 && store.bytes() + added > MOST_BYTES) {
-            unless(
-                    dropDeleted(),
-                    Reason.FULL,
-                    "the table of topics is full: delete topics or their settings, and trim the log");
-        }
+        unless(
+                added <= 0 || room.make(store.bytes() + added - MOST_BYTES, TableRoom.Unit.BYTES),
+                Reason.FULL,
+                "the table of topics is full: delete topics or their settings, and trim the log");
         return topic;
     }
 
-    /** A search in vain reads every deleted record, so a command makes only one. */
-    private boolean dropDeleted() {
-        long start = ArchiveBounds.logStart(root.view());
-        if (!root.view().hasFormat(5)) {
-            return store.dropOldest(start);
-        }
-        mayDrop = mayDrop && store.dropAny(start);
-        return mayDrop;
-    }
-
     private void makeRoomForDeleted(Topic topic) {
-        while (store.deletedTopics() >= MOST_DELETED_TOPICS
-                || store.deletedPartitions() + topic.partitions() > MOST_PARTITIONS_IN_ALL) {
-            unless(
-                    dropDeleted(),
-                    Reason.FULL,
-                    "too many deleted topics still have messages in the log: wait for retention, or run `weft admin trim`");
-        }
+        unless(
+                room.make(
+                                store.deletedPartitions() + topic.partitions() - MOST_PARTITIONS_IN_ALL,
+                                TableRoom.Unit.PARTITIONS)
+                        && room.make(store.deletedTopics() + 1L - MOST_DELETED_TOPICS, TableRoom.Unit.TOPICS),
+                Reason.FULL,
+                "too many deleted topics still have messages in the log: wait for retention, or run `weft admin trim`");
     }
 }

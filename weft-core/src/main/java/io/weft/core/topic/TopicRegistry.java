@@ -77,6 +77,7 @@ public final class TopicRegistry implements RootPart {
     private BiFunction<String, Integer, long[]> earlierLosses = (topic, partitions) -> new long[0];
     private BiConsumer<@Nullable Topic, Topic> observer = (before, after) -> {};
     private ToLongFunction<String> keptFrom = topic -> 0;
+    private ToLongFunction<String> cleanTo = topic -> 0;
     private OwnerLimit owners = OwnerLimit.NONE;
     private @Nullable TopicStore store;
 
@@ -144,6 +145,15 @@ public final class TopicRegistry implements RootPart {
         keptFrom = position;
     }
 
+    /** {@code position} gives the one below which compaction has left no key of a topic twice. */
+    public void locateClean(ToLongFunction<String> position) {
+        cleanTo = position;
+    }
+
+    long cleanTo(String name) {
+        return cleanTo.applyAsLong(name);
+    }
+
     /** The names of the topics whose deletion is not settled. */
     public Set<String> unsettled() {
         return store == null ? Set.of() : store.unsettled();
@@ -179,7 +189,8 @@ public final class TopicRegistry implements RootPart {
         requests.command(RegisterTopics.class, this::use);
         requests.command(UnlistTopics.class, old::delete);
         requests.command(AdoptTopics.class, this::adopt);
-        requests.command(EditTopics.class, edit -> editor().change(edit.changes, edit.checkOnly));
+        requests.command(
+                EditTopics.class, edit -> new TopicEditor(root, store(), owners, edit.checkOnly).change(edit.changes));
         requests.command(DeleteEmptyTopics.class, this::deleteEmpty);
         requests.command(ReviveTopic.class, this::revive);
         requests.command(SettleDeletions.class, this::settle);
@@ -312,13 +323,11 @@ public final class TopicRegistry implements RootPart {
 
     /** Its sender has not checked that they are empty. A revival would mend that, but not bring back the archive's files. */
     private DeleteTopics.Outcome deleteEmpty(DeleteEmptyTopics command) {
-        editor().change(
-                        command.topics.stream()
-                                .filter(name -> Stream.ofNullable(find(name))
-                                        .noneMatch(topic -> topic.settings().outlivesLog()))
-                                .<TopicChange>map(topic -> new TopicChange.DeleteEmpty(topic, 0))
-                                .toList(),
-                        false);
+        editor().change(command.topics.stream()
+                .filter(name -> Stream.ofNullable(find(name))
+                        .noneMatch(topic -> topic.settings().outlivesLog()))
+                .<TopicChange>map(topic -> new TopicChange.DeleteEmpty(topic, 0))
+                .toList());
         return new DeleteTopics.Outcome(
                 command.topics.stream().filter(topic -> !store().isLive(topic)).toList(), List.of());
     }
@@ -369,7 +378,7 @@ public final class TopicRegistry implements RootPart {
     }
 
     TopicEditor editor() {
-        return new TopicEditor(root, store(), owners);
+        return new TopicEditor(root, store(), owners, false);
     }
 
     private TopicStore store() {

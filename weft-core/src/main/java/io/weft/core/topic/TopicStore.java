@@ -276,6 +276,24 @@ final class TopicStore {
         return dropOldest(start);
     }
 
+    /** In the order in which they would go. */
+    List<String> droppable(long start) {
+        return deletedByVersion.values().stream()
+                .filter(topic -> mayDrop(topic, start))
+                .map(Topic::name)
+                .toList();
+    }
+
+    boolean mayDrop(Topic topic, long start) {
+        return topic.isDeleted() && !isNeeded(topic, start);
+    }
+
+    /** By {@link #dropAny}. */
+    static long freedBytes(Topic topic) {
+        return bytes(topic)
+                - (topic.settings().conditional() ? NAME_BYTES + topic.name().length() : 0);
+    }
+
     private boolean isNeeded(Topic deleted, long start) {
         Deletion deletion = deletion(deleted.name());
         return (deletion == null ? deleted.highestFloor() : deletion.end) > start;

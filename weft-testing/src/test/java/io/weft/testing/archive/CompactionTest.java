@@ -2,11 +2,15 @@ package io.weft.testing.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.topic.TopicChange;
 import io.weft.testing.archive.KeptLog.Sent;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimMachine;
+import io.weft.testing.sim.SimNetwork.Verdict;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +23,10 @@ class CompactionTest {
             Map.of("compact", "true", "delete.retention.ms", "1000");
     private static final int KEYS = 10;
     private static final int TOMBSTONE = 0;
+
+    // The tags of two results of jobs.
+    private static final int COPIED = 0x41C4B020;
+    private static final int REPLACED = 0x41C4B021;
 
     private final SimCluster cluster = KeptLog.clusterOf(1, false);
     private KeptLog log;
@@ -96,6 +104,42 @@ class CompactionTest {
     }
 
     @Test
+    void aPartitionsSizeHidesNoTombstoneBeforeItHasDeletedItsKeyInAnEarlierPartition() {
+        start(1, Map.of("compact", "true", "retention.bytes", "10000"));
+        String moved = KeptLog.keyOf(1, 2);
+        log.send("t", moved, 10);
+        run(20);
+        cluster.await(log.weft.admin().topics().setPartitions("t", 2));
+        log.world.network().intercept(frame -> hasTag(frame.body(), COPIED) ? Verdict.DROP : Verdict.DELIVER);
+        log.send("t", "first", 10);
+        run(5);
+        log.send("t", moved, TOMBSTONE);
+        IntStream.range(0, KEYS).forEach(i -> log.send("t", 1, "filler-" + i, 2000));
+        run(5);
+        assertThat(KeptLog.live(log.read("t"))).extracting(Sent::key).doesNotContain(moved);
+
+        log.world.network().intercept(frame -> Verdict.DELIVER);
+        run(40);
+        assertThat(log.read("t")).extracting(Sent::key).doesNotContain(moved, "filler-0");
+    }
+
+    @Test
+    void anArchiverThatIsHeldUpAfterItsWorkShortensNoTombstonesTime() {
+        start(1, Map.of("compact", "true", "delete.retention.ms", "20000"));
+        log.world.network().intercept(frame -> hasTag(frame.body(), REPLACED) ? Verdict.DROP : Verdict.DELIVER);
+        write(0, 10);
+        write(0, TOMBSTONE);
+        run(12);
+        assertThat(log.read("t")).hasSize(2 * KEYS);
+
+        log.world.network().intercept(frame -> Verdict.DELIVER);
+        run(19);
+        assertThat(log.read("t")).hasSize(KEYS);
+        run(15);
+        assertThat(log.read("t")).isEmpty();
+    }
+
+    @Test
     void aQuietTopicIsCompactedOnceThatIsSwitchedOn() {
         start(2, KeptLog.FOR_EVER);
         IntStream.range(0, 5).forEach(round -> write(0, 10));
@@ -144,5 +188,9 @@ class CompactionTest {
 
     private void run(int seconds) {
         log.world.run(Duration.ofSeconds(seconds));
+    }
+
+    private static boolean hasTag(ByteBuf frame, int tag) {
+        return ByteBufUtil.indexOf(Unpooled.copyInt(tag), frame) >= 0;
     }
 }

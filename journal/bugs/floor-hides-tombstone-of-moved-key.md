@@ -1,0 +1,13 @@
+# A deleted key comes back when `retention.bytes` hides its tombstone in a partition that was added
+
+**Fixed.** It was a lead from [safe compaction](../safe-compaction.md), which the simulator showed.
+
+**How it showed.** A key was written, partitions were added, and the key was deleted in its new partition. That one outgrew its size before the next cleaning. New readers got the old value.
+
+**Cause.** A partition's floor rose beyond messages that compaction had not seen.
+
+**Fix.** While a compacted topic shows messages from before its last added partition, `SizeWatch` raises no floor beyond what is clean.
+
+**Test.** `CompactionTest.aPartitionsSizeHidesNoTombstoneBeforeItHasDeletedItsKeyInAnEarlierPartition`.
+
+**Cost.** Such a topic's size applies only at each cleaning. A key that its writers put in two partitions themselves is still two keys to retention, as in Kafka: one partition must keep its value, and the other must keep to its size.
