@@ -19,27 +19,30 @@ final class LeadClaim {
     private static final int HOLDS_TRIMS = 4;
 
     private final RaftContext context;
-    private final Cluster cluster;
+    private final int release;
     private final Supplier<@Nullable Replica> replica;
     private final Backoff pauses = new Backoff(Times.SLOW_TICK_NS, Times.RECENT_FAILURE_NS);
 
-    LeadClaim(RaftContext context, Cluster cluster, Supplier<@Nullable Replica> replica) {
+    LeadClaim(RaftContext context, int release, Supplier<@Nullable Replica> replica) {
         this.context = context;
-        this.cluster = cluster;
+        this.release = release;
         this.replica = replica;
     }
 
-    /** It goes on until the upgrade has ended. */
-    void watch() {
-        if (cluster.view().hasFormat(HOLDS_TRIMS)) {
+    /** It goes on until the upgrade has ended. A voter whose disk hangs could only depose the leader, so it waits for that. */
+    void watch(Cluster cluster) {
+        if (release < HOLDS_TRIMS || cluster.view().hasFormat(HOLDS_TRIMS)) {
             return;
         }
-        Replica running = replica.get();
-        boolean stood = running != null && isWanted() && standAgainstOld(running.instance());
-        context.loop().schedule(stood ? pauses.nextNs() : Times.POLL_NS, this::watch);
+        context.store()
+                .whenSynced(() -> context.loop().execute(() -> {
+                    Replica running = replica.get();
+                    boolean stood = running != null && isWanted(cluster) && standAgainstOld(running.instance());
+                    context.loop().schedule(stood ? pauses.nextNs() : Times.POLL_NS, () -> watch(cluster));
+                }));
     }
 
-    private boolean isWanted() {
+    private static boolean isWanted(Cluster cluster) {
         return cluster.self().takes(Role.ROOT)
                 && !SlowNodes.in(cluster.view()).includes(cluster.self())
                 && cluster.view().members().values().stream()
@@ -48,10 +51,7 @@ final class LeadClaim {
 
     private boolean standAgainstOld(RaftInstance instance) {
         Identity leader = instance.leader();
-        if (leader == null || !instance.isVoter()) {
-            return false;
-        } else if (!context.links().runsReleaseBefore(leader.node(), HOLDS_TRIMS)) {
-            pauses.reset();
+        if (leader == null || !instance.isVoter() || !context.links().runsReleaseBefore(leader.node(), HOLDS_TRIMS)) {
             return false;
         }
         instance.receive(

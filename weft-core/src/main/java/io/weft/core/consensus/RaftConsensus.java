@@ -62,6 +62,7 @@ public final class RaftConsensus implements Consensus {
     private final Consent consent;
     private final OriginCheck origins;
     private final SeatClaims claims;
+    private final LeadClaim leadClaim;
     private final Voter self;
     private final Settings settings;
     private final List<Runnable> listeners = new ArrayList<>();
@@ -99,6 +100,7 @@ public final class RaftConsensus implements Consensus {
         this.consent = new Consent(context);
         this.endedSeats = new EndedSeats(context);
         this.claims = new SeatClaims(context);
+        this.leadClaim = new LeadClaim(context, host.release(), () -> replica);
         this.origins = new OriginCheck(
                 host, context, machine, this::image, () -> restart == null ? null : restart.retiredTo());
         this.self = new Voter(settings.get(NodeSettings.NODE_ID), NodeSettings.address(settings));
@@ -330,7 +332,7 @@ public final class RaftConsensus implements Consensus {
         joined = cluster;
         cluster.onChange(this::suggestLeader);
         suggestLeader();
-        new LeadClaim(context, cluster, () -> replica).watch();
+        leadClaim.watch(cluster);
     }
 
     private void suggestLeader() {

@@ -218,4 +218,9 @@ public final class SimHost implements Host {
             super("the process has ended", null, false, false);
         }
     }
+
+    @Override
+    public int release() {
+        return machine.release();
+    }
 }
