@@ -93,6 +93,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [bucket-recovery-hides-archived-log-from-kafka](bucket-recovery-hides-archived-log-from-kafka.md) | After a recovery, Kafka's consumers skip all that is in the bucket, and its topics count as empty |
 | [bucket-recovery-never-deletes-old-objects](bucket-recovery-never-deletes-old-objects.md) | After a recovery, the objects written before it are never deleted |
 | [bucket-restored-cluster-loses-files-after-a-week](bucket-restored-cluster-loses-files-after-a-week.md) | A restored cluster loses its archive's files a week after the backup, when the original deletes them |
+| [bucket-roles-keys-not-found](bucket-roles-keys-not-found.md) | A node cannot take an AWS role for its object store, though the manual says that it finds keys as Amazon's tools do |
 | [checked-change-drops-deleted-topics](checked-change-drops-deleted-topics.md) | A change of topics that is only validated, or is refused, makes the root forget deleted topics |
 | [clients-acks-0-lost-in-new-partitions](clients-acks-0-lost-in-new-partitions.md) | Records sent with `acks=0` to partitions that were just added are dropped by their leaders |
 | [clients-acks-0-move-costs-other-partitions](clients-acks-0-move-costs-other-partitions.md) | When a listener stops, `acks=0` records are lost in partitions that never moved, at healthy listeners |
