@@ -21,6 +21,7 @@ public final class ConditionalBatch {
     final String topic;
     final byte[] key;
     final long unchangedSince;
+int tag;
     long timeoutNs = TimeUnit.SECONDS.toNanos(30);
     private final List<Entry> entries = new ArrayList<>(1);
     private int bytes = Batches.HEADER_BYTES;
@@ -68,6 +69,21 @@ public final class ConditionalBatch {
         }
         timeoutNs = TimeUnit.NANOSECONDS.convert(timeout);
         return this;
+    }
+
+    /** For Weft's own use: has its messages' sequences show a number, which no copy of a message can carry along. */
+    public ConditionalBatch tag(int number) {
+        tag = tagOf(number);
+        return this;
+    }
+
+    /** For Weft's own use. */
+    public static boolean hasTag(MessageView message, int number) {
+        return message.sequence() >>> Integer.SIZE == tagOf(number);
+    }
+
+    private static int tagOf(int number) {
+        return 1 + (number >>> 3);
     }
 
     /** The most that it takes when it is encoded. */

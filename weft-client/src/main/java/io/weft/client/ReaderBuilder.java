@@ -272,7 +272,7 @@ public final class ReaderBuilder {
                     return new Bounds(found.start(), found.end());
                 })
                 .thenCompose(bounds -> first.find(log, options.group(), floors.topics(), bounds)
-                        .thenCompose(asked -> begin(home, options, floors, asked, kept, given))
+                        .thenCompose(asked -> begin(home, options, floors, asked, end.applyAsLong(bounds), kept, given))
                         .thenCompose(begun -> options.group().isEmpty()
                                 ? CompletableFuture.completedFuture(begun)
                                 : weft.groups()
@@ -300,10 +300,10 @@ public final class ReaderBuilder {
 
     /** A reader that asks for whatever is kept has lost nothing. */
     private CompletableFuture<Bookmark> begin(
-            ReadLoop home, ReadOptions options, Floors floors, long asked, boolean kept, PassedFloors given) {
+            ReadLoop home, ReadOptions options, Floors floors, long asked, long end, boolean kept, PassedFloors given) {
         Bounds bounds = new Bounds(floors.bounds().start(), floors.bounds().end());
         if (!kept) {
-            return checkStart(home, options, floors.bounds(), asked, given)
+            return checkStart(home, options, floors.bounds(), asked, end, given)
                     .thenApply(position -> new Bookmark(position, given.isNew(asked) ? given.newAt(position) : given));
         }
         long first = Math.max(bounds.start(), Math.min(floors.lowest(), bounds.end()));
@@ -313,7 +313,7 @@ public final class ReaderBuilder {
 
     /** A start outside the log will do for a group that has a position, and a trimmed one if none of the reader's messages is gone. */
     private CompletableFuture<Long> checkStart(
-            ReadLoop home, ReadOptions options, ReadBounds kept, long position, PassedFloors given) {
+            ReadLoop home, ReadOptions options, ReadBounds kept, long position, long end, PassedFloors given) {
         Bounds bounds = new Bounds(kept.start(), kept.end());
         if (position >= bounds.start() && position <= bounds.end()) {
             return CompletableFuture.completedFuture(position);
@@ -323,9 +323,9 @@ public final class ReaderBuilder {
                 ? CompletableFuture.completedFuture(bounds.check(position))
                 : Weft.start(
                                 home.loop(),
-                                ResumePoint.find(home, filter, options.readScope(), position, slot -> position, given))
+                                ResumePoint.find(home, filter, options.readScope(), position, end, slot -> position, given))
                         .thenApply(
-                                found -> found < bounds.start() ? bounds.check(position, kept.clearOfTrim()) : found);
+                                found -> found < bounds.start() ? bounds.check(position, kept.clearOfTrim()) : Math.max(position, Math.min(found, end)));
         // Should the group be deleted just now, a start that has been trimmed still fails, at the first poll.
         return hasPosition(options.group())
                 .thenCompose(has ->

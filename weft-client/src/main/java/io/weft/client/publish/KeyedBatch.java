@@ -21,6 +21,8 @@ public final class KeyedBatch {
     /** The copies that may have been ordered, or may yet be. */
     int copiesInDoubt;
 
+int tag;
+
     /** Takes over the builder's buffer, until {@link #release}. */
     public KeyedBatch(BatchBuilder builder, int routing, long nowNs, Listener listener) {
         this.batch = new Batch(builder, Compression.NONE, 0, nowNs, listener);
@@ -28,7 +30,10 @@ public final class KeyedBatch {
         this.listener = listener;
     }
 
-    /** Names it in the log, once it has been sent. */
+    /** Unless it is 0, this becomes the upper half of its sequence. */
+public void tag(int number) { tag = number; }
+
+/** Names it in the log, once it has been sent. */
     public long sequence() {
         return batch.sequence;
     }

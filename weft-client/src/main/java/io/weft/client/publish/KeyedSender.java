@@ -63,7 +63,8 @@ public final class KeyedSender implements Waiters.Waiter {
     /** Sends a batch with a condition. It keeps its sequence if it has been sent before. */
     public void send(KeyedBatch keyed, long unchangedSince) {
         if (keyed.batch.sends == 0) {
-            keyed.batch.stamp(keyed.publisher, nextSequence, checksums);
+            long tagged = ((long) keyed.tag << Integer.SIZE) | (nextSequence & Integer.MAX_VALUE);
+keyed.batch.stamp(keyed.publisher, keyed.tag == 0 ? nextSequence : tagged, checksums);
             nextSequence += keyed.batch.messages;
         }
         Attempt attempt = new Attempt(keyed, unchangedSince);

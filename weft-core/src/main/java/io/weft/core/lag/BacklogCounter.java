@@ -101,9 +101,9 @@ final class BacklogCounter {
     /**
      * Tells, after the count, whether the log's start has passed a message of these bookmarks that their reader does not pass over.
      * The index does not count by both slot and partition, so it is enough that the slots and one partition have each lost a message
-     * above that partition's mark.
+     * above that partition's mark. A topic that begins at {@code until} or later does not count.
      */
-    BooleanSupplier askIfLost(List<Bookmark> marks, PassedFloors passed) {
+    BooleanSupplier askIfLost(List<Bookmark> marks, PassedFloors passed, long until) {
         List<List<Bookmark>> signs = new ArrayList<>();
         for (Bookmark mark : marks) {
             Topic topic = sources.topics().topic(mark.topic());
@@ -122,8 +122,9 @@ final class BacklogCounter {
         }
         return () -> signs.stream()
                 .anyMatch(
-                        all -> all.stream().allMatch(mark -> sum(List.of(mark)).lost() > 0));
-    }
+                        all -> all.stream().allMatch(mark -> sum(List.of(mark)).lost() > 0 && firstMessage(mark) < until)); }
+
+ private long firstMessage(Bookmark mark) { Found places = found.get(mark); return places == null ? 0 : places.answer().firstMessage(); }
 
     /** None if there is no such partition. */
     List<Bookmark> markOffset(String name, int partition, long offset) {

@@ -1,4 +1,5 @@
 package io.weft.core.topic;
+import io.weft.core.view.ArchiveBounds;
 
 import static java.util.Objects.requireNonNull;
 
@@ -252,11 +253,12 @@ public final class TopicRegistry implements RootPart {
         }
     }
 
-    /** From a command that begins a range of positions as offsets. No consumer gets such an offset of what is hidden now. */
+    /** From a command that begins a range of positions as offsets. No consumer gets such an offset of what is gone now. */
     public void onRenumbered(long from) {
         for (Topic topic : root.view().hasFormat(5) ? List.copyOf(all()) : List.<Topic>of()) {
-            if (!topic.isDeleted() && topic.highestFloor() > from) {
-                store().put(topic.renumberedFrom(from));
+            long start = topic.settings().outlivesLog() ? 0 : ArchiveBounds.logStart(root.view());
+if (!topic.isDeleted() && Math.max(start, topic.highestFloor()) > from) {
+                store().put(topic.renumberedFrom(from, start));
             }
         }
     }

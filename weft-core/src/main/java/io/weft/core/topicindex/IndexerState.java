@@ -91,7 +91,7 @@ final class IndexerState {
         for (Bucket told : later.buckets()) {
             Bucket own = buckets[told.number()];
             Link last = own.last() != null && own.last().position() > start ? own.last() : null;
-            buckets[told.number()] = new Bucket(own.number(), own.counted(), last, told.first());
+            buckets[told.number()] = told.with(own.counted(), last, told.first());
         }
         return true;
     }
@@ -100,11 +100,11 @@ final class IndexerState {
     void onRecorded(RecordSamples recorded) {
         BitSet.valueOf(recorded.buckets()).stream().forEach(number -> {
             Bucket own = buckets[number];
-            buckets[number] = new Bucket(number, Math.max(own.counted(), recorded.position()), own.last(), own.first());
+            buckets[number] = own.with(Math.max(own.counted(), recorded.position()), own.last(), own.first());
         });
         for (Stored stored : recorded.samples()) {
             Bucket own = buckets[stored.bucket()];
-            buckets[own.number()] = new Bucket(own.number(), own.counted(), stored.link(), own.first());
+            buckets[own.number()] = own.with(own.counted(), stored.link(), own.first());
         }
     }
 }

@@ -1,4 +1,5 @@
 package io.weft.core.topicindex;
+import io.weft.core.topicindex.IndexMessages.Voided;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -88,8 +89,7 @@ final class Lookups {
                 lookup -> new Search(id, topic, numbering, lookup, deltas, through).run();
         List<CompletableFuture<Place>> places = question.lookups().stream()
                 .map(lookup -> lookup.slots() == null || lookup.partition() < 0
-                        ? search.apply(lookup)
-                        : countBetween(topic, numbering, lookup, lookup.slots(), search))
+                        ? withFormerOffset(id, topic, numbering, lookup, search) : countBetween(topic, numbering, lookup, lookup.slots(), search))
                 .toList();
         return Steps.<Place>all(places)
                 .thenCombine(
@@ -104,6 +104,33 @@ final class Lookups {
                                 found,
                                 false,
                                 first));
+    }
+
+    /** A forced trim leaves no count at the log's start. But the offset that a place had follows from the newest sample of that time. */
+    private CompletableFuture<Place> withFormerOffset(
+            long id, Topic topic, Numbering numbering, Lookup lookup, Function<Lookup, CompletableFuture<Place>> search) {
+        Voided voided = state.bucketOf(id).voided();
+        int partition = lookup.partition();
+        CompletableFuture<Place> found = search.apply(lookup);
+        if (voided == null || partition < 0 || !lookup.isForPosition() || lookup.equals(Lookup.end(partition))) {
+            return found;
+        }
+        CompletableFuture<Count> sampled = samples.load(voided.link()).thenApply(sample -> {
+            TopicCounts counts = sample.countsOf(id, topic);
+            return counts == null ? Count.NONE : counts.ofPartition(partition);
+        });
+        return Steps.all(List.of(found, search.apply(Lookup.atPosition(partition, voided.position()))))
+                .thenCombine(sampled, (places, then) -> {
+                    Place place = places.get(0);
+                    long base = Math.max(topic.base(), numbering.baseAt(place.lastEnd() - 1));
+                    long between = places.get(1).messages() - place.messages();
+                    long range = numbering.startOfRange(place.lastEnd() - 1);
+                    boolean isKnown = range >= 0
+                            && range == numbering.startOfRange(voided.position() - 1)
+                            && Math.min(place.position(), voided.position()) >= base
+                            && places.get(1).position() >= voided.position();
+                    return isKnown ? place.formerly(base + (then.lastEnd() > base ? then.sinceBase() : 0) - between) : place;
+                });
     }
 
     /** It is 0 unless every message of the name has been counted. */

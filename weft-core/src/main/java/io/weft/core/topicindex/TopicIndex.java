@@ -1,4 +1,5 @@
 package io.weft.core.topicindex;
+import io.weft.core.topicindex.IndexMessages.Voided;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.Catalog;
@@ -70,7 +71,7 @@ public final class TopicIndex implements RootPart {
         this.root = root;
         this.catalog = catalog;
         this.onNewRange = onNewRange;
-        Arrays.setAll(buckets, number -> new Bucket(number, 0, null, null));
+        Arrays.setAll(buckets, number -> new Bucket(number, 0, null, null, null));
     }
 
     /** From a command: has the indexers store their counts at a position up to the log's end, in place of any other. */
@@ -126,10 +127,11 @@ public final class TopicIndex implements RootPart {
         }
         GivenUp given = GivenUp.of(root.view());
         long start = root.view().start();
-        boolean lostCounts = false;
+        Arrays.setAll(buckets, number -> buckets[number].with(null));
+boolean lostCounts = false;
         for (Bucket bucket : buckets) {
             if (bucket.first() != null && given.lacks(bucket.first().ref())) {
-                buckets[bucket.number()] = new Bucket(bucket.number(), start, null, null);
+                buckets[bucket.number()] = bucket.with(start, null, null);
                 lostCounts = true;
             }
         }
@@ -181,14 +183,16 @@ public final class TopicIndex implements RootPart {
             return;
         }
         if (!isReady() || to != plan.trimPoint()) {
-            // The counts at the old start stand in for those at the new one.
+            if (root.view().hasFormat(5) && Arrays.stream(plan.numbering().ranges()).allMatch(edge -> edge < from)) {
+ Arrays.setAll(buckets, number -> buckets[number].with(new Voided(buckets[number].counted(), buckets[number].newest()))); }
+ // The counts at the old start stand in for those at the new one.
             countAgain(plan.skippingTo(to), from);
             return;
         }
         for (Bucket bucket : buckets) {
             Link last = bucket.last() != null && bucket.last().position() > to ? bucket.last() : null;
             Link first = atTrimPoint.getOrDefault(bucket.number(), bucket.first());
-            buckets[bucket.number()] = new Bucket(bucket.number(), Math.max(to, bucket.counted()), last, first);
+            buckets[bucket.number()] = bucket.with(Math.max(to, bucket.counted()), last, first);
         }
         forgetTrimPoint();
         release();
@@ -235,9 +239,7 @@ public final class TopicIndex implements RootPart {
         numbers(command.buckets())
                 .filter(number -> command.position()
                         > Math.max(buckets[number].counted(), root.view().start()))
-                .forEach(number -> buckets[number] = new Bucket(
-                        number,
-                        command.position(),
+                .forEach(number -> buckets[number] = buckets[number].with(command.position(),
                         changed.getOrDefault(number, buckets[number].last()),
                         buckets[number].first()));
         return new Done();
@@ -271,13 +273,19 @@ public final class TopicIndex implements RootPart {
                 .filter(Objects::nonNull)
                 .mapToLong(Link::position)
                 .reduce(root.view().start(), Math::min);
+        for (Bucket bucket : buckets) {
+            Voided voided = bucket.voided();
+            if (voided != null && (voided.position() < root.view().start() || (voided.link() != null && voided.link().position() <= lowest))) {
+                buckets[bucket.number()] = bucket.with(null);
+            }
+        }
         catalog.releaseBelow(SegmentInfo.Kind.TOPIC_INDEX, lowest);
     }
 
     /** Offsets that were given from {@code firstUnsure} on might now be lower, so those records take their positions. */
     private void countAgain(IndexPlan next, long firstUnsure) {
         long start = root.view().start();
-        Arrays.setAll(buckets, number -> new Bucket(number, start, null, buckets[number].first()));
+        Arrays.setAll(buckets, number -> buckets[number].with(start, null, buckets[number].first()));
         forgetTrimPoint();
         Numbering numbering = plan.numbering().plus(firstUnsure, root.end());
         if (numbering.ranges().length > plan.numbering().ranges().length) {

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One batch with a condition. A repeat is never stored, since it conflicts with the first attempt. With an idempotency key, the first
- * message carries the request's digest, by which a repeat tells that attempt from a rival's.
+ * message carries the request's digest, by which a repeat tells that attempt from a rival's. Headers can be copied, so where earlier messages are gone, its sequence must show the digest too.
  */
 final class ConditionalPublish {
     private static final String MARK = "weft.request";
@@ -36,6 +36,9 @@ final class ConditionalPublish {
     private final byte[] key;
     private final long unchangedSince;
     private final @Nullable Header mark;
+
+/** A message that has the value and the headers of this request {@code looksOwn}. */
+private record Found(long position, boolean looksOwn, boolean isTagged) {}
 
     ConditionalPublish(Weft weft, Loop loop, List<Line> lines, long unchangedSince, IdempotencyKey.@Nullable Use once) {
         Line first = lines.get(0);
@@ -57,7 +60,8 @@ final class ConditionalPublish {
     /** Gives the position of the first message. */
     CompletableFuture<Long> start() {
         ConditionalBatch batch = new ConditionalBatch(topic, key, unchangedSince);
-        for (int i = 0; i < lines.size(); i++) {
+        if (mark != null) { batch.tag(tag()); }
+for (int i = 0; i < lines.size(); i++) {
             Line line = lines.get(i);
             batch.add(line.timestamp(), headersOf(i), line.value());
         }
@@ -102,7 +106,7 @@ final class ConditionalPublish {
             if (thrown != null) {
                 throw Problem.UNKNOWN_OUTCOME.at(
                         last, "the key has changed, and it is not known by which request: read the key");
-            } else if (!isOwn(winner)) {
+            } else if (!winner.looksOwn()) {
                 throw conflict;
             }
             return winner.position();
@@ -110,7 +114,7 @@ final class ConditionalPublish {
     }
 
     /** The key's first message from the condition's position on. An earlier attempt can be nowhere else. */
-    private CompletableFuture<Message> winner(long last) {
+    private CompletableFuture<Found> winner(long last) {
         return weft.admin()
                 .topics()
                 .records(List.of(topic))
@@ -118,7 +122,7 @@ final class ConditionalPublish {
     }
 
     /** Only the log itself shows that compaction has not dropped an earlier one. */
-    private CompletableFuture<Message> winner(Topic record, long last) {
+    private CompletableFuture<Found> winner(Topic record, long last) {
         long from = Math.max(unchangedSince, record.origin());
         return firstIn(from, last, scan -> {})
                 .exceptionallyCompose(thrown -> isTooOld(thrown) ? ownAmongKept(from, last) : failedFuture(thrown))
@@ -129,21 +133,22 @@ final class ConditionalPublish {
     }
 
     /** Where messages are gone, only finding its own proves anything. */
-    private CompletableFuture<Message> ownAmongKept(long from, long last) {
+    private CompletableFuture<Found> ownAmongKept(long from, long last) {
         return firstIn(from, last, TopicScan::readWhatIsKept).thenCompose(this::ifOwn);
     }
 
-    private CompletableFuture<Message> ifOwn(Message message) {
-        return isOwn(message) ? completedFuture(message) : failedFuture(new NoSuchElementException());
+    private CompletableFuture<Found> ifOwn(Found found) { return found.looksOwn() && found.isTagged() ? completedFuture(found) : failedFuture(new NoSuchElementException());
     }
 
     /** The mark alone would not do, since a client that changes a message may keep its headers. */
-    private boolean isOwn(Message message) {
+    private boolean looksOwn(Message message) {
         return message.headers().equals(headersOf(0))
                 && Arrays.equals(message.value(), lines.get(0).value());
     }
 
-    private List<Header> headersOf(int line) {
+    private int tag() { return mark == null ? 0 : Arrays.hashCode(mark.value()); }
+
+private List<Header> headersOf(int line) {
         List<Header> headers = new ArrayList<>(lines.get(line).headers());
         if (line == 0 && mark != null) {
             headers.add(mark);
@@ -151,18 +156,18 @@ final class ConditionalPublish {
         return headers;
     }
 
-    private CompletableFuture<Message> firstIn(long from, long last, Consumer<TopicScan> manner) {
+    private CompletableFuture<Found> firstIn(long from, long last, Consumer<TopicScan> manner) {
         int ownSlot = Message.slotOf(key);
         TopicScan scan = new TopicScan(weft, topic, Slots.where(slot -> slot == ownSlot), from, last + 1);
         scan.readOnly(key);
         manner.accept(scan);
-        CompletableFuture<Message> first = new CompletableFuture<>();
+        CompletableFuture<Found> first = new CompletableFuture<>();
         Runnable giveUp = () -> first.cancel(false);
         Loop.Timer timer = loop.schedule(Deadline.PATIENCE.multipliedBy(3).toNanos(), giveUp);
         Runnable cancel = scan.start(
                 message -> {
                     if (message.position() >= from && !first.isDone()) {
-                        first.complete(message.toMessage());
+                        first.complete(new Found(message.position(), looksOwn(message.toMessage()), ConditionalBatch.hasTag(message, tag())));
                     }
                 },
                 loop,

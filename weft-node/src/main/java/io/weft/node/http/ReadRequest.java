@@ -1,4 +1,5 @@
 package io.weft.node.http;
+import io.weft.client.read.ReadBounds;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufOutputStream;
@@ -115,7 +116,7 @@ final class ReadRequest implements Throttle.Waiter {
             return builder.fromKept(Query.parseNumber("from", from.substring(KEPT.length()), 0, Long.MAX_VALUE));
         }
         return switch (from) {
-            case "start" -> builder.fromStart();
+            case "start", "" + ReadBounds.ANEW -> builder.fromStart();
             case "end" -> builder.fromEnd();
             default ->
                 from.contains(".")

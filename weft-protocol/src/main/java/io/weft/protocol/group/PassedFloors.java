@@ -1,4 +1,7 @@
 package io.weft.protocol.group;
+import io.weft.protocol.batch.Topics;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.regex.Pattern;
 
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages.Offset;
@@ -30,8 +33,12 @@ public final class PassedFloors {
     private static final String START = PREFIX + "/start";
     private static final String STRICT = PREFIX + "/strict";
     private static final String TOMBSTONES = "/tombstones";
+private static final String DIGEST = "/digest";
+private static final String DIGEST_FROM = "/digest-from";
 
-    public static final PassedFloors NONE = new PassedFloors(List.of());
+    private static final Pattern OF_PARTITION = Pattern.compile(PREFIX + "[^/]+/\\d+");
+
+public static final PassedFloors NONE = new PassedFloors(List.of());
 
     /** For a scan that must meet every change of a key. It needs even the tombstones of values that it has not seen. */
     public static final PassedFloors NOT_EVEN_TOMBSTONES = NONE.with(new Offset(STRICT, Long.MAX_VALUE, ""));
@@ -147,8 +154,8 @@ public final class PassedFloors {
 
     /** The topic with the floors that are passed over. */
     public Topic in(Topic topic) {
-        long[] floors = IntStream.range(0, marks.isEmpty() ? 0 : topic.mostPartitions())
-                .mapToLong(partition -> get(name(topic, partition)))
+        long from = digestedFrom(topic);
+ long[] floors = IntStream.range(0, marks.isEmpty() ? 0 : topic.mostPartitions()) .mapToLong(partition -> ownFloor(topic, partition) >= from ? ownFloor(topic, partition) : get(name(topic, partition)))
                 .toArray();
         return topic.withFloors(floor(topic.name()), floors);
     }
@@ -246,8 +253,28 @@ public final class PassedFloors {
                 .toList();
     }
 
-    /** As many as fit in a request. */
+    /**
+     * If they do not all fit, a digest stands for the marks of each topic's partitions. That holds only while the floors stay as they are.
+     * Only {@link #in} understands it.
+     */
     public List<Offset> forRequest() {
+        List<Offset> fitting = forAnswer();
+        if (fitting.size() == marks.size()) {
+            return fitting;
+        }
+        List<Offset> digests = new ArrayList<>();
+        only(PassedFloors::isOfPartition).marks().stream()
+                .collect(Collectors.groupingBy(PassedFloors::topicOf))
+                .forEach((topic, own) -> {
+                    long lowest = own.stream().mapToLong(Offset::offset).min().orElseThrow();
+                    digests.add(new Offset(PREFIX + topic + DIGEST_FROM, lowest, ""));
+                    digests.add(new Offset(PREFIX + topic + DIGEST, digest(own.stream()), ""));
+                });
+        return only(mark -> !isOfPartition(mark)).and(new PassedFloors(digests)).forAnswer();
+    }
+
+    /** As many as fit. */
+    public List<Offset> forAnswer() {
         List<Offset> fitting = new ArrayList<>();
         int bytes = 0;
         for (Offset mark : marks()) {
@@ -267,6 +294,27 @@ public final class PassedFloors {
     @Override
     public int hashCode() {
         return hash;
+    }
+
+    /** The partitions' floors from this position on are just those that a digest stands for. */
+    private long digestedFrom(Topic topic) {
+        long from = get(PREFIX + topic.name() + DIGEST_FROM);
+        Stream<Offset> present = IntStream.range(0, topic.floors().length)
+                .filter(partition -> ownFloor(topic, partition) >= from)
+                .mapToObj(partition -> new Offset(name(topic, partition), ownFloor(topic, partition), ""));
+        return from > 0 && digest(present) == get(PREFIX + topic.name() + DIGEST) ? from : Long.MAX_VALUE;
+    }
+
+    private static long ownFloor(Topic topic, int partition) {
+        return partition < topic.floors().length ? topic.floors()[partition] : 0;
+    }
+
+    private static long digest(Stream<Offset> some) {
+        return some.mapToLong(mark -> Topics.id(mark.name() + "=" + mark.offset())).sum();
+    }
+
+    private static boolean isOfPartition(Offset mark) {
+        return OF_PARTITION.matcher(mark.name()).matches();
     }
 
     private long get(String name) {

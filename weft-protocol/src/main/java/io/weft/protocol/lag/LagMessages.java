@@ -52,15 +52,16 @@ public final class LagMessages {
      * @param positions where it is in each slot, or -1 for a slot that it does not read
      * @param passed the {@link io.weft.protocol.group.PassedFloors marks} of the hidden messages that it does not miss
      * @param readScope if not 0, an admin asks for a user with these rights
+     * @param until if not 0, the reader stops before this position
      */
     @Tag(0x6F0B24D9)
     public record AskResume(
             List<String> topics,
             long[] positions,
             List<Offset> passed,
-            @Added long readScope) implements Request<Resume> {
+            @Added long readScope, @Added long until) implements Request<Resume> {
         public AskResume(List<String> topics, long[] positions, List<Offset> passed) {
-            this(topics, positions, passed, 0);
+            this(topics, positions, passed, 0, 0);
         }
 
         public AskResume {

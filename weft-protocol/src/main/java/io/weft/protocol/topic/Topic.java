@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param floor its messages below this position are hidden. It never falls, even if the name is deleted and used again
  * @param floors the same for single partitions. It may be shorter than their number
  * @param deleted {@link #NOT_DELETED}, or the position below which its deletion knew every message. A later one brings it back
- * @param renumbered null unless a recovery or a forced trim has renumbered messages that were hidden by then
+ * @param renumbered null unless a recovery or a forced trim has renumbered messages that were gone by then
  */
 @Sized
 public record Topic(
@@ -52,7 +52,7 @@ public record Topic(
         }
     }
 
-    /** The floors that a topic had when the records from a position on took their positions as offsets. */
+    /** Where a topic's kept messages began when the records from a position on took their positions as offsets. */
     @Sized
     public record Renumbered(long from, long floor, long[] floors) {}
 
@@ -192,8 +192,8 @@ public record Topic(
                 name, version, created, base, spans, earlierSpans, floor, floors, newSettings, deleted, renumbered);
     }
 
-    public Topic renumberedFrom(long from) {
-        Renumbered now = new Renumbered(from, floor, floors);
+    public Topic renumberedFrom(long from, long start) {
+        Renumbered now = new Renumbered(from, Math.max(floor, start), floors);
         return new Topic(name, version, created, base, spans, earlierSpans, floor, floors, settings, deleted, now);
     }
 

@@ -15,7 +15,7 @@ import java.util.List;
  * @param slotEnds for {@link Lookup#bySlot}, each slot's {@code lastEnd}. It may be empty if all are 0
  * @param offsetBound if it is above {@code offsetAfterLast}, the place lies among messages that compaction has dropped. Its counts and
  *     ends are then lower bounds, and {@code offsetAfterLast} may really be this high
- * @param formerOffset if not 0, the {@code offsetAfterLast} that a file has from before its records were numbered by position
+ * @param formerOffset if not 0, the {@code offsetAfterLast} from before its records were numbered by position, or {@link #FORMERLY_0}
  */
 @Sized
 public record Place(
@@ -31,6 +31,8 @@ public record Place(
         @Added long formerOffset) {
     /** The position of a place whose count is not exact. See {@link Lookup#between}, {@link Lookup#inSlots} and {@link Lookup#startIfKnown}. */
     public static final long BOUND = -1;
+
+public static final long FORMERLY_0 = -1;
 
     public Place(
             long position, long offset, long messages, long bytes, long lastEnd, long offsetAfterLast, long latestMs) {
@@ -106,7 +108,10 @@ public record Place(
                 hasMoved ? offsetAfterLast : formerOffset);
     }
 
-    public static Place ofOffset(long position, long offset) {
+    public Place formerly(long offsetBefore) {
+ return new Place(position, offset, messages, bytes, lastEnd, offsetAfterLast, latestMs, slotEnds, offsetBound, offsetBefore == 0 ? FORMERLY_0 : offsetBefore); }
+
+ public static Place ofOffset(long position, long offset) {
         return new Place(position, offset, 0, 0, 0, 0, Long.MIN_VALUE);
     }
 

@@ -137,6 +137,33 @@ class AcceptedLossesTest extends OnKeptLog {
     }
 
     @Test
+    void norDoMoreThanARequestHolds() {
+        String name = "t".repeat(249);
+        await(log.weft.admin().topics().create(name, 4096, KeptLog.FOR_EVER));
+        for (int key = 0; key < 300; key++) {
+            log.send(name, "old-" + key, 10);
+        }
+        run(2);
+        List<Long> kept = publish(name, 5);
+        hide(
+                name,
+                LongStream.range(0, 4096)
+                        .map(partition -> partition == 0 ? 0 : 300)
+                        .toArray());
+        log.trimAll();
+        read(reader(name)).assertIs(kept);
+
+        Reader idle = open(reader(name));
+        idle.freeBuffers();
+        hide(
+                name,
+                LongStream.range(0, 4096)
+                        .map(partition -> partition == 0 ? 0 : 301)
+                        .toArray());
+        take(idle).assertTold();
+    }
+
+    @Test
     void aCommitStoresTheLossThatAMemberHasAccepted() {
         log.create("audit", KeptLog.FOR_EVER);
         read(member("audit", "plain"));
@@ -219,12 +246,40 @@ class AcceptedLossesTest extends OnKeptLog {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/groups-key-or-until-reader-told-falsely.md")
     void norOneWithAnEndOfWhatLayBeyondIt() {
         publish("other", 10);
         Reader reader = open(reader("t").until(10));
         reader.freeBuffers();
         publish("t", 10);
+        log.trimAll();
+        run(2);
+
+        take(reader).assertIs(List.of());
+    }
+
+    @Test
+    void norInTheArchiveUnlessItsEndIsBeyondTheFirstLoss() {
+        log.create("t", Map.of());
+        log.create("audit", KeptLog.FOR_EVER);
+        List<Long> kept = publish("audit", 10);
+        publish("t", 10);
+        log.trimAll();
+
+        read(reader("audit", "t").from(0).until(10)).assertIs(kept);
+        read(reader("audit", "t").from(0).until(11)).assertTold();
+        read(reader("t").from(0).until(10)).assertIs(List.of());
+        consume(member("t").from(0).until(10), 1).assertIs(List.of());
+        read(member("t")).assertTold();
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/groups-key-or-until-reader-told-falsely.md")
+    void norOneWhoseRangeLiesBetweenTwoTrimmedMessages() {
+        publish("t", 1);
+        publish("other", 9);
+        Reader reader = open(reader("t").from(1).until(10));
+        reader.freeBuffers();
+        publish("t", 1);
         log.trimAll();
         run(2);
 

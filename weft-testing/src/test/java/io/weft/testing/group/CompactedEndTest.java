@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A read up to the present has every key that was live throughout, even if compaction moves the key's only message beyond its end. */
 class CompactedEndTest extends OnKeptLog {
@@ -39,6 +41,22 @@ class CompactedEndTest extends OnKeptLog {
     void anEndThatWasGivenAsAPositionStays() {
         assertThat(keysWhileOverwritten(reader("t").until(KEYS), Reader::isFinished))
                 .isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReaderThatIsSlowerThanCompactionStillFinishes(boolean byKey) {
+        log.create("t", Map.of("compact", "true"));
+        publish("t", 1);
+        log.trimAll();
+        Reader reader = open((byKey ? reader("t").key("key-0".getBytes(UTF_8)) : reader("t")).untilEnd());
+
+        for (int polls = 0; !reader.isFinished(); polls++) {
+            assertThat(polls).isLessThan(8);
+            reader.freeBuffers();
+            publish("t", 1); publish("other", 1); run(60);
+            take(reader, 1);
+        }
     }
 
     private List<String> keysWhileOverwritten(ReaderBuilder builder, Predicate<Reader> isDone) {

@@ -237,6 +237,23 @@ class DroppedTombstonesTest extends OnKeptLog {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesOneFromBeforeAHiddenMessage(boolean restarted) {
+        log.create("t", Map.of("conditional", "true"));
+        publishIf("k", 0, new byte[1]);
+        hideAll("t");
+        log.trimAll();
+        if (restarted) {
+            log.cluster.machines().forEach(SimMachine::cutPower);
+            log.cluster.ids().forEach(log.cluster::start);
+            log.cluster.awaitHealthy();
+        }
+
+        assertThat(publishIf("k", 0, new byte[1])).containsAnyOf("too old", new Decision(true, 0).toString());
+        read(reader("t")).assertIs(List.of());
+    }
+
     private String publishIf(String key, long unchangedSince, byte[] value) {
         return await(log.weft
                 .publishIf("t", key.getBytes(UTF_8), unchangedSince, value)

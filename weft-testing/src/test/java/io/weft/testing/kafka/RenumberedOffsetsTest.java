@@ -1,4 +1,6 @@
 package io.weft.testing.kafka;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofSeconds;
@@ -128,6 +130,47 @@ class RenumberedOffsetsTest {
 
         assertThat(fetch(earliest).error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
         assertThat(consume(12)).as("from an older commit").hasSize(90);
+    }
+
+    @Test
+    void afterAForcedTrimAnOlderCommitOfATopicWithoutFilesIsOutOfRangeOnlyIfItHasLostARecord() {
+        start();
+        create(Map.of());
+        log.publish("other", 200);
+        log.publish("t", 100);
+        log.world.run(ofSeconds(15));
+        cluster.await(log.weft.admin().forceTrim(220));
+
+        assertThat(consume(20)).extracting(Seen::position).isEqualTo(positions().subList(20, 100));
+        assertThat(fetch(19).error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+
+        cluster.await(log.weft.admin().forceTrim(230));
+        cluster.await(log.weft.admin().trim(240));
+        cluster.machines().forEach(SimMachine::kill);
+        cluster.ids().forEach(cluster::start);
+        cluster.awaitHealthy();
+        listener = new SimFetching(cluster, 1);
+
+        assertThat(consume(40)).extracting(Seen::position).isEqualTo(positions().subList(40, 100));
+        assertThat(List.of(fetch(39), fetch(225))).allMatch(lost -> lost.error() == Errors.OFFSET_OUT_OF_RANGE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 15})
+    void norIsOneOfAPartitionWhoseFilesHaveNothingAboveItsFloor(int quietSeconds) {
+        start();
+        create(Map.of("compact", "true"));
+        log.publish("other", 200);
+        log.publish("t", 20);
+        log.publish("other", 100);
+        cluster.await(log.weft.admin().topics().change(List.of(new TopicChange.RaiseFloors("t", 0, 0, new long[] {220})), false));
+        log.world.run(ofSeconds(15));
+        log.publish("t", 10);
+        log.world.run(ofSeconds(quietSeconds));
+        cluster.await(log.weft.admin().forceTrim(300));
+
+        assertThat(consume(22)).extracting(Seen::position).containsAll(positions().subList(22, 30));
+        assertThat(fetch(19).error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
     }
 
     @Test

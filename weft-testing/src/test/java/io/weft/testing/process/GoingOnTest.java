@@ -90,7 +90,8 @@ class GoingOnTest {
         JsonNode refusal = get("topic=table&from=" + middle).get(0);
         assertThat(keys(get("topic=table&from=" + refusal.get("position")))).containsExactly("a", "b", "c");
 
-        String from = "start";
+        assertThat(keys(get("topic=table&from=-2"))).containsExactly("a", "b", "c");
+String from = "start";
         for (String key : List.of("a", "b", "c")) {
             List<JsonNode> page = get("topic=table&count=1&bookmark=true&from=" + from);
             assertThat(keys(page)).containsExactly(key, "");

@@ -42,7 +42,7 @@ class HttpRepeatsTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"changed", "first"})
-    void aCopyOfItsLineIsNotTakenForTheFirstAttempt(String copiedValue) {
+    void aCopyOfItsLineIsNotTakenForTheFirstAttempt(String copiedValue) throws IOException {
         weft.admin()
                 .topics()
                 .create("t", Map.of("conditional", "true", "compact", "true"))
@@ -55,6 +55,9 @@ class HttpRepeatsTest {
         }
 
         assertThat(post("k").body()).isEqualTo(answer).contains("\"position\":0");
+        Cli.at(cluster.servers()).run("admin trim", 2).expect(0);
+restart();
+assertThat(post("k").statusCode()).isEqualTo(504);
     }
 
     @Test

@@ -112,8 +112,7 @@ final class MissingMessages {
                 .and(new PassedFloors(losses))
                 .and(new PassedFloors(forgotten))
                 .and(tombstoneMarks(topic -> true, KeptTopic::tombstonesFrom))
-                .above(0)
-                .forRequest();
+                .above(0).forAnswer();
     }
 
     /** What a request passes over. A reader that can have seen no value of a topic yet needs none of its tombstones. */
@@ -121,8 +120,7 @@ final class MissingMessages {
         List<Offset> marks = request.wanted().passed();
         if (marks == null) {
             return new PassedFloors(marks())
-                    .and(unseenTombstones(topic -> true))
-                    .forRequest();
+                    .and(unseenTombstones(topic -> true)).forAnswer();
         }
         PassedFloors given = new PassedFloors(marks);
         if (given.needsAllTombstones()) {
@@ -232,7 +230,7 @@ final class MissingMessages {
                 Topic topic = accepted.get(i);
                 for (Progress stand : standsOf(request)) {
                     long from = startOfLoss(topic, stand.position(), questions.get(i), answers.get(i));
-                    if (from < Long.MAX_VALUE) {
+                    if (Math.max(from, answers.get(i).firstMessage()) < request.to()) {
                         suspects.add(new Suspect(topic.name(), stand.slots(), from));
                     }
                 }
