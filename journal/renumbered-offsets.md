@@ -17,9 +17,9 @@ Old nodes do not apply it, so it begins with format 5. The indexer's answer says
 
 ## Earlier commits
 
-An offset below the earliest stays in range if a kept record had it before. A file has those earlier offsets. In the log they are the count of records, if the topic has been counted from its beginning and this is its first range.
+An offset below the earliest stays in range if a kept record had it before. A file has those earlier offsets. In the log they are the count of records, if the topic has been counted from its beginning and this is its first range. After a forced trim they follow from the index's newest sample, if that lies above the new start.
 
-A bare number does not say which numbering it is of, and a silent skip is worse than a false error. So it must lie below every new offset that a consumer can have been given. Four positions bound those: the range's start, the topic's creation, its first message, and the partition's floor when the range began.
+A bare number does not say which numbering it is of, and a silent skip is worse than a false error. So it must lie below every new offset that a consumer can have been given. Four positions bound those: the range's start, the topic's creation, its first message, and the partition's start when the range began.
 The earliest offset is never given below that bound.
 
 | Other bound | Why it lost |
@@ -31,4 +31,4 @@ The earliest offset is never given below that bound.
 
 Where a recovery has lost the counts themselves, every lower offset stays in range.
 
-Otherwise they are not known, and such a commit is out of range. That is so for a topic without files after a forced trim, where any record up to the trim may have been lost.
+Otherwise they are not known, and such a commit is out of range. That is so for a topic without files after [a forced trim past that sample](bugs/forced-trim-past-every-sample-resets-commits.md).

@@ -6,6 +6,6 @@
 
 **Cause.** A group's limit on marks also cut off those that a reader sends.
 
-**Fix.** A request takes 1 MiB of marks, which is about 30,000 with short names. Beyond that the fault remains: it needs a digest in place of the floors.
+**Fix.** A request takes 1 MiB of marks, which is about 30,000 with short names. Beyond that, a digest stands for each topic's floors. If one of those has risen since, the reader is told again, and `seek(e.start())` goes on.
 
-**Test.** `AcceptedLossesTest.thousandsOfFloorsDoNotShutTheArchive`.
+**Test.** `AcceptedLossesTest.thousandsOfFloorsDoNotShutTheArchive` and the one after it.

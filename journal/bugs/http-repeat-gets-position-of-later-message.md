@@ -7,9 +7,10 @@
 **Cause.** Any kept message with the request's `weft.request` header was taken for its first attempt.
 
 **Fix.** The message must also have the request's value and headers. On a compacted topic the log's earliest message decides, where the log can be read.
+Where it cannot, the message's sequence must also show the request's digest. No client copies a sequence.
 
 **Test.** `HttpRepeatsTest.aCopyOfItsLineIsNotTakenForTheFirstAttempt`.
 
 **Cost.** A repeat on a compacted topic also scans the log, as a conflict did already.
 
-**What is left.** If the first attempt is gone from the log too, a copy with the same value and headers still passes for it.
+If release 0.4 stored the first attempt, and earlier messages are gone, its repeat gets 504.

@@ -21,7 +21,7 @@ public final class ConditionalBatch {
     final String topic;
     final byte[] key;
     final long unchangedSince;
-int tag;
+    int tag;
     long timeoutNs = TimeUnit.SECONDS.toNanos(30);
     private final List<Entry> entries = new ArrayList<>(1);
     private int bytes = Batches.HEADER_BYTES;

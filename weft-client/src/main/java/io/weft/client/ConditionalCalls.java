@@ -227,7 +227,7 @@ final class ConditionalCalls {
             this.reservedBytes = reservedBytes;
             int routing = Routing.ofKey(key);
             this.batch = new KeyedBatch(messages.encode(loop, routing), routing, startNs, this);
-batch.tag(messages.tag);
+            batch.tag(messages.tag);
         }
 
         void begin() {

@@ -323,9 +323,11 @@ public final class ReaderBuilder {
                 ? CompletableFuture.completedFuture(bounds.check(position))
                 : Weft.start(
                                 home.loop(),
-                                ResumePoint.find(home, filter, options.readScope(), position, end, slot -> position, given))
-                        .thenApply(
-                                found -> found < bounds.start() ? bounds.check(position, kept.clearOfTrim()) : Math.max(position, Math.min(found, end)));
+                                ResumePoint.find(
+                                        home, filter, options.readScope(), position, end, slot -> position, given))
+                        .thenApply(found -> found < bounds.start()
+                                ? bounds.check(position, kept.clearOfTrim())
+                                : Math.max(position, Math.min(found, end)));
         // Should the group be deleted just now, a start that has been trimmed still fails, at the first poll.
         return hasPosition(options.group())
                 .thenCompose(has ->

@@ -21,7 +21,7 @@ public final class KeyedBatch {
     /** The copies that may have been ordered, or may yet be. */
     int copiesInDoubt;
 
-int tag;
+    int tag;
 
     /** Takes over the builder's buffer, until {@link #release}. */
     public KeyedBatch(BatchBuilder builder, int routing, long nowNs, Listener listener) {
@@ -31,9 +31,11 @@ int tag;
     }
 
     /** Unless it is 0, this becomes the upper half of its sequence. */
-public void tag(int number) { tag = number; }
+    public void tag(int number) {
+        tag = number;
+    }
 
-/** Names it in the log, once it has been sent. */
+    /** Names it in the log, once it has been sent. */
     public long sequence() {
         return batch.sequence;
     }

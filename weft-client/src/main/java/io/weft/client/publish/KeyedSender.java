@@ -64,7 +64,7 @@ public final class KeyedSender implements Waiters.Waiter {
     public void send(KeyedBatch keyed, long unchangedSince) {
         if (keyed.batch.sends == 0) {
             long tagged = ((long) keyed.tag << Integer.SIZE) | (nextSequence & Integer.MAX_VALUE);
-keyed.batch.stamp(keyed.publisher, keyed.tag == 0 ? nextSequence : tagged, checksums);
+            keyed.batch.stamp(keyed.publisher, keyed.tag == 0 ? nextSequence : tagged, checksums);
             nextSequence += keyed.batch.messages;
         }
         Attempt attempt = new Attempt(keyed, unchangedSince);

@@ -23,12 +23,14 @@ public final class ResumePoint {
             ReadLoop home,
             Filter filter,
             long readScope,
-            long position, long until, IntToLongFunction floors,
+            long position,
+            long until,
+            IntToLongFunction floors,
             PassedFloors passed) {
         long[] positions = new long[Slots.COUNT];
         Arrays.setAll(positions, slot -> filter.slots().has(slot) ? Math.max(position, floors.applyAsLong(slot)) : -1);
         Arrays.setAll(positions, slot -> positions[slot] < until ? positions[slot] : -1);
-return (onFound, onFailure) -> home.askLag(
+        return (onFound, onFailure) -> home.askLag(
                 new AskResume(filter.topics(), positions, passed.above(position).forRequest(), readScope, until),
                 resume -> onFound.accept(resume.lost() ? position : Math.max(position, resume.start())),
                 failure -> {

@@ -92,8 +92,11 @@ public final class Subscription implements ChunkSource.Listener {
         accepted = losses;
         // Files know where a key is, so they are used even where the brokers have the log.
         // But an end that has moved once would go on moving with them.
- boolean hasMoved = options.endMoves() && nextPosition >= topicFloors.bounds().end();
- archiveEnd = options.key() != null && topicFloors.hasArchive() && !hasMoved ? Long.MAX_VALUE : topicFloors.archiveEnd();
+        boolean hasMoved =
+                options.endMoves() && nextPosition >= topicFloors.bounds().end();
+        archiveEnd = options.key() != null && topicFloors.hasArchive() && !hasMoved
+                ? Long.MAX_VALUE
+                : topicFloors.archiveEnd();
         floors = owned.copyFloors();
         begin(check, Math.max(nextPosition, owned.highest()));
     }
@@ -253,7 +256,9 @@ public final class Subscription implements ChunkSource.Listener {
                         home,
                         wish.filter(),
                         options.readScope(),
-                        nextPosition, to, slot -> Math.max(bySlot[slot], losses.of(slot).start()),
+                        nextPosition,
+                        to,
+                        slot -> Math.max(bySlot[slot], losses.of(slot).start()),
                         passed(losses))
                 .start(onFound, failure -> passTrimmed(bounds, goOn));
     }

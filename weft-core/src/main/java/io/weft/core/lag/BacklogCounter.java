@@ -121,10 +121,14 @@ final class BacklogCounter {
             }
         }
         return () -> signs.stream()
-                .anyMatch(
-                        all -> all.stream().allMatch(mark -> sum(List.of(mark)).lost() > 0 && firstMessage(mark) < until)); }
+                .anyMatch(all ->
+                        all.stream().allMatch(mark -> sum(List.of(mark)).lost() > 0 && firstMessage(mark) < until));
+    }
 
- private long firstMessage(Bookmark mark) { Found places = found.get(mark); return places == null ? 0 : places.answer().firstMessage(); }
+    private long firstMessage(Bookmark mark) {
+        Found places = found.get(mark);
+        return places == null ? 0 : places.answer().firstMessage();
+    }
 
     /** None if there is no such partition. */
     List<Bookmark> markOffset(String name, int partition, long offset) {

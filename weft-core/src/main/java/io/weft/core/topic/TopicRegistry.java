@@ -1,5 +1,4 @@
 package io.weft.core.topic;
-import io.weft.core.view.ArchiveBounds;
 
 import static java.util.Objects.requireNonNull;
 
@@ -17,6 +16,7 @@ import io.weft.core.settings.KafkaSettings;
 import io.weft.core.settings.SharedSetting;
 import io.weft.core.topic.OldTopicList.UnlistTopics;
 import io.weft.core.topic.TopicStore.SavedTopics;
+import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.Upgrade;
 import io.weft.core.view.ViewChange;
@@ -257,7 +257,7 @@ public final class TopicRegistry implements RootPart {
     public void onRenumbered(long from) {
         for (Topic topic : root.view().hasFormat(5) ? List.copyOf(all()) : List.<Topic>of()) {
             long start = topic.settings().outlivesLog() ? 0 : ArchiveBounds.logStart(root.view());
-if (!topic.isDeleted() && Math.max(start, topic.highestFloor()) > from) {
+            if (!topic.isDeleted() && Math.max(start, topic.highestFloor()) > from) {
                 store().put(topic.renumberedFrom(from, start));
             }
         }

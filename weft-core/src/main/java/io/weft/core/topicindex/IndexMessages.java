@@ -1,8 +1,8 @@
 package io.weft.core.topicindex;
-import io.weft.protocol.wire.Added;
 
 import io.weft.core.topicindex.Sample.Link;
 import io.weft.core.view.Upgrade;
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Sized;
@@ -26,10 +26,15 @@ final class IndexMessages {
             int number,
             long counted,
             @Nullable Link last,
-            @Nullable Link first, @Added @Nullable Voided voided) {
-Bucket with(long newCounted, @Nullable Link newLast, @Nullable Link newFirst) { return new Bucket(number, newCounted, newLast, newFirst, voided); }
+            @Nullable Link first,
+            @Added @Nullable Voided voided) {
+        Bucket with(long newCounted, @Nullable Link newLast, @Nullable Link newFirst) {
+            return new Bucket(number, newCounted, newLast, newFirst, voided);
+        }
 
-Bucket with(@Nullable Voided other) { return new Bucket(number, counted, last, first, other); }
+        Bucket with(@Nullable Voided other) {
+            return new Bucket(number, counted, last, first, other);
+        }
 
         @Nullable
         Link newest() {
@@ -38,9 +43,10 @@ Bucket with(@Nullable Voided other) { return new Bucket(number, counted, last, f
     }
 
     /** A bucket's counts below a position, as they were before a forced trim. With no link they were empty. */
-@Sized record Voided(long position, @Nullable Link link) {}
+    @Sized
+    record Voided(long position, @Nullable Link link) {}
 
-/** The answer lists the buckets only if the asker's generation or start is out of date. */
+    /** The answer lists the buckets only if the asker's generation or start is out of date. */
     @Tag(0x1E6B83D5)
     record AskIndex(long[] buckets, long generation, long start) implements Request<IndexState> {}
 

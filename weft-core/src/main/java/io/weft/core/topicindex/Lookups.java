@@ -1,10 +1,10 @@
 package io.weft.core.topicindex;
-import io.weft.core.topicindex.IndexMessages.Voided;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.weft.core.host.Steps;
 import io.weft.core.topicindex.IndexMessages.Bucket;
+import io.weft.core.topicindex.IndexMessages.Voided;
 import io.weft.core.topicindex.Replays.Found;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.feed.Slots;
@@ -89,7 +89,8 @@ final class Lookups {
                 lookup -> new Search(id, topic, numbering, lookup, deltas, through).run();
         List<CompletableFuture<Place>> places = question.lookups().stream()
                 .map(lookup -> lookup.slots() == null || lookup.partition() < 0
-                        ? withFormerOffset(id, topic, numbering, lookup, search) : countBetween(topic, numbering, lookup, lookup.slots(), search))
+                        ? withFormerOffset(id, topic, numbering, lookup, search)
+                        : countBetween(topic, numbering, lookup, lookup.slots(), search))
                 .toList();
         return Steps.<Place>all(places)
                 .thenCombine(
@@ -108,7 +109,11 @@ final class Lookups {
 
     /** A forced trim leaves no count at the log's start. But the offset that a place had follows from the newest sample of that time. */
     private CompletableFuture<Place> withFormerOffset(
-            long id, Topic topic, Numbering numbering, Lookup lookup, Function<Lookup, CompletableFuture<Place>> search) {
+            long id,
+            Topic topic,
+            Numbering numbering,
+            Lookup lookup,
+            Function<Lookup, CompletableFuture<Place>> search) {
         Voided voided = state.bucketOf(id).voided();
         int partition = lookup.partition();
         CompletableFuture<Place> found = search.apply(lookup);
@@ -129,7 +134,9 @@ final class Lookups {
                             && range == numbering.startOfRange(voided.position() - 1)
                             && Math.min(place.position(), voided.position()) >= base
                             && places.get(1).position() >= voided.position();
-                    return isKnown ? place.formerly(base + (then.lastEnd() > base ? then.sinceBase() : 0) - between) : place;
+                    return isKnown
+                            ? place.formerly(base + (then.lastEnd() > base ? then.sinceBase() : 0) - between)
+                            : place;
                 });
     }
 

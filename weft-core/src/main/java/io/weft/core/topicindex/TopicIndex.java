@@ -1,5 +1,4 @@
 package io.weft.core.topicindex;
-import io.weft.core.topicindex.IndexMessages.Voided;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.Catalog;
@@ -17,6 +16,7 @@ import io.weft.core.topicindex.IndexMessages.IndexState;
 import io.weft.core.topicindex.IndexMessages.RecordSamples;
 import io.weft.core.topicindex.IndexMessages.RecordTrimPoint;
 import io.weft.core.topicindex.IndexMessages.Stored;
+import io.weft.core.topicindex.IndexMessages.Voided;
 import io.weft.core.topicindex.Sample.Link;
 import io.weft.core.view.ViewChange;
 import io.weft.protocol.batch.Topics;
@@ -128,7 +128,7 @@ public final class TopicIndex implements RootPart {
         GivenUp given = GivenUp.of(root.view());
         long start = root.view().start();
         Arrays.setAll(buckets, number -> buckets[number].with(null));
-boolean lostCounts = false;
+        boolean lostCounts = false;
         for (Bucket bucket : buckets) {
             if (bucket.first() != null && given.lacks(bucket.first().ref())) {
                 buckets[bucket.number()] = bucket.with(start, null, null);
@@ -183,9 +183,14 @@ boolean lostCounts = false;
             return;
         }
         if (!isReady() || to != plan.trimPoint()) {
-            if (root.view().hasFormat(5) && Arrays.stream(plan.numbering().ranges()).allMatch(edge -> edge < from)) {
- Arrays.setAll(buckets, number -> buckets[number].with(new Voided(buckets[number].counted(), buckets[number].newest()))); }
- // The counts at the old start stand in for those at the new one.
+            if (root.view().hasFormat(5)
+                    && Arrays.stream(plan.numbering().ranges()).allMatch(edge -> edge < from)) {
+                Arrays.setAll(
+                        buckets,
+                        number ->
+                                buckets[number].with(new Voided(buckets[number].counted(), buckets[number].newest())));
+            }
+            // The counts at the old start stand in for those at the new one.
             countAgain(plan.skippingTo(to), from);
             return;
         }
@@ -239,7 +244,8 @@ boolean lostCounts = false;
         numbers(command.buckets())
                 .filter(number -> command.position()
                         > Math.max(buckets[number].counted(), root.view().start()))
-                .forEach(number -> buckets[number] = buckets[number].with(command.position(),
+                .forEach(number -> buckets[number] = buckets[number].with(
+                        command.position(),
                         changed.getOrDefault(number, buckets[number].last()),
                         buckets[number].first()));
         return new Done();
@@ -275,7 +281,9 @@ boolean lostCounts = false;
                 .reduce(root.view().start(), Math::min);
         for (Bucket bucket : buckets) {
             Voided voided = bucket.voided();
-            if (voided != null && (voided.position() < root.view().start() || (voided.link() != null && voided.link().position() <= lowest))) {
+            if (voided != null
+                    && (voided.position() < root.view().start()
+                            || (voided.link() != null && voided.link().position() <= lowest))) {
                 buckets[bucket.number()] = bucket.with(null);
             }
         }

@@ -75,7 +75,9 @@ public record PartitionExtent(
     private static Range formerRange(Topic topic, Answer answer, Place start, long kept) {
         long lastLost = start.lastEnd() - 1;
         boolean isCounted = topic.firstCreated() >= answer.countedFrom();
-        if (start.formerOffset() != 0) { long earliest = Math.max(0, start.formerOffset()); return new Range(earliest, earliest + kept);
+        if (start.formerOffset() != 0) {
+            long earliest = Math.max(0, start.formerOffset());
+            return new Range(earliest, earliest + kept);
         } else if (!answer.numbering().isByPosition(lastLost)) {
             // Where a recovery has lost the counts, the index only assumes its last lost record.
             return !isCounted && start.messages() == 0 ? new Range(0, start.offsetAfterLast()) : Range.NONE;

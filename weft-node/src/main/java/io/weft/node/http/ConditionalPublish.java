@@ -37,8 +37,8 @@ final class ConditionalPublish {
     private final long unchangedSince;
     private final @Nullable Header mark;
 
-/** A message that has the value and the headers of this request {@code looksOwn}. */
-private record Found(long position, boolean looksOwn, boolean isTagged) {}
+    /** A message that has the value and the headers of this request {@code looksOwn}. */
+    private record Found(long position, boolean looksOwn, boolean isTagged) {}
 
     ConditionalPublish(Weft weft, Loop loop, List<Line> lines, long unchangedSince, IdempotencyKey.@Nullable Use once) {
         Line first = lines.get(0);
@@ -60,8 +60,10 @@ private record Found(long position, boolean looksOwn, boolean isTagged) {}
     /** Gives the position of the first message. */
     CompletableFuture<Long> start() {
         ConditionalBatch batch = new ConditionalBatch(topic, key, unchangedSince);
-        if (mark != null) { batch.tag(tag()); }
-for (int i = 0; i < lines.size(); i++) {
+        if (mark != null) {
+            batch.tag(tag());
+        }
+        for (int i = 0; i < lines.size(); i++) {
             Line line = lines.get(i);
             batch.add(line.timestamp(), headersOf(i), line.value());
         }
@@ -137,7 +139,10 @@ for (int i = 0; i < lines.size(); i++) {
         return firstIn(from, last, TopicScan::readWhatIsKept).thenCompose(this::ifOwn);
     }
 
-    private CompletableFuture<Found> ifOwn(Found found) { return found.looksOwn() && found.isTagged() ? completedFuture(found) : failedFuture(new NoSuchElementException());
+    private CompletableFuture<Found> ifOwn(Found found) {
+        return found.looksOwn() && found.isTagged()
+                ? completedFuture(found)
+                : failedFuture(new NoSuchElementException());
     }
 
     /** The mark alone would not do, since a client that changes a message may keep its headers. */
@@ -146,9 +151,11 @@ for (int i = 0; i < lines.size(); i++) {
                 && Arrays.equals(message.value(), lines.get(0).value());
     }
 
-    private int tag() { return mark == null ? 0 : Arrays.hashCode(mark.value()); }
+    private int tag() {
+        return mark == null ? 0 : Arrays.hashCode(mark.value());
+    }
 
-private List<Header> headersOf(int line) {
+    private List<Header> headersOf(int line) {
         List<Header> headers = new ArrayList<>(lines.get(line).headers());
         if (line == 0 && mark != null) {
             headers.add(mark);
@@ -167,7 +174,10 @@ private List<Header> headersOf(int line) {
         Runnable cancel = scan.start(
                 message -> {
                     if (message.position() >= from && !first.isDone()) {
-                        first.complete(new Found(message.position(), looksOwn(message.toMessage()), ConditionalBatch.hasTag(message, tag())));
+                        first.complete(new Found(
+                                message.position(),
+                                looksOwn(message.toMessage()),
+                                ConditionalBatch.hasTag(message, tag())));
                     }
                 },
                 loop,

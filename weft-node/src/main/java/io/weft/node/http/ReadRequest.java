@@ -1,5 +1,4 @@
 package io.weft.node.http;
-import io.weft.client.read.ReadBounds;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufOutputStream;
@@ -10,6 +9,7 @@ import io.weft.client.MessageView;
 import io.weft.client.Reader;
 import io.weft.client.ReaderBuilder;
 import io.weft.client.TrimmedException;
+import io.weft.client.read.ReadBounds;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Principal;

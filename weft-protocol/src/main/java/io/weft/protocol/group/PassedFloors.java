@@ -1,8 +1,6 @@
 package io.weft.protocol.group;
-import io.weft.protocol.batch.Topics;
-import it.unimi.dsi.fastutil.HashCommon;
-import java.util.regex.Pattern;
 
+import io.weft.protocol.batch.Topics;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages.Offset;
 import io.weft.protocol.topic.Topic;
@@ -15,6 +13,7 @@ import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -33,12 +32,12 @@ public final class PassedFloors {
     private static final String START = PREFIX + "/start";
     private static final String STRICT = PREFIX + "/strict";
     private static final String TOMBSTONES = "/tombstones";
-private static final String DIGEST = "/digest";
-private static final String DIGEST_FROM = "/digest-from";
+    private static final String DIGEST = "/digest";
+    private static final String DIGEST_FROM = "/digest-from";
 
     private static final Pattern OF_PARTITION = Pattern.compile(PREFIX + "[^/]+/\\d+");
 
-public static final PassedFloors NONE = new PassedFloors(List.of());
+    public static final PassedFloors NONE = new PassedFloors(List.of());
 
     /** For a scan that must meet every change of a key. It needs even the tombstones of values that it has not seen. */
     public static final PassedFloors NOT_EVEN_TOMBSTONES = NONE.with(new Offset(STRICT, Long.MAX_VALUE, ""));
@@ -155,7 +154,9 @@ public static final PassedFloors NONE = new PassedFloors(List.of());
     /** The topic with the floors that are passed over. */
     public Topic in(Topic topic) {
         long from = digestedFrom(topic);
- long[] floors = IntStream.range(0, marks.isEmpty() ? 0 : topic.mostPartitions()) .mapToLong(partition -> ownFloor(topic, partition) >= from ? ownFloor(topic, partition) : get(name(topic, partition)))
+        long[] floors = IntStream.range(0, marks.isEmpty() ? 0 : topic.mostPartitions())
+                .mapToLong(partition ->
+                        ownFloor(topic, partition) >= from ? ownFloor(topic, partition) : get(name(topic, partition)))
                 .toArray();
         return topic.withFloors(floor(topic.name()), floors);
     }
@@ -310,7 +311,8 @@ public static final PassedFloors NONE = new PassedFloors(List.of());
     }
 
     private static long digest(Stream<Offset> some) {
-        return some.mapToLong(mark -> Topics.id(mark.name() + "=" + mark.offset())).sum();
+        return some.mapToLong(mark -> Topics.id(mark.name() + "=" + mark.offset()))
+                .sum();
     }
 
     private static boolean isOfPartition(Offset mark) {

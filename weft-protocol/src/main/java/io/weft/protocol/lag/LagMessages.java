@@ -59,7 +59,8 @@ public final class LagMessages {
             List<String> topics,
             long[] positions,
             List<Offset> passed,
-            @Added long readScope, @Added long until) implements Request<Resume> {
+            @Added long readScope,
+            @Added long until) implements Request<Resume> {
         public AskResume(List<String> topics, long[] positions, List<Offset> passed) {
             this(topics, positions, passed, 0, 0);
         }

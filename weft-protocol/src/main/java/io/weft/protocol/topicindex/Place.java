@@ -32,7 +32,7 @@ public record Place(
     /** The position of a place whose count is not exact. See {@link Lookup#between}, {@link Lookup#inSlots} and {@link Lookup#startIfKnown}. */
     public static final long BOUND = -1;
 
-public static final long FORMERLY_0 = -1;
+    public static final long FORMERLY_0 = -1;
 
     public Place(
             long position, long offset, long messages, long bytes, long lastEnd, long offsetAfterLast, long latestMs) {
@@ -109,9 +109,20 @@ public static final long FORMERLY_0 = -1;
     }
 
     public Place formerly(long offsetBefore) {
- return new Place(position, offset, messages, bytes, lastEnd, offsetAfterLast, latestMs, slotEnds, offsetBound, offsetBefore == 0 ? FORMERLY_0 : offsetBefore); }
+        return new Place(
+                position,
+                offset,
+                messages,
+                bytes,
+                lastEnd,
+                offsetAfterLast,
+                latestMs,
+                slotEnds,
+                offsetBound,
+                offsetBefore == 0 ? FORMERLY_0 : offsetBefore);
+    }
 
- public static Place ofOffset(long position, long offset) {
+    public static Place ofOffset(long position, long offset) {
         return new Place(position, offset, 0, 0, 0, 0, Long.MIN_VALUE);
     }
 

@@ -141,7 +141,7 @@ class AcceptedLossesTest extends OnKeptLog {
         String name = "t".repeat(249);
         await(log.weft.admin().topics().create(name, 4096, KeptLog.FOR_EVER));
         for (int key = 0; key < 300; key++) {
-            log.send(name, "old-" + key, 10);
+            log.send(name, "old", 10);
         }
         run(2);
         List<Long> kept = publish(name, 5);

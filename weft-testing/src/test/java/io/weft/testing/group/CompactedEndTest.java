@@ -54,7 +54,9 @@ class CompactedEndTest extends OnKeptLog {
         for (int polls = 0; !reader.isFinished(); polls++) {
             assertThat(polls).isLessThan(8);
             reader.freeBuffers();
-            publish("t", 1); publish("other", 1); run(60);
+            publish("t", 1);
+            publish("other", 1);
+            run(60);
             take(reader, 1);
         }
     }

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletionException;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -33,6 +34,7 @@ class ResumeModelTest extends OnKeptLog {
     private final Set<Long> gone = new HashSet<>();
 
     private SplittableRandom random;
+    private boolean restless;
 
     private enum Kind {
         BOOKMARK,
@@ -47,6 +49,17 @@ class ResumeModelTest extends OnKeptLog {
     @ParameterizedTest
     @MethodSource("seeds")
     void eachGetsEverythingOrIsToldOnce(long seed) {
+        runModel(seed);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void alsoIfItStopsAfterEachMessageWithLaterOnesUnfinished(long seed) {
+        restless = true;
+        runModel(seed);
+    }
+
+    private void runModel(long seed) {
         random = new SplittableRandom(seed);
         log.create("audit", KeptLog.FOR_EVER);
         log.create("plain", Map.of());
@@ -116,7 +129,7 @@ class ResumeModelTest extends OnKeptLog {
             boolean idle = true;
             boolean stale = false;
             for (Reader reader : readers) {
-                Got got = take(reader, messages);
+                Got got = take(reader, restless ? 1 : messages);
                 got.messages().forEach(this::apply);
                 idle &= got.messages().isEmpty() && got.told() == null;
                 if (got.told() != null) {
@@ -124,6 +137,9 @@ class ResumeModelTest extends OnKeptLog {
                 }
                 if (kind == Kind.BOOKMARK) {
                     bookmark = reader.bookmark().toString();
+                } else if (restless && got.told() == null && !got.messages().isEmpty()) {
+                    leaveUnfinished(reader);
+                    await(reader.commitAsync(got.messages().get(0).receipt()));
                 } else if (!got.messages().isEmpty() && random.nextBoolean()) {
                     await(reader.commitAsync(
                             got.messages().get(got.messages().size() - 1).receipt()));
@@ -140,7 +156,7 @@ class ResumeModelTest extends OnKeptLog {
 
         void finish() {
             for (int runs = 0; !runFor(10); runs++) {
-                assertThat(runs).as("runs of %s", group).isLessThan(100);
+                assertThat(runs).as("runs of %s", group).isLessThan(restless ? 1000 : 100);
             }
             assertThat(log.sent(topics))
                     .as("what %s has missed", group)
@@ -155,6 +171,14 @@ class ResumeModelTest extends OnKeptLog {
             }
         }
 
+        /** Takes more, and may seek, but deals with none of that. */
+        private void leaveUnfinished(Reader reader) {
+            Got more = take(reader, random.nextInt(4));
+            if (more.told() == null && !more.messages().isEmpty() && random.nextBoolean()) {
+                reader.seek(more.positions().get(random.nextInt(more.messages().size())));
+            }
+        }
+
         private List<Reader> start() {
             if (!begun) {
                 begun = true;
@@ -164,9 +188,14 @@ class ResumeModelTest extends OnKeptLog {
                 case BOOKMARK -> List.of(bookmark == null ? open(reader(topics)) : resume());
                 case EXCLUSIVE -> List.of(open(reader(topics).group(group)));
                 case SHARED ->
-                    List.of(
-                            open(reader(topics).group(group).sharedByKey()),
-                            open(reader(topics).group(group).sharedByKey()));
+                    restless
+                            ? Stream.generate(() ->
+                                            open(reader(topics).group(group).sharedByKey()))
+                                    .limit(1 + random.nextInt(3))
+                                    .toList()
+                            : List.of(
+                                    open(reader(topics).group(group).sharedByKey()),
+                                    open(reader(topics).group(group).sharedByKey()));
             };
             run(readers.size() - 1);
             return readers;

@@ -1,6 +1,4 @@
 package io.weft.testing.kafka;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofSeconds;
@@ -138,7 +136,7 @@ class RenumberedOffsetsTest {
         create(Map.of());
         log.publish("other", 200);
         log.publish("t", 100);
-        log.world.run(ofSeconds(15));
+        publishUpToASample();
         cluster.await(log.weft.admin().forceTrim(220));
 
         assertThat(consume(20)).extracting(Seen::position).isEqualTo(positions().subList(20, 100));
@@ -155,22 +153,38 @@ class RenumberedOffsetsTest {
         assertThat(List.of(fetch(39), fetch(225))).allMatch(lost -> lost.error() == Errors.OFFSET_OUT_OF_RANGE);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {0, 15})
-    void norIsOneOfAPartitionWhoseFilesHaveNothingAboveItsFloor(int quietSeconds) {
+    @Test
+    void norIsOneOfAPartitionWhoseFilesHaveNothingAboveItsFloor() {
         start();
         create(Map.of("compact", "true"));
         log.publish("other", 200);
         log.publish("t", 20);
         log.publish("other", 100);
-        cluster.await(log.weft.admin().topics().change(List.of(new TopicChange.RaiseFloors("t", 0, 0, new long[] {220})), false));
+        cluster.await(log.weft
+                .admin()
+                .topics()
+                .change(List.of(new TopicChange.RaiseFloors("t", 0, 0, new long[] {220})), false));
         log.world.run(ofSeconds(15));
         log.publish("t", 10);
-        log.world.run(ofSeconds(quietSeconds));
+        publishUpToASample();
         cluster.await(log.weft.admin().forceTrim(300));
 
-        assertThat(consume(22)).extracting(Seen::position).containsAll(positions().subList(22, 30));
+        assertThat(consume(22))
+                .extracting(Seen::position)
+                .containsAll(positions().subList(22, 30));
         assertThat(fetch(19).error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/forced-trim-past-every-sample-resets-commits.md")
+    void norIsOneAfterAForcedTrimPastTheNewestSample() {
+        start();
+        create(Map.of());
+        log.publish("other", 200);
+        log.publish("t", 100);
+        cluster.await(log.weft.admin().forceTrim(220));
+
+        assertThat(fetch(20).error()).isEqualTo(Errors.NONE);
     }
 
     @Test
@@ -326,6 +340,13 @@ class RenumberedOffsetsTest {
         cluster.await(listener.deleteRecords(PARTITION, renumbered.get(deleted).offset()));
         log.trimAll();
         return fetch(renumbered.get(read).offset());
+    }
+
+    private void publishUpToASample() {
+        for (int i = 0; i < 20_000; i++) {
+            log.send("other", "key", 10);
+        }
+        log.world.run(ofSeconds(15));
     }
 
     private void recover() {

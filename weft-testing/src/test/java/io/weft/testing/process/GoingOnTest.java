@@ -9,6 +9,7 @@ import io.weft.cli.local.Layout;
 import io.weft.cli.local.LocalCluster;
 import io.weft.client.Publisher;
 import io.weft.client.Weft;
+import io.weft.protocol.topic.TopicChange;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
@@ -17,6 +18,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -91,11 +94,60 @@ class GoingOnTest {
         assertThat(keys(get("topic=table&from=" + refusal.get("position")))).containsExactly("a", "b", "c");
 
         assertThat(keys(get("topic=table&from=-2"))).containsExactly("a", "b", "c");
-String from = "start";
+        String from = "start";
         for (String key : List.of("a", "b", "c")) {
             List<JsonNode> page = get("topic=table&count=1&bookmark=true&from=" + from);
             assertThat(keys(page)).containsExactly(key, "");
             from = page.get(1).get("from").asText();
+        }
+    }
+
+    @Test
+    void pagesOfOneMessageMissNothingUntoldAmidFloorsAndTrims() throws IOException {
+        SplittableRandom random = new SplittableRandom(1);
+        weft.admin()
+                .topics()
+                .create("kept", 1, Map.of("retention.time", "unlimited"))
+                .join();
+        weft.admin().topics().create("plain", 1, Map.of()).join();
+        TreeMap<Long, String> unread = new TreeMap<>();
+        String from = Long.toString(weft.log().bounds().end());
+        for (int step = 0; step < 25; step++) {
+            for (int i = 0; i < 3; i++) {
+                String topic = random.nextBoolean() ? "kept" : "plain";
+                unread.put(publish(topic, "k", "v"), topic);
+            }
+            long cut = random.nextLong(unread.firstKey(), unread.lastKey()) + 1;
+            int action = random.nextInt(6);
+            String topic = action == 0 ? "kept" : "plain";
+            if (action < 2) {
+                long created = weft.admin()
+                        .topics()
+                        .records(List.of(topic))
+                        .join()
+                        .get(0)
+                        .created();
+                weft.admin()
+                        .topics()
+                        .change(List.of(new TopicChange.RaiseFloors(topic, created, cut, new long[0])), false)
+                        .join();
+            } else if (action == 2) {
+                trim(cut);
+            }
+            boolean lost = action <= 2 && unread.headMap(cut).values().removeIf(topic::equals);
+            int refusals = 0;
+            long goal = lost ? unread.ceilingKey(cut) : unread.firstKey();
+            while (unread.containsKey(goal) && refusals < 2) {
+                List<JsonNode> page = get("topic=kept&topic=plain&count=1&bookmark=true&from=" + from);
+                from = page.get(page.size() - 1).get("from").asText();
+                if (page.get(0).has("error")) {
+                    refusals++;
+                } else {
+                    assertThat(page.get(0).get("position").asLong())
+                            .isEqualTo(unread.pollFirstEntry().getKey());
+                }
+            }
+            assertThat(refusals).as("in step %d", step).isEqualTo(lost ? 1 : 0);
         }
     }
 

@@ -56,8 +56,8 @@ class HttpRepeatsTest {
 
         assertThat(post("k").body()).isEqualTo(answer).contains("\"position\":0");
         Cli.at(cluster.servers()).run("admin trim", 2).expect(0);
-restart();
-assertThat(post("k").statusCode()).isEqualTo(504);
+        restart();
+        assertThat(post("k").statusCode()).isEqualTo(504);
     }
 
     @Test

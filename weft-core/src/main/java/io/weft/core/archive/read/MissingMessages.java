@@ -112,7 +112,8 @@ final class MissingMessages {
                 .and(new PassedFloors(losses))
                 .and(new PassedFloors(forgotten))
                 .and(tombstoneMarks(topic -> true, KeptTopic::tombstonesFrom))
-                .above(0).forAnswer();
+                .above(0)
+                .forAnswer();
     }
 
     /** What a request passes over. A reader that can have seen no value of a topic yet needs none of its tombstones. */
@@ -120,7 +121,8 @@ final class MissingMessages {
         List<Offset> marks = request.wanted().passed();
         if (marks == null) {
             return new PassedFloors(marks())
-                    .and(unseenTombstones(topic -> true)).forAnswer();
+                    .and(unseenTombstones(topic -> true))
+                    .forAnswer();
         }
         PassedFloors given = new PassedFloors(marks);
         if (given.needsAllTombstones()) {
