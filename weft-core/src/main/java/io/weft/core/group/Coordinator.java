@@ -231,7 +231,8 @@ public final class Coordinator implements Tenant<GroupTable> {
                                 + mark.offset()
                                 + ", so it would skip messages: first run `weft groups reset` with --to "
                                 + mark.offset() + " to read all from there, or --to " + group.lowestPosition()
-                                + " to pass over them");
+                                + " to pass over them. If the log begins later, --to kept:" + mark.offset()
+                                + " gives what is kept");
             });
             GroupQuota.check(bucket, join.group(), true, join.topics(), group.dropped(join));
             if (revision < Math.max(group.joinableFrom(join), bucket.state().leftAt(join.member()))) {

@@ -254,7 +254,7 @@ final class BacklogCounter {
         marks.add(mark);
     }
 
-    private boolean isOverfull() {
+    boolean isOverfull() {
         return marked * BOOKMARK_BYTES > sources.memory().limitBytes();
     }
 

@@ -150,12 +150,7 @@ public final class LagService {
     }
 
     private void findResume(AskResume request, ReadableTopics.@Nullable Found readable, Reply<Resume> reply) {
-        BacklogCounter counter = new BacklogCounter(sources(), 0);
-        // Hidden messages are still in the log, so the reader finds out by meeting one.
-        List<Bookmark> marks = counter.mark(request.topics(), readable, request.positions(), null);
-        BooleanSupplier hasLost = counter.askIfLost(
-                marks, new PassedFloors(request.passed()), request.until() == 0 ? Long.MAX_VALUE : request.until());
-        counter.count(() -> reply.send(new Resume(counter.start(), hasLost.getAsBoolean())), reply::fail);
+        new ResumeSearch(sources(), request, reply::fail).run(readable, reply::send);
     }
 
     private ReadableTopics.@Nullable Found readableBy(Principal asker) {

@@ -73,6 +73,20 @@ class DroppedTombstonesTest extends OnKeptLog {
     }
 
     @Test
+    void soDoesOneThatReadsTheLogOnceCompactionIsOff() {
+        log.create("t", COMPACT);
+        log.send("t", "first", 10);
+        publish("t", 10);
+        deleteAndDrop(10);
+        consume(member("t"), 1).assertIs(List.of(0L));
+        log.set("t", Map.of("compact", "false", "retention.time", "unlimited"));
+        consume(member("t"), 10).assertIs(range(1, 11));
+        log.trimAll();
+
+        read(member("t")).assertTold();
+    }
+
+    @Test
     void soDoesOneWhoseMemberNamedNoTopics() {
         log.create("t", COMPACT);
         log.send("t", "first", 10);

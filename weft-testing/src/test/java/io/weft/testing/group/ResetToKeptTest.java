@@ -1,6 +1,7 @@
 package io.weft.testing.group;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.client.Reader;
 import io.weft.protocol.group.GroupMessages.JoinAt;
@@ -107,6 +108,22 @@ class ResetToKeptTest extends OnKeptLog {
         hideAll("clicks");
 
         resetToStart();
+
+        read(member("orders", "clicks")).assertIs(orders);
+    }
+
+    @Test
+    void theRefusalOfThatSaysHowToReachItsArchivedMessages() {
+        log.create("orders", KeptLog.FOR_EVER);
+        publish("orders", 5);
+        consume(member("orders", "clicks"), 5);
+        List<Long> orders = publish("orders", 50);
+        publish("clicks", 5);
+        consume(member("clicks"), 5);
+        log.trimAll();
+        assertThatThrownBy(() -> open(member("orders", "clicks"))).hasMessageContaining("--to kept:5 ");
+
+        await(log.weft.groups().resetToKeptAsync("g", 5));
 
         read(member("orders", "clicks")).assertIs(orders);
     }

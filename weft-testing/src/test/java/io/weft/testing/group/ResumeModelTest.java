@@ -36,6 +36,9 @@ class ResumeModelTest extends OnKeptLog {
     private SplittableRandom random;
     private boolean restless;
 
+/** A seek ends what a reader has accepted, so a table is built again. One that went on seeking would never be whole. */
+private boolean seeks = true;
+
     private enum Kind {
         BOOKMARK,
         EXCLUSIVE,
@@ -74,7 +77,8 @@ class ResumeModelTest extends OnKeptLog {
             change();
             programs.get(random.nextInt(programs.size())).runFor(1 + random.nextInt(6));
         }
-        programs.forEach(Program::finish);
+        seeks = false;
+programs.forEach(Program::finish);
     }
 
     private void change() {
@@ -174,7 +178,7 @@ class ResumeModelTest extends OnKeptLog {
         /** Takes more, and may seek, but deals with none of that. */
         private void leaveUnfinished(Reader reader) {
             Got more = take(reader, random.nextInt(4));
-            if (more.told() == null && !more.messages().isEmpty() && random.nextBoolean()) {
+            if (seeks && more.told() == null && !more.messages().isEmpty() && random.nextBoolean()) {
                 reader.seek(more.positions().get(random.nextInt(more.messages().size())));
             }
         }

@@ -1,4 +1,5 @@
 package io.weft.testing.kafka;
+import static org.apache.kafka.common.requests.ListOffsetsRequest.MAX_TIMESTAMP;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofSeconds;
@@ -27,6 +28,7 @@ import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Forced trims and recoveries give records their positions as offsets. A consumer that goes on from any offset then skips nothing. */
 class RenumberedOffsetsTest {
@@ -64,6 +66,16 @@ class RenumberedOffsetsTest {
 
         assertThat(offsetAt(EARLIEST_TIMESTAMP)).isEqualTo(earliest);
         assertThat(consume(earliest)).extracting(Seen::position).isEqualTo(positions());
+    }
+
+    @Test
+    void afterAForcedTrimATimeIsFoundInTheFiles() {
+        archiveAfterOthers(COPIED_SOON);
+        long latest = offsetAt(MAX_TIMESTAMP);
+        cluster.await(log.weft.admin().forceTrim(130));
+
+        assertThat(offsetAt(1)).isEqualTo(positions().get(0));
+        assertThat(offsetAt(MAX_TIMESTAMP)).isEqualTo(positions().get((int) latest));
     }
 
     @Test
@@ -231,6 +243,13 @@ class RenumberedOffsetsTest {
     }
 
     @Test
+    void afterARecoveryAQuietCompactedTopicIsRead() throws IOException {
+        loseEarlierMessages(Map.of("compact", "true"), () -> {});
+
+        assertThat(consume(0)).extracting(Seen::position).isEqualTo(positions());
+    }
+
+    @Test
     void afterARecoveryARecordHasOneOffsetInTheLogAndInItsFile() throws IOException {
         loseEarlierMessages(COPIED_SOON, () -> {});
         List<Seen> inLog = consume(0);
@@ -267,6 +286,7 @@ class RenumberedOffsetsTest {
         assertThat(consume(offsetAt(EARLIEST_TIMESTAMP), Math.min(100, offsetAt(LATEST_TIMESTAMP))))
                 .extracting(Seen::position)
                 .isEqualTo(positions());
+        assertThat(offsetAt(1)).isZero();
         assertThat(cluster.await(log.weft.admin().deleteEmptyTopics(List.of("t"))))
                 .isEmpty();
     }
