@@ -15,7 +15,6 @@ import io.weft.core.legacy.SummaryMessages.Summaries;
 import io.weft.core.topicindex.Indexers;
 import io.weft.core.view.Upgrade;
 import io.weft.protocol.group.GroupMessages;
-import io.weft.protocol.group.PassedFloors;
 import io.weft.protocol.lag.LagMessages;
 import io.weft.protocol.lag.LagMessages.AskGivenUp;
 import io.weft.protocol.lag.LagMessages.AskLags;

@@ -1,49 +1,14 @@
 package io.weft.core.lag;
 
 import io.weft.core.access.ReadableTopics;
-import io.weft.core.catalog.GivenUp;
-import io.weft.core.cluster.Agent;
-import io.weft.core.cluster.Cluster;
-import io.weft.core.cluster.ShardRouter;
-import io.weft.core.front.FrontRoutes;
-import io.weft.core.front.RequestLimiter;
-import io.weft.core.host.Host;
-import io.weft.core.legacy.OldQuestions;
-import io.weft.core.legacy.SummaryMessages.AskSummaries;
-import io.weft.core.legacy.SummaryMessages.Partitioned;
-import io.weft.core.legacy.SummaryMessages.Summaries;
-import io.weft.core.topicindex.Indexers;
-import io.weft.core.view.Upgrade;
-import io.weft.protocol.group.GroupMessages;
 import io.weft.protocol.group.PassedFloors;
-import io.weft.protocol.lag.LagMessages;
-import io.weft.protocol.lag.LagMessages.AskGivenUp;
-import io.weft.protocol.lag.LagMessages.AskLags;
 import io.weft.protocol.lag.LagMessages.AskResume;
-import io.weft.protocol.lag.LagMessages.AskTopicCounts;
-import io.weft.protocol.lag.LagMessages.GivenUpTopics;
-import io.weft.protocol.lag.LagMessages.Lags;
 import io.weft.protocol.lag.LagMessages.Resume;
-import io.weft.protocol.lag.LagMessages.TopicCounts;
-import io.weft.protocol.memory.MemoryUse;
-import io.weft.protocol.net.Loop;
-import io.weft.protocol.net.Principal;
-import io.weft.protocol.net.Principal.Right;
-import io.weft.protocol.net.Reply;
-import io.weft.protocol.net.Routes;
-import io.weft.protocol.net.Service;
 import io.weft.protocol.topic.Topic;
-import io.weft.protocol.topic.TopicFollower;
-import io.weft.protocol.topicindex.AskIndexers;
-import io.weft.protocol.topicindex.AskPlaces;
 import io.weft.protocol.wire.Failure;
-import io.weft.protocol.wire.Request;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Answers one {@link AskResume}. Topics that are too many to count at once are counted in turn. */
@@ -56,8 +21,12 @@ record ResumeSearch(LagSources sources, AskResume request, Consumer<Failure> onF
         List<String> topics = named.isEmpty() ? unnamed(readable) : named;
         if (!count(named, readable, topics.size() > 1, onFound)) {
             int half = topics.size() / 2;
-            runPart(topics.subList(0, half), first -> runPart(topics.subList(half, topics.size()), second ->
-                    onFound.accept(new Resume(Math.min(first.start(), second.start()), first.lost() || second.lost()))));
+            runPart(
+                    topics.subList(0, half),
+                    first -> runPart(
+                            topics.subList(half, topics.size()),
+                            second -> onFound.accept(new Resume(
+                                    Math.min(first.start(), second.start()), first.lost() || second.lost()))));
         }
     }
 
@@ -67,7 +36,10 @@ record ResumeSearch(LagSources sources, AskResume request, Consumer<Failure> onF
 
     /** Returns whether it has begun to. */
     private boolean count(
-            List<String> named, ReadableTopics.@Nullable Found readable, boolean onlyIfFitting, Consumer<Resume> onFound) {
+            List<String> named,
+            ReadableTopics.@Nullable Found readable,
+            boolean onlyIfFitting,
+            Consumer<Resume> onFound) {
         BacklogCounter counter = new BacklogCounter(sources, 0);
         // Hidden messages are still in the log, so the reader finds out by meeting one.
         List<Bookmark> marks = counter.mark(named, readable, request.positions(), null);

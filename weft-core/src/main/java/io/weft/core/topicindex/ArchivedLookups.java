@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,21 +97,22 @@ final class ArchivedLookups {
         return local.thenCompose(answer -> start.thenCompose(keptFrom -> {
             Iterator<Place> edges = answer.places().listIterator(lookups.size());
             List<CompletableFuture<Place>> found = new ArrayList<>();
- // Files below every floor may be gone, unless they are the log's.
- long first = Math.min(logStart, Math.max(keptFrom, topic.lowestFloor()));
- UnaryOperator<Place> counted = Math.max(first, topic.firstCreated()) < answer.countedFrom() ? Place::ofAnyTime : UnaryOperator.identity();
+            // Files below every floor may be gone, unless they are the log's.
+            long first = Math.min(logStart, Math.max(keptFrom, topic.lowestFloor()));
+            UnaryOperator<Place> counted = Math.max(first, topic.firstCreated()) < answer.countedFrom()
+                    ? Place::ofAnyTime
+                    : UnaryOperator.identity();
             for (int i = 0; i < lookups.size(); i++) {
                 Lookup lookup = lookups.get(i);
-                Place above = counted.apply(answer.places().get(i)); long from = Math.max(lowest(lookup, topic), first);
+                Place above = counted.apply(answer.places().get(i));
+                long from = Math.max(lowest(lookup, topic), first);
                 found.add(
                         lowest(lookup, topic) < localStart
                                 ? new Search(topic, answer, lookup, from, keptFrom, above)
                                         .run(counted.apply(edges.next()), edges.next())
                                 : completedFuture(above));
             }
-            return Steps.all(found)
-                    .thenApply(each ->
-                            answer.with(logStart, first, each));
+            return Steps.all(found).thenApply(each -> answer.with(logStart, first, each));
         }));
     }
 

@@ -161,7 +161,8 @@ abstract class OffsetSearch {
             super(principal, name, extent, answer, searchCache, leaderEpoch);
             this.highestMs = extent.end().latestMs();
             Topic topic = extent.topic();
-            this.isKept = highestMs > extent.start().latestMs() && highestMs != Long.MAX_VALUE
+            this.isKept = highestMs > extent.start().latestMs()
+                    && highestMs != Long.MAX_VALUE
                     && (topic == null || !topic.settings().compact());
             this.end = extent.end().lastEnd();
         }

@@ -109,9 +109,21 @@ public record Place(
     }
 
     /** For a count that lacks some of the messages below it. */
- public Place ofAnyTime() { return new Place(position, offset, messages, bytes, lastEnd, offsetAfterLast, Long.MAX_VALUE, slotEnds, offsetBound, formerOffset); }
+    public Place ofAnyTime() {
+        return new Place(
+                position,
+                offset,
+                messages,
+                bytes,
+                lastEnd,
+                offsetAfterLast,
+                Long.MAX_VALUE,
+                slotEnds,
+                offsetBound,
+                formerOffset);
+    }
 
- public Place formerly(long offsetBefore) {
+    public Place formerly(long offsetBefore) {
         return new Place(
                 position,
                 offset,

@@ -36,8 +36,8 @@ class ResumeModelTest extends OnKeptLog {
     private SplittableRandom random;
     private boolean restless;
 
-/** A seek ends what a reader has accepted, so a table is built again. One that went on seeking would never be whole. */
-private boolean seeks = true;
+    /** A seek ends what a reader has accepted, so a table is built again. One that went on seeking would never be whole. */
+    private boolean seeks = true;
 
     private enum Kind {
         BOOKMARK,
@@ -78,7 +78,7 @@ private boolean seeks = true;
             programs.get(random.nextInt(programs.size())).runFor(1 + random.nextInt(6));
         }
         seeks = false;
-programs.forEach(Program::finish);
+        programs.forEach(Program::finish);
     }
 
     private void change() {
