@@ -18,7 +18,8 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 | [bucket-old-root-log-lists-deleted-objects](bucket-old-root-log-lists-deleted-objects.md) | After an accepted rollback, a compacted topic in a bucket cannot be read from its start or compacted, for good |
 | [crash-one-node-cut-from-store-stops-kafka](crash-one-node-cut-from-store-stops-kafka.md) | One node that cannot reach the object store stops Kafka's consumers of archived records, and status shows nothing |
 | [fixes-plain-kafka-producer-takes-all-names](fixes-plain-kafka-producer-takes-all-names.md) | One user's Kafka producer without idempotence takes all of a shard's names |
-| [groups-key-or-until-reader-told-falsely](groups-key-or-until-reader-told-falsely.md) | A reader of one key, or with an end, is stopped by a trim of messages that it would never return |
+| [forced-trim-past-every-sample-resets-commits](forced-trim-past-every-sample-resets-commits.md) | A forced trim almost to the log's end puts Kafka commits out of range that have lost nothing |
+| [groups-key-or-until-reader-told-falsely](groups-key-or-until-reader-told-falsely.md) | A reader of one key, or with an end, can be stopped by a trim of messages that it would never return |
 | [groups-share-told-of-message-hidden-before](groups-share-told-of-message-hidden-before.md) | A reader of a share of the keys gets `TrimmedException` for a message that was hidden before it began |
 | [kafka-held-up-request-lands-late](kafka-held-up-request-lands-late.md) | Without idempotence, librdkafka's request that a failure held up is stored after later records, even with `max.in.flight=1` |
 | [kafka-short-lived-producers-use-up-names](kafka-short-lived-producers-use-up-names.md) | Thirty runs of a short job with an idempotent Kafka producer use up the names, and new producers are refused for hours |
@@ -122,6 +123,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [fixes-start-of-compacted-topic-is-refused](fixes-start-of-compacted-topic-is-refused.md) | After dropped tombstones, a 410's `position` could be refused too, and the next one passed live keys |
 | [fixes-upgrade-restarts-sized-topics-retention](fixes-upgrade-restarts-sized-topics-retention.md) | After the upgrade from 0.4, topics with only `retention.bytes` stop expiring for a whole `retention.time` |
 | [floor-hides-tombstone-of-moved-key](floor-hides-tombstone-of-moved-key.md) | A deleted key comes back when `retention.bytes` hides its tombstone in a partition that was added |
+| [forced-trim-resets-commits-that-lost-nothing](forced-trim-resets-commits-that-lost-nothing.md) | A forced trim put Kafka commits out of range that had lost nothing |
 | [groups-forgotten-topic-loss-untold-in-archive](groups-forgotten-topic-loss-untold-in-archive.md) | A reader in the archive was not told of trimmed messages of a forgotten topic |
 | [groups-forgotten-topic-loss-untold-to-shares](groups-forgotten-topic-loss-untold-to-shares.md) | Shares of all topics were not told of trimmed messages of a forgotten topic |
 | [groups-gained-keys-loss-untold-after-seek](groups-gained-keys-loss-untold-after-seek.md) | After a seek to a time, a member was not told what keys that it gained had lost |
@@ -178,6 +180,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [order-idle-publisher-ends-after-expiry-lowered](order-idle-publisher-ends-after-expiry-lowered.md) | After `publisher.expiry` is lowered, idle publishers that send during a failover end with unknown outcomes |
 | [order-idle-publisher-loses-place-to-newcomers](order-idle-publisher-loses-place-to-newcomers.md) | An open, idle publisher loses its place to newcomers, and its messages are then reported lost |
 | [order-one-large-batch-jams-all-brokers](order-one-large-batch-jams-all-brokers.md) | One batch that took over 10 s to copy stopped publishing on all brokers |
+| [reader-of-many-topics-told-falsely](reader-of-many-topics-told-falsely.md) | A reader of thousands of topics was told of a trim that had taken nothing of its own |
 | [recipe-worker-forgets-its-place](recipe-worker-forgets-its-place.md) | The exactly-once worker repeats or skips input once its checkpoints have been trimmed |
 | [record-calls-after-close-hang](record-calls-after-close-hang.md) | After `Weft.close()`, calls on an earlier `Log`, `Groups` or `Admin` hung for ever |
 | [record-conflict-names-stale-position](record-conflict-names-stale-position.md) | On a compacted topic, a conflict named a message that had been replaced before the call began |
@@ -202,6 +205,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [rights-throttled-archive-read-fails](rights-throttled-archive-read-fails.md) | A read of the archive failed when it had to wait for its quota |
 | [rights-waiting-consumers-pass-the-quota](rights-waiting-consumers-pass-the-quota.md) | Kafka consumers that wait at the end passed their user's `read.rate` many times over |
 | [rights-wide-groups-hide-everyones-lag](rights-wide-groups-hide-everyones-lag.md) | One user's groups over many topics take every group's lag out of the metrics |
+| [slow-key-reader-never-finishes](slow-key-reader-never-finishes.md) | A slow reader of one busy key of a compacted topic never reached its end |
 | [small-answers-cut-reader-off](small-answers-cut-reader-off.md) | Several small answers from the disk cut a healthy reader off |
 | [starved-broker-raises-p99](starved-broker-raises-p99.md) | A broker with a fifth of its processor can raise publishers' p99 by more than half |
 | [starved-nodes-count-their-own-stalls](starved-nodes-count-their-own-stalls.md) | Starved nodes took their own stalls for others' silence, and batches timed out |
@@ -224,6 +228,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [stress-compressed-batch-crashes-http-node](stress-compressed-batch-crashes-http-node.md) | One large compressed batch ran a node with 40 HTTP readers out of memory |
 | [stress-compressible-messages-crash-archivers](stress-compressible-messages-crash-archivers.md) | Very compressible messages in many kept topics ran one archiver after another out of memory |
 | [stress-many-keys-make-compaction-quadratic](stress-many-keys-make-compaction-quadratic.md) | With more keys than its table holds, compaction rewrites the whole backlog again and again |
+| [time-search-passes-uncounted-files](time-search-passes-uncounted-files.md) | After a forced trim or a recovery, Kafka's search by time passed over records in the archive |
 | [topics-compact-delete-ignores-shown-retention](topics-compact-delete-ignores-shown-retention.md) | A `compact,delete` topic never expires, though `DescribeConfigs` shows a `retention.ms` |
 | [topics-compacted-lag-counts-read-messages](topics-compacted-lag-counts-read-messages.md) | After a trim, a group's lag on a compacted topic counts messages that it has read, and is called exact |
 | [topics-compacted-sized-topic-hidden-early](topics-compacted-sized-topic-hidden-early.md) | A compacted topic with `retention.bytes` loses live keys that lie within its limit |
