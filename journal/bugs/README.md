@@ -8,14 +8,8 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 
 | Bug | What happened |
 | --- | --- |
-| [backup-given-up-message-comes-back](backup-given-up-message-comes-back.md) | A message that a recovery gave up is still read by key, still wins conflicts, and comes back after a trim |
-| [backup-lost-file-hides-older-ones-from-kafka](backup-lost-file-hides-older-ones-from-kafka.md) | A recovery that drops one archive file hides all of the topic's older, whole files from Kafka's consumers |
-| [backup-lost-page-drops-every-kept-topic](backup-lost-page-drops-every-kept-topic.md) | Giving up one small archive segment drops the files of up to every kept topic, though all are whole |
-| [backup-rollback-destroys-archive-files](backup-rollback-destroys-archive-files.md) | Accepting a rollback that forgets one message destroys all of a compacted topic |
 | [bucket-away-hides-every-groups-lag](bucket-away-hides-every-groups-lag.md) | While the store is away, one idle group makes `groups list` fail and takes every group's lag out of the metrics |
 | [bucket-away-stalls-kafkas-other-partitions](bucket-away-stalls-kafkas-other-partitions.md) | While the store is away, a Kafka consumer with one partition in the bucket gets nothing from its other partitions |
-| [bucket-given-up-messages-come-back](bucket-given-up-messages-come-back.md) | Messages that a recovery gave up come back from the bucket, so readers disagree and a resumed publisher is doubled |
-| [bucket-old-root-log-lists-deleted-objects](bucket-old-root-log-lists-deleted-objects.md) | After an accepted rollback, a compacted topic in a bucket cannot be read from its start or compacted, for good |
 | [crash-one-node-cut-from-store-stops-kafka](crash-one-node-cut-from-store-stops-kafka.md) | One node that cannot reach the object store stops Kafka's consumers of archived records, and status shows nothing |
 | [fixes-plain-kafka-producer-takes-all-names](fixes-plain-kafka-producer-takes-all-names.md) | One user's Kafka producer without idempotence takes all of a shard's names |
 | [forced-trim-past-every-sample-resets-commits](forced-trim-past-every-sample-resets-commits.md) | A forced trim almost to the log's end puts Kafka commits out of range that have lost nothing |
@@ -77,20 +71,26 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [archive-setting-compact-again-erases-topic](archive-setting-compact-again-erases-topic.md) | Setting `compact=true` on a topic that is already compacted erases it |
 | [backup-fails-beside-compacted-topics](backup-fails-beside-compacted-topics.md) | A backup to a slow disk does not end within minutes while many compacted topics are in use |
 | [backup-forgotten-commit-skips-new-topic](backup-forgotten-commit-skips-new-topic.md) | After an accepted rollback, a Kafka group keeps a forgotten offset and silently skips new records |
+| [backup-given-up-message-comes-back](backup-given-up-message-comes-back.md) | A message that a recovery gave up is still read by key, still wins conflicts, and comes back after a trim |
+| [backup-lost-file-hides-older-ones-from-kafka](backup-lost-file-hides-older-ones-from-kafka.md) | A recovery that drops one archive file hides all of the topic's older, whole files from Kafka's consumers |
+| [backup-lost-page-drops-every-kept-topic](backup-lost-page-drops-every-kept-topic.md) | Giving up one small archive segment drops the files of up to every kept topic, though all are whole |
 | [backup-plan-id-accepts-another-loss](backup-plan-id-accepts-another-loss.md) | `recover --plan` accepts the loss of another topic's archive under an old plan's id |
 | [backup-recovery-empties-compacted-topic](backup-recovery-empties-compacted-topic.md) | A recovery that gives up one archive segment empties a compacted topic whose messages the log still has |
 | [backup-recovery-puts-commit-out-of-range](backup-recovery-puts-commit-out-of-range.md) | A recovery lifts a partition's earliest offset above a group's commit, so the group is reset and skips its unread records |
 | [backup-recovery-renumbers-group-skips](backup-recovery-renumbers-group-skips.md) | A recovery renumbers Kafka's offsets in the log but not in the archive, so a group silently skips records |
 | [backup-restore-false-truncation-on-compacted](backup-restore-false-truncation-on-compacted.md) | After a restore, a Kafka consumer of a compacted topic is told of a truncation although its offset is in the backup |
 | [backup-restore-repeats-later-trim](backup-restore-repeats-later-trim.md) | A trim and a deletion that come while a backup runs are in the backup, which reports success |
+| [backup-rollback-destroys-archive-files](backup-rollback-destroys-archive-files.md) | Accepting a rollback that forgets one message destroys all of a compacted topic |
 | [backup-status-counts-given-up-files](backup-status-counts-given-up-files.md) | The status goes on counting archive files that a recovery has dropped |
 | [backup-unseen-rollback-expires-kept-topic](backup-unseen-rollback-expires-kept-topic.md) | A rollback of the voters that forgets only an admin's change goes unseen, and the old retention deletes the archive's files |
 | [bucket-away-stops-readers-of-local-messages](bucket-away-stops-readers-of-local-messages.md) | While the store is away, readers of a compacted topic or of one key hang although the brokers have the whole log |
 | [bucket-backup-useless-after-trim](bucket-backup-useless-after-trim.md) | With an object store, a trim after a backup deletes the backup's messages |
 | [bucket-clock-step-deletes-backups-files](bucket-clock-step-deletes-backups-files.md) | A leader's clock that is a week ahead for three seconds deletes the objects of a fresh backup |
 | [bucket-copied-folders-overwrite-objects](bucket-copied-folders-overwrite-objects.md) | A second cluster started from copies of the data folders overwrites the first one's objects |
+| [bucket-given-up-messages-come-back](bucket-given-up-messages-come-back.md) | Messages that a recovery gave up come back from the bucket, so readers disagree and a resumed publisher is doubled |
 | [bucket-nodes-differ-in-archive-url](bucket-nodes-differ-in-archive-url.md) | A node with another archive.url joins unnoticed, and tells readers that whole files are missing |
 | [bucket-nodes-differ-in-endpoint](bucket-nodes-differ-in-endpoint.md) | An archiver with another archive.endpoint puts the log in another store, and the brokers then delete it |
+| [bucket-old-root-log-lists-deleted-objects](bucket-old-root-log-lists-deleted-objects.md) | After an accepted rollback, a compacted topic in a bucket cannot be read from its start or compacted, for good |
 | [bucket-recovery-hides-archived-log-from-kafka](bucket-recovery-hides-archived-log-from-kafka.md) | After a recovery, Kafka's consumers skip all that is in the bucket, and its topics count as empty |
 | [bucket-recovery-never-deletes-old-objects](bucket-recovery-never-deletes-old-objects.md) | After a recovery, the objects written before it are never deleted |
 | [bucket-restored-cluster-loses-files-after-a-week](bucket-restored-cluster-loses-files-after-a-week.md) | A restored cluster loses its archive's files a week after the backup, when the original deletes them |

@@ -6,8 +6,6 @@ Found by an independent test of backup and recovery. The log had all 1,000 keys,
 
 **Cause.** The loss left the topic's `end` where it was, so the range still counted as copied.
 
-**Fix.** The topic's end goes back to the file's start, or the log's. Its later files are copied again too, since they may have dropped the tombstones of values that come back. Trims and other jobs wait until the lost files are known.
+**Fix.** The topic's end goes back to the file's start, or the log's. Its later files are copied again too, since they may have dropped the tombstones of values that come back. [The plan](../losses-as-ranges.md) decides that.
 
 **Test.** `ArchiveLossTest.whatTheLogStillHasOfALostFileIsCopiedAgain` and `aFileThatIsPartlyTrimmedLosesOnlyThatPart`.
-
-**Cost and limits.** Below the last position that a recovery has given up in the log, nothing is copied again, since a whole later file may have the only copy of a message.

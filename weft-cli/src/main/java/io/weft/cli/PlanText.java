@@ -1,14 +1,17 @@
 package io.weft.cli;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import io.weft.protocol.admin.RecoveryMessages.ArchivePlan;
 import io.weft.protocol.admin.RecoveryMessages.RecoveryPlan;
 import io.weft.protocol.admin.RecoveryMessages.RootRemains;
 import io.weft.protocol.admin.RecoveryMessages.SetBack;
+import io.weft.protocol.admin.RecoveryMessages.TopicRange;
 import io.weft.protocol.front.Buckets;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A recovery's plan, for people. */
 final class PlanText {
@@ -24,7 +27,7 @@ final class PlanText {
                         + " on, and every later change to groups, names, users and settings. Those positions are given out again.",
                 "If the cluster ran on after that time, it may have deleted files that this log needs. The log then stops until you"
                         + " recover once more, which can cost what is older too:",
-                "  Messages that have been trimmed since are lost.",
+                "  Messages that have been trimmed since are lost, unless the archive has them.",
                 "  Groups and names are taken from the brokers' later checkpoints, and go no further than position "
                         + best.end() + ".",
                 "  If later messages are given up, a name may go back further and repeat messages, and a group with named offsets"
@@ -33,14 +36,29 @@ final class PlanText {
                         + " another recovery or the end of an upgrade.");
     }
 
-    static List<String> lines(RecoveryPlan plan, int lostArchiveSegments) {
+    static List<String> lines(RecoveryPlan plan, int lostArchiveSegments, @Nullable ArchivePlan archive) {
         List<String> lines = new ArrayList<>();
-        lines.add("Plan " + plan.id() + ": " + plan.lostSegments() + " segments have no whole copy"
+        String units = archive != null && archive.lostObjects() > 0 ? "segments or objects" : "segments";
+        lines.add("Plan " + plan.id() + ": " + plan.lostSegments() + " " + units + " have no whole copy"
                 + (plan.downNodes().isEmpty() ? "." : ", unless brokers " + plan.downNodes() + " come back."));
         lines.add("It gives up " + plan.lostMessages() + " of the " + (plan.end() - plan.start())
                 + " messages from position " + plan.start() + " to " + plan.end() + ". Readers will pass over them.");
         list(lines, plan.lostPositions(), range -> "positions " + range.first() + " to " + (range.end() - 1));
-        if (lostArchiveSegments > 0) {
+        if (archive != null) {
+            if (lostArchiveSegments > 0) {
+                lines.add("The archive has lost files in " + lostArchiveSegments + " " + units
+                        + ". Other files or the log have their messages"
+                        + (archive.ranges().isEmpty() ? "." : ", but for those below."));
+            }
+            if (archive.localStart() > 0) {
+                lines.add("The brokers' disks will begin at position " + archive.localStart()
+                        + ", and Kafka's offsets jump.");
+            }
+            if (!archive.ranges().isEmpty()) {
+                lines.add("Of the messages in files:");
+            }
+            list(lines, archive.ranges(), PlanText::fate);
+        } else if (lostArchiveSegments > 0) {
             lines.add("It also gives up the archive's files in " + lostArchiveSegments
                     + " segments, with the older messages of kept topics in them.");
         }
@@ -63,6 +81,16 @@ final class PlanText {
         list(lines, plan.groups(), group -> "group " + quote(group.name()) + fate(group, "position"));
         list(lines, plan.names(), name -> "name " + quote(name.name()) + fate(name, "a count of"));
         return lines;
+    }
+
+    private static String fate(TopicRange range) {
+        String fate = switch (range.fate()) {
+            case LOST -> " loses its messages";
+            case THINNED -> " lacks any that were compacted or expired because of what is given up,";
+            case KEPT -> " keeps its messages";
+        };
+        return (range.topic().isEmpty() ? "the log" : "topic " + quote(range.topic())) + fate + " from position "
+                + range.first() + " to " + (range.end() - 1);
     }
 
     /** All that are known in a bucket which goes back are listed, though the lost records may not have changed them. */

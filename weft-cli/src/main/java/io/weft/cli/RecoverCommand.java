@@ -7,6 +7,7 @@ import io.weft.cli.common.UsageException;
 import io.weft.client.PlannedRecovery;
 import io.weft.client.Weft;
 import io.weft.client.WeftException;
+import io.weft.protocol.admin.RecoveryMessages.ArchivePlan;
 import io.weft.protocol.admin.RecoveryMessages.RecoveryPlan;
 import io.weft.protocol.admin.RecoveryMessages.RootRemains;
 import io.weft.protocol.front.Status;
@@ -59,7 +60,7 @@ final class RecoverCommand implements Callable<Integer> {
 
     /** Says whether to go on with a plan. */
     interface Judge {
-        boolean accepts(RecoveryPlan plan, int lostArchiveSegments) throws IOException;
+        boolean accepts(RecoveryPlan plan, int lostArchiveSegments, @Nullable ArchivePlan archive) throws IOException;
     }
 
     /** Plans, and plans again for as long as the cluster changes under it. Returns whether it has recovered. */
@@ -71,7 +72,7 @@ final class RecoverCommand implements Callable<Integer> {
                         .planRecovery(work -> System.err.println("The leader is " + work))
                         .join();
                 if (recovery.plan().givesUpNothing()
-                        || !judge.accepts(recovery.plan(), recovery.lostArchiveSegments())) {
+                        || !judge.accepts(recovery.plan(), recovery.lostArchiveSegments(), recovery.archive())) {
                     return false;
                 }
                 accept.apply(recovery).join();
@@ -90,13 +91,17 @@ final class RecoverCommand implements Callable<Integer> {
         }
     }
 
-    private record Shown(@JsonUnwrapped RecoveryPlan plan, int lostArchiveSegments) {}
+    private record Shown(
+            @JsonUnwrapped RecoveryPlan plan,
+            int lostArchiveSegments,
+            @Nullable ArchivePlan archive) {}
 
-    private boolean decide(RecoveryPlan plan, int lostArchiveSegments) throws IOException {
+    private boolean decide(RecoveryPlan plan, int lostArchiveSegments, @Nullable ArchivePlan archive)
+            throws IOException {
         if (json) {
-            Output.json(new Shown(plan, lostArchiveSegments));
+            Output.json(new Shown(plan, lostArchiveSegments, archive));
         } else {
-            PlanText.lines(plan, lostArchiveSegments).forEach(System.out::println);
+            PlanText.lines(plan, lostArchiveSegments, archive).forEach(System.out::println);
         }
         requireConsent(plan.id(), "Nothing has been changed");
         return true;

@@ -8,6 +8,7 @@ import io.weft.client.Lag;
 import io.weft.client.PlannedRecovery;
 import io.weft.client.Weft;
 import io.weft.client.WeftException;
+import io.weft.protocol.admin.RecoveryMessages.ArchivePlan;
 import io.weft.protocol.admin.RecoveryMessages.RecoveryPlan;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.wire.Failure;
@@ -114,8 +115,8 @@ final class TrimCommand implements Runnable {
         }
     }
 
-    static boolean mayGoOn(RecoveryPlan plan, int lostArchiveSegments) {
-        PlanText.lines(plan, lostArchiveSegments).forEach(System.err::println);
+    static boolean mayGoOn(RecoveryPlan plan, int lostArchiveSegments, @Nullable ArchivePlan archive) {
+        PlanText.lines(plan, lostArchiveSegments, archive).forEach(System.err::println);
         if (plan.lostMessages() > 0
                 || lostArchiveSegments > 0
                 || Stream.of(plan.downNodes(), plan.groups(), plan.names()).anyMatch(list -> !list.isEmpty())) {

@@ -13,11 +13,12 @@ class TrimCommandTest {
     void aTrimRestartsNoLogAtTheCostOfAGroupOrANameThatIsKnown() {
         List<SetBack> one = List.of(new SetBack("a", 7));
 
-        assertThat(TrimCommand.mayGoOn(plan(List.of(), List.of()), 0)).isTrue();
-        assertThatThrownBy(() -> TrimCommand.mayGoOn(plan(List.of(), List.of()), 1))
+        assertThat(TrimCommand.mayGoOn(plan(List.of(), List.of()), 0, null)).isTrue();
+        assertThatThrownBy(() -> TrimCommand.mayGoOn(plan(List.of(), List.of()), 1, null))
                 .hasMessageContaining("stays stopped");
         for (RecoveryPlan plan : List.of(plan(one, List.of()), plan(List.of(), one))) {
-            assertThatThrownBy(() -> TrimCommand.mayGoOn(plan, 0)).hasMessageContaining("--accept-data-loss --plan 1f");
+            assertThatThrownBy(() -> TrimCommand.mayGoOn(plan, 0, null))
+                    .hasMessageContaining("--accept-data-loss --plan 1f");
         }
     }
 
@@ -26,7 +27,7 @@ class TrimCommandTest {
     void aPlanDoesNotClaimThatEveryGroupWhichItListsLosesCommits() {
         List<SetBack> groups = List.of(new SetBack("a", 7), new SetBack("b", SetBack.OFFSETS));
 
-        assertThat(PlanText.lines(plan(groups, List.of()), 0))
+        assertThat(PlanText.lines(plan(groups, List.of()), 0, null))
                 .contains(
                         "  group \"a\" goes back to position 7, or stays there",
                         "  group \"b\" may go back to earlier offsets");

@@ -1,5 +1,6 @@
 package io.weft.client;
 
+import io.weft.protocol.admin.RecoveryMessages.ArchivePlan;
 import io.weft.protocol.admin.RecoveryMessages.Consent;
 import io.weft.protocol.admin.RecoveryMessages.RecoveryPlan;
 import io.weft.protocol.admin.RecoveryMessages.RecoveryState;
@@ -7,16 +8,19 @@ import io.weft.protocol.wire.Done;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A recovery that has been worked out, and has changed nothing yet. Get it from {@link Admin#planRecovery}. */
 public final class PlannedRecovery {
     private final RecoveryPlan plan;
     private final int lostArchiveSegments;
+    private final @Nullable ArchivePlan archive;
     private final Function<Consent, CompletableFuture<Done>> accept;
 
     PlannedRecovery(RecoveryState state, Function<Consent, CompletableFuture<Done>> accept) {
         this.plan = Objects.requireNonNull(state.plan());
         this.lostArchiveSegments = state.lostArchiveSegments();
+        this.archive = state.archive();
         this.accept = accept;
     }
 
@@ -24,9 +28,14 @@ public final class PlannedRecovery {
         return plan;
     }
 
-    /** How many of the plan's lost segments are the archive's. Their files are given up too, and its count of messages leaves those out. */
+    /** How many of the plan's lost segments are the archive's. {@link #archive} says what that costs, which the plan's count of messages leaves out. */
     public int lostArchiveSegments() {
         return lostArchiveSegments;
+    }
+
+    /** What becomes of the archive. It is null if there is none, and during an upgrade from release 0.4, when lost files go unnamed. */
+    public @Nullable ArchivePlan archive() {
+        return archive;
     }
 
     /**

@@ -2,6 +2,7 @@ package io.weft.core;
 
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
+import io.weft.core.archive.NameRecords;
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.SettingsInForce;
@@ -181,6 +182,16 @@ public final class Store {
                         ReadOldCheckpoints.class,
                         (ReadOldCheckpoints ask, Reply<OldCheckpoints> reply) -> bulkDisk.submit(
                                 kept.reading(ask), reply::send, failure -> reply.fail(AppendLane.failure(failure))))
+                .onRequest(
+                        NameRecords.ListCopies.class,
+                        (NameRecords.ListCopies ask, Reply<NameRecords.Listed> reply) ->
+                                reply.send(NameRecords.list(copies, ask)))
+                .onRequest(
+                        NameRecords.ReadNames.class,
+                        (NameRecords.ReadNames ask, Reply<NameRecords.Named> reply) -> bulkDisk.submit(
+                                () -> NameRecords.read(copies, ask),
+                                reply::send,
+                                failure -> reply.fail(AppendLane.failure(failure))))
                 .onRequest(AskIntact.class, (AskIntact ask, Reply<Intact> reply) -> {
                     if (unreplayed != null && copies.has(ask.segment())) {
                         // A recovery would cut the segment where the copy ends, and the journal may have the rest.

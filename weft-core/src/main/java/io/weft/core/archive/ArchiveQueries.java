@@ -34,9 +34,10 @@ record ArchiveQueries(ArchiveRegistry archive) {
                                 .copiedBy(task.track())
                                 .filter(topic -> topic.end() < task.to())
                                 .toList(),
-                archive.manifest.version(
-                        series -> kind == Task.Kind.FOLD || (!kind.copies() && series == task.series())),
-                kind == Task.Kind.FOLD ? damage() : Damage.UNASKED,
+                archive.manifest.version(series -> kind == Task.Kind.FOLD
+                        || kind == Task.Kind.CHECK
+                        || (!kind.copies() && series == task.series())),
+                kind == Task.Kind.FOLD || kind == Task.Kind.CHECK ? damage() : Damage.UNASKED,
                 archive.manifest.garbage().stream()
                         .filter(file -> kind == Task.Kind.SWEEP && file.dueMs() <= archive.root.wallMs())
                         .limit(SWEPT_AT_ONCE)
@@ -57,8 +58,7 @@ record ArchiveQueries(ArchiveRegistry archive) {
                         .flatMap(edit -> Stream.ofNullable(edit.file()))
                         .mapToLong(file -> file.info().from())
                         .reduce(archive.logEnd(), Math::min),
-                archive.isMending(),
-                archive.wholeLogStart());
+                archive.mending.lostPages());
     }
 
     Manifest.State describe(Manifest.AskManifest ask) {

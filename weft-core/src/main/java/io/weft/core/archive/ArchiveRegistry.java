@@ -36,7 +36,6 @@ import io.weft.core.view.ViewChange;
 import io.weft.protocol.admin.BackupMessages.BeginBackup;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.topic.Topic;
-import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Sized;
@@ -64,6 +63,7 @@ public final class ArchiveRegistry implements RootPart {
     final ManifestHead manifest;
     final Leases leases;
     final HoldTable holds;
+    final Mending mending;
     final TidyClock tidyClock = new TidyClock(this);
     final Ownership ownership = new Ownership(this);
     final Adoption adoption = new Adoption(this);
@@ -78,9 +78,6 @@ public final class ArchiveRegistry implements RootPart {
     private long logBytes;
     private boolean hasObjects;
 
-    /** From this position on, no recovery has given up a message of the log. */
-    private long givenUpEnd;
-
     private @Nullable JobPlanner planner;
 
     @Sized
@@ -91,8 +88,7 @@ public final class ArchiveRegistry implements RootPart {
             boolean hasObjects,
             KeptTopics.SavedKept kept,
             ManifestHead.SavedHead manifest,
-            Leases.SavedLeases leases,
-            @Added long givenUpEnd) {}
+            Leases.SavedLeases leases) {}
 
     /** Only the status reads the settings. */
     public ArchiveRegistry(RootState root, Catalog catalog, TopicRegistry topics, Settings settings) {
@@ -103,6 +99,7 @@ public final class ArchiveRegistry implements RootPart {
         this.holds = new HoldTable(root, this::lastGeneration);
         this.manifest = new ManifestHead(root, catalog, holds);
         this.leases = new Leases(root, catalog, manifest);
+        this.mending = new Mending(this);
         topics.observe(this::onTopic);
         topics.locateKept(this::keptFrom);
         topics.locateClean(kept::cleanTo);
@@ -110,8 +107,7 @@ public final class ArchiveRegistry implements RootPart {
 
     /** The brokers' disks hold nothing below this position that the archive still needs. */
     public long trimLimit() {
-        long copiedEnd = hasWholeLog() ? logEnd : kept.end();
-        return isMending() ? Math.min(copiedEnd, root.view().start()) : copiedEnd;
+        return hasWholeLog() ? logEnd : kept.end();
     }
 
     /** Whether it still lists objects of the cluster that it was restored from. */
@@ -119,14 +115,13 @@ public final class ArchiveRegistry implements RootPart {
         return adoption.isUnderWay();
     }
 
-    /** Whether a fold has yet to find out which files a recovery gave up. The log may then be needed again. */
-    boolean isMending() {
-        return manifest.lostSegments().length > 0 && root.view().hasFormat(5);
+    public Mending mending() {
+        return mending;
     }
 
     /** Parts of their own, since format 4 does not have them. */
     public List<RootPart> laterParts() {
-        return List.of(holds, ownership, adoption, tidyClock);
+        return List.of(holds, ownership, adoption, tidyClock, mending);
     }
 
     /** On the leader, for a backup that has taken no hold: whether the object store will keep what it lists now. If not, it soon will. */
@@ -139,9 +134,8 @@ public final class ArchiveRegistry implements RootPart {
         return false;
     }
 
-    /** From a recovery's command, before it cuts the segments. */
-    public void onRecovery(List<GivenUp.Cut> cuts, boolean losesMessages) {
-        givenUpEnd = losesMessages && root.view().hasFormat(5) ? root.end() : givenUpEnd;
+    /** From the command of a recovery that has no plan for the archive, before it cuts the segments. */
+    public void onRecovery(List<GivenUp.Cut> cuts) {
         leases.fence(lease -> true);
         manifest.onLost(cuts.stream()
                 .mapToLong(GivenUp.Cut::segment)
@@ -183,7 +177,6 @@ public final class ArchiveRegistry implements RootPart {
     public void onFormatRaised(int format) {
         if (format == 5) {
             manifest.handOverHold();
-            givenUpEnd = GivenUp.of(root.view()).endPosition();
         }
     }
 
@@ -244,15 +237,7 @@ public final class ArchiveRegistry implements RootPart {
         Wire.write(
                 out,
                 Saved.class,
-                new Saved(
-                        logEnd,
-                        logFirstEnd,
-                        logBytes,
-                        hasObjects,
-                        kept.save(),
-                        manifest.save(),
-                        leases.save(),
-                        givenUpEnd));
+                new Saved(logEnd, logFirstEnd, logBytes, hasObjects, kept.save(), manifest.save(), leases.save()));
     }
 
     @Override
@@ -262,7 +247,6 @@ public final class ArchiveRegistry implements RootPart {
         logFirstEnd = saved.logFirstEnd;
         logBytes = saved.logBytes;
         hasObjects = saved.hasObjects;
-        givenUpEnd = saved.givenUpEnd;
         kept.load(saved.kept);
         manifest.load(saved.manifest);
         leases.load(saved.leases);
@@ -272,9 +256,15 @@ public final class ArchiveRegistry implements RootPart {
         return leases.nextGeneration() - 1;
     }
 
-    /** From here on the log has every message, so it can stand in for a topic's files. */
-    long wholeLogStart() {
-        return Math.max(ArchiveBounds.logStart(root.view()), givenUpEnd);
+    void onLogMended(long end, long bytes) {
+        logEnd = end;
+        logBytes = bytes;
+        logFirstEnd = 0;
+        hasObjects |= bytes > 0;
+    }
+
+    long logBytes() {
+        return logBytes;
     }
 
     long logEnd() {
@@ -382,6 +372,7 @@ public final class ArchiveRegistry implements RootPart {
             end(lease, replaced.added().stream().map(FileEntry::stored).toList());
             remove(replaced.removed(), manifest::freeReplaced);
             replaced.added().forEach(manifest::add);
+            mending.onTidied(lease.task());
             kept.put(requireNonNull(kept.find(lease.task().series())).with(replaced.tidied()));
         } else if (result instanceof Expired expired) {
             end(lease, List.of());
@@ -389,6 +380,7 @@ public final class ArchiveRegistry implements RootPart {
         } else if (result instanceof Folded folded) {
             end(lease, folded.pages());
             manifest.onFolded(folded);
+            mending.onFolded();
             folded.tree().losses().forEach(this::noteLoss);
         } else if (result instanceof Swept swept) {
             end(lease, List.of());
@@ -398,6 +390,9 @@ public final class ArchiveRegistry implements RootPart {
             if (surveyed.foundOthers()) {
                 ownership.shareBelow(lease.generation());
             }
+        } else if (result instanceof JobMessages.Checked) {
+            end(lease, List.of());
+            mending.onChecked();
         } else if (result instanceof Adopted adopted) {
             end(lease, adopted.copies().stream().map(FileEntry::stored).toList());
             adoption.onAdopted(lease.task(), adopted);
@@ -438,7 +433,7 @@ public final class ArchiveRegistry implements RootPart {
 
     private void remove(List<FileEntry> files, Consumer<StoredFile> free) {
         boolean isFolding = !leases.of(Task.of(Task.Kind.FOLD).track()).isEmpty();
-        files.forEach(file -> manifest.remove(file, isFolding));
+        files.forEach(file -> manifest.remove(file.key(), isFolding));
         files.forEach(file -> free.accept(file.stored()));
     }
 
@@ -459,8 +454,7 @@ public final class ArchiveRegistry implements RootPart {
     }
 
     private void noteLoss(ManifestTree.Loss loss) {
-        long logStart = wholeLogStart();
-        kept.update(topic -> topic.after(loss, logStart));
+        kept.update(topic -> topic.after(loss));
         changeBounds(ArchiveBounds::withLoss);
     }
 
@@ -480,7 +474,7 @@ public final class ArchiveRegistry implements RootPart {
         }
     }
 
-    private void changeBounds(UnaryOperator<ArchiveBounds> change) {
+    void changeBounds(UnaryOperator<ArchiveBounds> change) {
         root.change(ViewChange.FactSet.of(change.apply(ArchiveBounds.in(root.view()))));
     }
 
@@ -489,7 +483,7 @@ public final class ArchiveRegistry implements RootPart {
     }
 
     /** What the planner learns is no part of the replicated state. */
-    private void tellPlanner(Consumer<JobPlanner> news) {
+    void tellPlanner(Consumer<JobPlanner> news) {
         if (planner != null) {
             news.accept(planner);
         }

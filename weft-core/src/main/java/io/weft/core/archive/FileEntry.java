@@ -1,6 +1,7 @@
 package io.weft.core.archive;
 
 import io.weft.core.archive.file.FileInfo;
+import io.weft.protocol.admin.RecoveryMessages.PositionRange;
 import io.weft.protocol.wire.Sized;
 import java.util.List;
 
@@ -28,6 +29,18 @@ public record FileEntry(long series, FileInfo info, StoredFile stored, long[] to
 
     public Key key() {
         return new Key(series, info.to());
+    }
+
+    PositionRange range() {
+        return new PositionRange(info.from(), info.to());
+    }
+
+    FileEntry endingAt(long to) {
+        return new FileEntry(
+                series,
+                new FileInfo(info.from(), to, info.bytes(), info.footerBytes(), info.footerCrc()),
+                stored,
+                topics);
     }
 
     static long bytesOf(List<FileEntry> files) {

@@ -6,7 +6,7 @@ import java.util.HexFormat;
 
 /**
  * A file's name is {@code HISTORY/GENERATION-SALT-NUMBER}, and before format 5 it has no salt. That is drawn for each job, so no two
- * write the same name, even if a root has been copied or rolled back.
+ * write the same name, even if a root has been copied or rolled back. A {@link FileLabel} follows, unless it is a page.
  */
 final class FileNames {
     private FileNames() {}
@@ -27,6 +27,11 @@ final class FileNames {
 
     static long generationOf(String name) {
         return HexFormat.fromHexDigitsToLong(name, name.indexOf('/') + 1, name.indexOf('-'));
+    }
+
+    /** That of the job which wrote it. */
+    static String prefixOf(String name) {
+        return name.substring(0, name.lastIndexOf('-') + 1);
     }
 
     static String folderOf(String name) {

@@ -160,6 +160,7 @@ final class Job {
             case FOLD -> new UpkeepJobs(this, input).fold(files);
             case SWEEP -> new UpkeepJobs(this, input).sweep();
             case SURVEY -> new UpkeepJobs(this, input).survey();
+            case CHECK -> new UpkeepJobs(this, input).check();
             case ADOPT -> new AdoptJob(this, input, files).run();
         };
     }

@@ -1,5 +1,6 @@
 package io.weft.core.archive;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.micrometer.core.instrument.Counter;
@@ -8,8 +9,8 @@ import io.netty.buffer.Unpooled;
 import io.weft.core.archive.JobMessages.JobInput;
 import io.weft.core.archive.file.FileInfo;
 import io.weft.core.archive.file.FileWriter;
+import io.weft.core.timeline.Lineage;
 import io.weft.protocol.record.Records;
-import io.weft.protocol.segment.RecordRef;
 import io.weft.protocol.wire.Wire;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -39,40 +40,52 @@ final class JobFiles {
     }
 
     CompletableFuture<FileEntry> store(long series, FileInfo info, long[] topics, ByteBuf bytes) {
-        return put(bytes).thenCompose(place -> {
-            FileEntry entry = new FileEntry(series, info, place, topics);
-            return job.open(entry).check().thenApply(checked -> entry);
-        });
+        int history =
+                requireNonNull(job.worker.cluster().view().fact(Lineage.class)).number();
+        return put(bytes, new FileLabel(history, series, info, isThinned(series, info)).suffix())
+                .thenCompose(place -> {
+                    FileEntry entry = new FileEntry(series, info, place, topics);
+                    return job.open(entry).check().thenApply(checked -> entry);
+                });
     }
 
     CompletableFuture<ManifestTree.Link> store(ManifestTree.Page page) {
         ByteBuf bytes = Unpooled.wrappedBuffer(Wire.toBytes(ManifestTree.Page.class, page));
         int length = bytes.readableBytes();
         int crc = new Records().crc(bytes, 0, length);
-        return put(bytes)
+        return put(bytes, "")
                 .thenApply(place -> page.linkAt(place, length, crc))
                 .thenCompose(link -> job.worker.manifest().page(link).thenApply(checked -> link));
     }
 
-    private CompletableFuture<StoredFile> put(ByteBuf bytes) {
-        String name = input.prefix() + stored++;
+    private boolean isThinned(long series, FileInfo info) {
+        if (input.task().kind() != Task.Kind.TIDY) {
+            return !input.task().kind().copies() && series != FileEntry.WHOLE_LOG;
+        }
+        KeptTopic kept = input.topics().get(0);
+        return kept.compact()
+                || kept.compactedTo() > 0
+                || requireNonNull(job.worker.topics().topic(kept.name())).highestFloor() > info.from();
+    }
+
+    private CompletableFuture<StoredFile> put(ByteBuf bytes, String label) {
+        String name = input.prefix() + stored++ + label;
         writtenBytes.increment(bytes.readableBytes());
         return completedFuture(bytes)
                 .thenCompose(borrowed -> put(name, borrowed))
-                .whenComplete((runs, thrown) -> bytes.release())
-                .thenApply(runs -> new StoredFile(name, runs));
+                .whenComplete((file, thrown) -> bytes.release());
     }
 
-    private CompletableFuture<List<RecordRef>> put(String name, ByteBuf borrowed) {
+    private CompletableFuture<StoredFile> put(String name, ByteBuf borrowed) {
         job.noteProgress();
         if (input.usesObjectStore()) {
             return job.worker
                     .manifest()
                     .objectStore()
                     .thenCompose(store -> job.upload(store, name, borrowed.retain()))
-                    .thenApply(done -> List.of());
+                    .thenApply(done -> new StoredFile(name, List.of()));
         }
         segments = segments == null ? new SegmentSink(job) : segments;
-        return segments.put(borrowed);
+        return segments.put(name, borrowed);
     }
 }

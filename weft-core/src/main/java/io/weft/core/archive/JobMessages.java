@@ -82,8 +82,7 @@ final class JobMessages {
      * @param stuckSeries those whose expiry keeps failing
      * @param keptSeries those of kept topics that have files
      * @param foldedLogEnd no file of the whole log in the tree ends above this position
-     * @param copiesAgain whether what the log has of lost files is copied again
-     * @param logStart where the log begins
+     * @param lostPages the names of those whose files a recovery has listed again, or given up
      */
     @Sized
     record Damage(
@@ -91,9 +90,8 @@ final class JobMessages {
             long[] stuckSeries,
             long[] keptSeries,
             long foldedLogEnd,
-            @Added boolean copiesAgain,
-            @Added long logStart) {
-        static final Damage UNASKED = new Damage(new long[0], new long[0], new long[0], 0, false, 0);
+            @Added List<String> lostPages) {
+        static final Damage UNASKED = new Damage(new long[0], new long[0], new long[0], 0, List.of());
     }
 
     /** A file of the object store that nothing refers to, or all whose names have a prefix. It may go once the time of day is {@code dueMs}. */
@@ -145,6 +143,11 @@ final class JobMessages {
     @Since(5)
     @Tag(0xBAC4B025)
     record Surveyed(boolean foundOthers) implements JobResult {}
+
+    @Sized
+    @Since(5)
+    @Tag(0xC4A6E503)
+    record Checked() implements JobResult {}
 
     /** {@code to} is the end of the last file that it looked at, or 0 if the series has no more. */
     @Sized

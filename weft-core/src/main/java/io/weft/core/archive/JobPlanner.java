@@ -73,6 +73,7 @@ final class JobPlanner {
     private boolean surveyed;
     private long tidiedSeries;
     private long staffedNs;
+    private long resumeNs;
     private long dueTrim;
     private long dueTrimNs;
     private boolean waiting;
@@ -90,6 +91,7 @@ final class JobPlanner {
         this.surveyed = !archive.hasObjects();
         this.staffedNs = loop.nowNs();
         this.dueTrimNs = staffedNs;
+        this.resumeNs = staffedNs;
         leadership.every(Archiver.TICK_NS, this::review);
         leadership.every(Times.FAST_TICK_NS, this::plan);
     }
@@ -120,6 +122,14 @@ final class JobPlanner {
 
     void announceBackup(Request<?> announcement) {
         leadership.submit(announcement);
+    }
+
+    void pause() {
+        resumeNs = loop.nowNs() + PATIENCE_NS / 2;
+    }
+
+    void resume() {
+        resumeNs = loop.nowNs();
     }
 
     void onRenewed(Leases.Lease lease) {
@@ -189,7 +199,10 @@ final class JobPlanner {
         }
         List<Integer> nodes = archivers();
         staffedNs = nodes.isEmpty() ? staffedNs : loop.nowNs();
-        if (!waiting && leadership.isActive() && Rollback.in(archive.root.view()) == null) {
+        if (!waiting
+                && loop.nowNs() - resumeNs >= 0
+                && leadership.isActive()
+                && Rollback.in(archive.root.view()) == null) {
             revocation().or(this::logStart).or(() -> grant(nodes)).ifPresent(this::submit);
         }
     }
@@ -236,7 +249,7 @@ final class JobPlanner {
     }
 
     private Optional<Request<Done>> logStart() {
-        long position = archive.hasWholeLog() && !archive.isMending() ? archive.reachableLogStart() : 0;
+        long position = archive.hasWholeLog() ? archive.reachableLogStart() : 0;
         return position > ArchiveBounds.logStart(archive.root.view())
                 ? Optional.of(new MoveLogStart(position))
                 : Optional.empty();
@@ -269,9 +282,11 @@ final class JobPlanner {
         ManifestHead manifest = archive.manifest;
         boolean hasRoom =
                 manifest.garbage().size() < MOST_GARBAGE && (kind == Task.Kind.FOLD || manifest.edits() < MOST_EDITS);
-        if (!surveyed && archive.root.view().hasFormat(5)) {
+        if (archive.mending.isUnchecked() && archive.mending.lostPages().isEmpty()) {
+            return when(kind == Task.Kind.CHECK && archive.mending.isCheckDue(), Task.of(kind));
+        } else if (!surveyed && archive.root.view().hasFormat(5)) {
             return when(kind == Task.Kind.SURVEY, archive.ownership.survey());
-        } else if (archive.isMending()) {
+        } else if (!archive.mending.lostPages().isEmpty()) {
             return when(kind == Task.Kind.FOLD, Task.of(kind));
         } else if ((!hasRoom && kind != Task.Kind.SWEEP) || (kind.stores() && isChoosingStore())) {
             return Stream.empty();
@@ -285,7 +300,7 @@ final class JobPlanner {
                         .distinct()
                         .flatMap(track -> cutter(track).next().stream())
                         .sorted(Comparator.comparingLong(Task::from));
-            case TIDY -> untidy().stream();
+            case TIDY -> archive.mending.cuts().filter(this::mayBegin).findFirst().or(this::untidy).stream();
             case EXPIRE ->
                 Stream.concat(
                         when(
@@ -303,7 +318,7 @@ final class JobPlanner {
                                 || manifest.lostSegments().length > 0,
                         Task.of(kind));
             case SWEEP -> when(manifest.garbage().stream().anyMatch(file -> file.dueMs() <= wallMs()), Task.of(kind));
-            case SURVEY -> Stream.empty();
+            case SURVEY, CHECK -> Stream.empty();
             case ADOPT -> archive.adoption.due();
         };
     }
@@ -346,6 +361,7 @@ final class JobPlanner {
     private boolean mayBegin(Task task) {
         Trouble trouble = troubles.get(task.track());
         return (trouble == null || loop.nowNs() - trouble.retryNs >= 0)
+                && !archive.mending.holdsUp(task)
                 && archive.leases.all().stream().noneMatch(lease -> lease.task().overlaps(task))
                 && (trouble == null || archive.leases.of(task.track()).stream().noneMatch(Leases.Lease::isRunning));
     }

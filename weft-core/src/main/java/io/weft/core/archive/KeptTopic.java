@@ -1,7 +1,7 @@
 package io.weft.core.archive;
 
-import io.weft.core.archive.file.FileInfo;
 import io.weft.protocol.topic.TopicSettings;
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Sized;
 
 /**
@@ -11,9 +11,10 @@ import io.weft.protocol.wire.Sized;
  * @param eager whether it is copied within seconds
  * @param from its files have all that it keeps from this position
  * @param end up to this one, which is never below the log's start
- * @param lostTo a forced trim or a recovery may have lost messages below this position
+ * @param lostTo a forced trim, or a recovery before format 5, may have lost messages below this position
  * @param copiedFiles how many files have ever been copied from the log
  * @param copiedBytes and their size
+ * @param givenUpTo the ranges that later recoveries have given up lie below this position. It hides nothing, and only warns Weft's readers
  */
 @Sized
 public record KeptTopic(
@@ -26,7 +27,8 @@ public record KeptTopic(
         long lostTo,
         long copiedFiles,
         long copiedBytes,
-        Tidied tidied) {
+        Tidied tidied,
+        @Added long givenUpTo) {
     /** So many topics are copied in one pass over the log. More would make small files, since they share a job's memory. */
     static final int IN_A_TRACK = 128;
 
@@ -86,28 +88,44 @@ public record KeptTopic(
 
     KeptTopic reaching(long position) {
         return new KeptTopic(
-                name, series, compact, eager, from, Math.max(end, position), lostTo, copiedFiles, copiedBytes, tidied);
+                name,
+                series,
+                compact,
+                eager,
+                from,
+                Math.max(end, position),
+                lostTo,
+                copiedFiles,
+                copiedBytes,
+                tidied,
+                givenUpTo);
     }
 
     KeptTopic withLoss(long position) {
         return new KeptTopic(
-                name, series, compact, eager, from, end, Math.max(lostTo, position), copiedFiles, copiedBytes, tidied);
+                name,
+                series,
+                compact,
+                eager,
+                from,
+                end,
+                Math.max(lostTo, position),
+                copiedFiles,
+                copiedBytes,
+                tidied,
+                givenUpTo);
     }
 
-    /** What the log has of a file that has left the manifest is copied again, and only the rest is lost. */
-    KeptTopic after(ManifestTree.Loss loss, long logStart) {
+    KeptTopic after(ManifestTree.Loss loss) {
         FileEntry.Key last = loss.last();
-        FileInfo file = loss.file();
-        if (series < loss.firstSeries() || series > last.series()) {
-            return this;
-        } else if (file == null) {
-            return withLoss(series == last.series() ? last.to() : end);
-        }
-        return withLoss(file.from() < logStart ? Math.min(file.to(), logStart) : 0)
-                .without(file.bytes(), file.to() > logStart ? Math.min(end, Math.max(file.from(), logStart)) : end);
+        return series < loss.firstSeries() || series > last.series()
+                ? this
+                : withLoss(series == last.series() ? last.to() : end);
     }
 
-    private KeptTopic without(long bytes, long nextEnd) {
+    KeptTopic after(Mending.Series change) {
+        long nextEnd = change.end();
+        long nextCopiedBytes = copiedBytes + FileEntry.bytesOf(change.added());
         Cleaned last = tidied.cleaned;
         Cleaned cleaned = new Cleaned(
                 last.wallMs,
@@ -119,12 +137,23 @@ public record KeptTopic(
                 Math.min(last.agingTo, nextEnd),
                 last.agingSinceMs);
         Tidied next = new Tidied(
-                Math.min(tidied.firstEnd, nextEnd + 1),
+                Tidied.NEVER.firstEnd,
                 Math.min(tidied.smallFrom, nextEnd),
                 tidied.seenFiles,
-                tidied.freedBytes + bytes,
+                nextCopiedBytes - change.bytes(),
                 cleaned);
-        return new KeptTopic(name, series, compact, eager, from, nextEnd, lostTo, copiedFiles, copiedBytes, next);
+        return new KeptTopic(
+                name,
+                series,
+                compact,
+                eager,
+                from,
+                nextEnd,
+                lostTo,
+                copiedFiles + change.added().size(),
+                nextCopiedBytes,
+                next,
+                Math.max(givenUpTo, change.lostTo()));
     }
 
     KeptTopic with(TopicSettings settings) {
@@ -138,12 +167,23 @@ public record KeptTopic(
                 lostTo,
                 copiedFiles,
                 copiedBytes,
-                tidied);
+                tidied,
+                givenUpTo);
     }
 
     KeptTopic withFile(long bytes) {
         return new KeptTopic(
-                name, series, compact, eager, from, end, lostTo, copiedFiles + 1, copiedBytes + bytes, tidied);
+                name,
+                series,
+                compact,
+                eager,
+                from,
+                end,
+                lostTo,
+                copiedFiles + 1,
+                copiedBytes + bytes,
+                tidied,
+                givenUpTo);
     }
 
     /** Whether it has tombstones whose time the {@link TidyClock} has yet to begin. */
@@ -166,6 +206,7 @@ public record KeptTopic(
     }
 
     KeptTopic with(Tidied next) {
-        return new KeptTopic(name, series, compact, eager, from, end, lostTo, copiedFiles, copiedBytes, next);
+        return new KeptTopic(
+                name, series, compact, eager, from, end, lostTo, copiedFiles, copiedBytes, next, givenUpTo);
     }
 }

@@ -82,7 +82,8 @@ final class KeptTopics {
                 0,
                 0,
                 0,
-                KeptTopic.Tidied.NEVER);
+                KeptTopic.Tidied.NEVER,
+                0);
     }
 
     void put(KeptTopic topic) {

@@ -93,6 +93,10 @@ final class Leases {
         return nextGeneration;
     }
 
+    void skipPast(long generation) {
+        nextGeneration = Math.max(nextGeneration, generation + 1);
+    }
+
     List<Enlist> archivers() {
         return List.copyOf(archivers.values());
     }

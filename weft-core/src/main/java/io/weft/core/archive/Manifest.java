@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class Manifest {
     private static final int CACHED_PAGES = 32;
     private static final int TRIES = 3;
+    static final String DAMAGED = "it is damaged. Put it back from a copy";
 
     static final Failure OTHER_STORE = new Failure(
             Failure.Code.UNAVAILABLE,
@@ -212,7 +213,7 @@ public final class Manifest {
         try {
             if (bytes.readableBytes() != link.bytes()
                     || new Records().crc(bytes, bytes.readerIndex(), link.bytes()) != link.crc()) {
-                throw new Steps.Stopped(new Failure(Failure.Code.INVALID, "it is damaged. Put it back from a copy"));
+                throw new Steps.Stopped(new Failure(Failure.Code.INVALID, DAMAGED));
             }
             return Wire.read(bytes, ManifestTree.Page.class);
         } finally {

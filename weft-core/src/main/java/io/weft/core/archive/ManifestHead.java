@@ -148,11 +148,11 @@ final class ManifestHead {
     }
 
     /** {@code mayBeInTree} is false if no tree has been begun, so that a small archive never needs one. */
-    void remove(FileEntry file, boolean mayBeInTree) {
+    void remove(FileEntry.Key key, boolean mayBeInTree) {
         if (mayBeInTree || head != null) {
-            edits.put(file.key(), new ManifestTree.Edit(++lastEdit, file.key(), null));
+            edits.put(key, new ManifestTree.Edit(++lastEdit, key, null));
         } else {
-            edits.remove(file.key());
+            edits.remove(key);
         }
     }
 

@@ -3,17 +3,12 @@ package io.weft.core.archive;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.weft.core.archive.file.FileInfo;
 import io.weft.core.host.Steps;
-import io.weft.protocol.wire.Added;
-import io.weft.protocol.wire.Since;
 import io.weft.protocol.wire.Sized;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -60,16 +55,9 @@ public final class ManifestTree {
     @Sized
     public record Version(@Nullable Link head, List<Edit> edits) {}
 
-    /** Files are gone from one series on, up to a key. {@code file} says which, if it is only one. */
+    /** Files are gone from one series on, up to a key. */
     @Sized
-    public record Loss(
-            long firstSeries,
-            FileEntry.Key last,
-            @Added @Since(5) @Nullable FileInfo file) {
-        public Loss(long firstSeries, FileEntry.Key last) {
-            this(firstSeries, last, null);
-        }
-    }
+    public record Loss(long firstSeries, FileEntry.Key last) {}
 
     /** A new tree, and what only the old one referred to. */
     @Sized
@@ -99,25 +87,12 @@ public final class ManifestTree {
     /**
      * Stores a tree that has a version's edits.
      *
-     * @param lost segments that a recovery gave up. If there are any, it goes through all pages, and leaves out what lay in them
+     * @param lost segments that a recovery gave up before format 5. If there are any, it goes through all pages, and leaves out what lay in them
      * @param isHarmless whether nothing needs some files any more. A missing or damaged page of such files is left out too
      */
     public CompletableFuture<Updated> update(
             Version version, LongSet lost, Predicate<Loss> isHarmless, Function<Page, CompletableFuture<Link>> store) {
-        return update(version, lost, OptionalLong.empty(), isHarmless, store);
-    }
-
-    /**
-     * The same for a log from whose start on topics can be copied again. A topic's files after a lost one that reaches into the log are
-     * left out too: they may have dropped the tombstones of the values that the copy brings back.
-     */
-    CompletableFuture<Updated> update(
-            Version version,
-            LongSet lost,
-            OptionalLong logStart,
-            Predicate<Loss> isHarmless,
-            Function<Page, CompletableFuture<Link>> store) {
-        Update update = new Update(lost, logStart, isHarmless, store);
+        Update update = new Update(lost, isHarmless, store);
         CompletableFuture<List<Link>> top = version.head == null
                 ? update.storeLeaves(List.of(), version.edits)
                 : update.replace(version.head, LEAST, version.edits);
@@ -172,18 +147,12 @@ public final class ManifestTree {
         final List<StoredFile> freed = new ArrayList<>();
         final List<Loss> losses = new ArrayList<>();
         private final LongSet lost;
-        private final OptionalLong logStart;
-        private final LongSet copiedAgain = new LongOpenHashSet();
         private final Predicate<Loss> isHarmless;
         private final Function<Page, CompletableFuture<Link>> store;
 
-        Update(
-                LongSet lost,
-                OptionalLong logStart,
-                Predicate<Loss> isHarmless,
-                Function<Page, CompletableFuture<Link>> store) {
+        Update(LongSet lost, Predicate<Loss> isHarmless, Function<Page, CompletableFuture<Link>> store) {
+
             this.lost = lost;
-            this.logStart = logStart;
             this.isHarmless = isHarmless;
             this.store = store;
         }
@@ -222,11 +191,8 @@ public final class ManifestTree {
         CompletableFuture<List<Link>> storeLeaves(List<FileEntry> before, List<Edit> edits) {
             List<FileEntry> files = new ArrayList<>();
             for (FileEntry file : edited(before, edits)) {
-                if (file.stored().segments().anyMatch(lost::contains) || copiedAgain.contains(file.series())) {
-                    if (file.info().to() > logStart.orElse(Long.MAX_VALUE)) {
-                        copiedAgain.add(file.series());
-                    }
-                    losses.add(new Loss(file.series(), file.key(), logStart.isPresent() ? file.info() : null));
+                if (file.stored().segments().anyMatch(lost::contains)) {
+                    losses.add(new Loss(file.series(), file.key()));
                     freed.add(file.stored());
                 } else {
                     files.add(file);

@@ -75,7 +75,7 @@ final class Ownership implements RootPart {
     }
 
     void onLeased(Leases.Lease lease) {
-        if (!archive.root.view().hasFormat(5)) {
+        if (!archive.root.view().hasFormat(5) || lease.task().kind() == Task.Kind.CHECK) {
             return;
         }
         if (lease.task().kind().stores()) {

@@ -55,8 +55,8 @@ final class SegmentSink {
         });
     }
 
-    /** Borrows the bytes until it has ended. */
-    CompletableFuture<List<RecordRef>> put(ByteBuf bytes) {
+    /** Borrows the bytes until it has ended. The record of a labelled name is a run of its own, which no reader of the file reaches. */
+    CompletableFuture<StoredFile> put(String name, ByteBuf bytes) {
         List<RecordRef> runs = new ArrayList<>();
         ByteBuf left = bytes.slice();
         return Steps.repeat(
@@ -70,9 +70,14 @@ final class SegmentSink {
                                     unreported.clear();
                                     return left.isReadable();
                                 }))
+                .thenCompose(done -> FileLabel.in(name).isEmpty()
+                        ? completedFuture(new Done())
+                        : append(NameRecords.of(new StoredFile(name, runs)), MOST_TRIES))
                 .thenApply(done -> {
+                    runs.addAll(unreported);
+                    unreported.clear();
                     runs.forEach(run -> writer.leave(run.segment()));
-                    return runs;
+                    return new StoredFile(name, runs);
                 });
     }
 

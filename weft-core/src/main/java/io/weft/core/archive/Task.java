@@ -8,7 +8,7 @@ import io.weft.protocol.wire.Sized;
  *
  * @param series the one that it tidies or expires, or the first of those that it copies
  * @param from the first position that it copies
- * @param to the position below which it copies, or expires
+ * @param to the position below which it copies, or expires. For tidying it is 0, or the end of a file to cut
  */
 @Sized
 record Task(Kind kind, long series, long from, long to) {
@@ -30,7 +30,10 @@ record Task(Kind kind, long series, long from, long to) {
         SURVEY(5, 6),
         /** Copies objects of the cluster that this one was restored from. */
         @Since(5)
-        ADOPT(4, 5);
+        ADOPT(4, 5),
+        /** Finds out whether the files that an old log of the root lists are still there. */
+        @Since(5)
+        CHECK(5, 6);
 
         final int firstSlot;
         final int endSlot;
@@ -41,7 +44,7 @@ record Task(Kind kind, long series, long from, long to) {
         }
 
         boolean stores() {
-            return this != EXPIRE && this != SWEEP && this != SURVEY;
+            return this != EXPIRE && this != SWEEP && this != SURVEY && this != CHECK;
         }
 
         boolean copies() {

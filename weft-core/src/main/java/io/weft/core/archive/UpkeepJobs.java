@@ -1,21 +1,26 @@
 package io.weft.core.archive;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.weft.core.archive.JobMessages.Expired;
 import io.weft.core.archive.JobMessages.Folded;
 import io.weft.core.archive.JobMessages.JobInput;
 import io.weft.core.archive.JobMessages.JobResult;
 import io.weft.core.archive.JobMessages.Swept;
 import io.weft.core.archive.JobMessages.Unlisted;
+import io.weft.core.catalog.GivenUp;
 import io.weft.core.host.FileStore;
 import io.weft.core.host.Steps;
 import io.weft.core.view.ArchiveBounds;
+import io.weft.core.view.ClusterView;
+import io.weft.protocol.wire.Failure;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -49,15 +54,13 @@ record UpkeepJobs(Job job, JobInput input) {
                 .mapToLong(ManifestTree.Edit::number)
                 .max()
                 .orElse(0);
-        return job.worker
-                .manifest()
-                .tree
+        return new ManifestTree(link ->
+                        input.damage().lostPages().contains(link.stored().name())
+                                ? completedFuture(new ManifestTree.Page(List.of(), List.of()))
+                                : job.worker.manifest().page(link))
                 .update(
                         touchingFirstPages(),
                         new LongOpenHashSet(input.damage().lostSegments()),
-                        input.damage().copiesAgain()
-                                ? OptionalLong.of(input.damage().logStart())
-                                : OptionalLong.empty(),
                         this::isHarmless,
                         page -> files.store(page).thenApply(link -> {
                             pages.add(link.stored());
@@ -86,6 +89,35 @@ record UpkeepJobs(Job job, JobInput input) {
                 && Arrays.stream(input.damage().keptSeries())
                         .noneMatch(series -> series >= loss.firstSeries()
                                 && series <= loss.last().series());
+    }
+
+    /** A file in segments shows that it is there by being read. */
+    CompletableFuture<JobResult> check() {
+        ClusterView view = job.worker.cluster().view();
+        Inventory inventory = new Inventory(
+                job.worker.cluster(), job.worker.manifest(), GivenUp.NOTHING, view.start(), job::noteProgress);
+        LongSet kept = new LongOpenHashSet(input.damage().keptSeries());
+        return inventory
+                .take(input.manifest())
+                .thenCompose(taken -> {
+                    if (!inventory.lostPages.isEmpty()
+                            || inventory.lost.stream()
+                                    .anyMatch(file ->
+                                            file.series() == FileEntry.WHOLE_LOG || kept.contains(file.series()))) {
+                        throw new Steps.Stopped(
+                                new Failure(
+                                        Failure.Code.INVALID,
+                                        "the root's old log lists objects that have been deleted since: run `weft admin recover`"));
+                    }
+                    return Steps.forEach(
+                            job.loop,
+                            inventory.whole.stream()
+                                    .filter(file -> kept.contains(file.series())
+                                            && !file.stored().runs().isEmpty())
+                                    .toList(),
+                            file -> job.open(file).footer());
+                })
+                .thenApply(done -> new JobMessages.Checked());
     }
 
     CompletableFuture<JobResult> survey() {

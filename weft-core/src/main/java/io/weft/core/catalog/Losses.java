@@ -73,6 +73,12 @@ public final class Losses {
         return all;
     }
 
+    /** Whether every closed segment has a copy that its broker has found since it started. */
+    public boolean areAllHeld() {
+        return copies.segmentsWhere(nodes -> copies.counting(nodes).isEmpty()) == 0
+                && unsettled().isEmpty();
+    }
+
     /** Whether a segment has a holder that is up. */
     public boolean isHeld(long segment) {
         IntList nodes = closed.holders(segment);
@@ -96,13 +102,21 @@ public final class Losses {
             if (cut.keptBytes() == 0) {
                 gone.add(cut.segment());
             } else {
-                IntList nodes = IntArrayList.toList(Arrays.stream(cut.nodes())
-                        .filter(root.view().members()::containsKey)
-                        .limit(root.faults() + 1L));
-                closed.shorten(cut.segment(), cut.keptBytes(), nodes);
+                closed.shorten(cut.segment(), cut.keptBytes(), holdersOf(cut));
             }
         }
         closed.remove(gone);
+    }
+
+    /** From a command: lists a segment of the archive that the root had forgotten, and that brokers have kept. */
+    public void takeBack(GivenUp.Cut copy) {
+        closed.add(new Closed(copy.segment(), SegmentInfo.Kind.ARCHIVE, copy.keptBytes(), 0), holdersOf(copy));
+    }
+
+    private IntList holdersOf(GivenUp.Cut cut) {
+        return IntArrayList.toList(Arrays.stream(cut.nodes())
+                .filter(root.view().members()::containsKey)
+                .limit(root.faults() + 1L));
     }
 
     private boolean isAnyUp(IntList nodes) {

@@ -123,6 +123,11 @@ public final class Retention {
         }
     }
 
+    /** From a recovery's command: the brokers' disks begin at a position, though no limit asks for that. */
+    public void skipTo(long position) {
+        raiseFloor(Kind.BATCHES, position);
+    }
+
     /** From a command, which it may refuse. */
     public void requireInLog(long position) {
         if (position > root.end()) {

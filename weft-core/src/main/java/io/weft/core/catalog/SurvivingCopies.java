@@ -22,6 +22,8 @@ import io.weft.protocol.segment.RecordRef;
 import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -47,6 +49,7 @@ public final class SurvivingCopies {
     private final Fetcher fetcher;
     private final List<GivenUp.Cut> cuts = new ArrayList<>();
     private final Map<Long, List<String>> partHolders = new HashMap<>();
+    private final Long2IntMap lengths = new Long2IntOpenHashMap();
     private GivenUp lacking;
     private boolean closed;
 
@@ -60,6 +63,8 @@ public final class SurvivingCopies {
         this.cluster = cluster;
         this.segments = segments;
         this.lacking = earlier;
+        segments.forEach(
+                listed -> lengths.put(listed.segment().id(), listed.segment().length()));
         this.brokers = new Sessions(cluster.loop(), new Routes());
         this.fetcher = new Fetcher(cluster.loop(), (locate, onReply, onFailure) -> {
             List<String> holders = partHolders.get(locate.segment());
@@ -67,7 +72,8 @@ public final class SurvivingCopies {
                     listed -> onReply.accept(holders == null ? listed : new Locate.Replicas(holders));
             // Only the root knows whether a lost segment has been let go since, with what was left of it.
             cluster.askRoot(new Locate(locate.segment(), false), found, failure -> {
-                if (holders == null || failure.code() == Failure.Code.TRIMMED) {
+                if (holders == null
+                        || (failure.code() == Failure.Code.TRIMMED && lengths.containsKey(locate.segment()))) {
                     onFailure.accept(failure);
                 } else {
                     onReply.accept(new Locate.Replicas(holders));
@@ -93,6 +99,39 @@ public final class SurvivingCopies {
     /** All that is missing, whether earlier recoveries gave it up or not. */
     public GivenUp lacking() {
         return lacking;
+    }
+
+    /** Whether the catalog has a record, and it is not lacking. */
+    public boolean has(RecordRef record) {
+        return record.end() <= lengths.get(record.segment()) && !lacking.lacks(record);
+    }
+
+    /** The brokers that have a segment up to a record's end, unless the catalog has it. It can then be fetched. */
+    public CompletableFuture<GivenUp.Cut> findForgotten(RecordRef last) {
+        List<Member> asked = lengths.containsKey(last.segment()) ? List.of() : runningBrokers();
+        return Steps.all(asked.stream()
+                        .map(broker -> ask(broker, new AskIntact(last.segment(), 0, last.end())))
+                        .toList())
+                .thenApply(intact -> {
+                    List<Member> holders = IntStream.range(0, asked.size())
+                            .filter(i -> intact.get(i).end() == last.end())
+                            .mapToObj(asked::get)
+                            .toList();
+                    if (!holders.isEmpty()) {
+                        partHolders.put(
+                                last.segment(),
+                                holders.stream().map(Member::address).toList());
+                    }
+                    return new GivenUp.Cut(
+                            last.segment(),
+                            last.end(),
+                            holders.stream().mapToInt(Member::id).toArray());
+                });
+    }
+
+    /** It also finds what is left of lost segments. */
+    public Fetcher fetcher() {
+        return fetcher;
     }
 
     /** The highest mark of a lost segment of a kind, or -1. */
@@ -175,7 +214,7 @@ public final class SurvivingCopies {
                 });
     }
 
-    private List<Member> runningBrokers() {
+    public List<Member> runningBrokers() {
         return cluster.view().members().values().stream()
                 .filter(member -> member.up() && member.has(Role.BROKER))
                 .toList();
@@ -185,7 +224,7 @@ public final class SurvivingCopies {
         return ask(broker, new AskIntact(segment.id(), from, segment.length())).thenApply(StoreMessages.Intact::end);
     }
 
-    private <R> CompletableFuture<R> ask(Member broker, Request<R> request) {
+    public <R> CompletableFuture<R> ask(Member broker, Request<R> request) {
         CompletableFuture<R> reply = new CompletableFuture<>();
         requireOpen();
         brokers.to(new Endpoint(broker.address(), Service.STORE, StoreMessages.SYSTEM_LANE))
@@ -225,7 +264,7 @@ public final class SurvivingCopies {
                 cluster.loop(), fetcher, new RecordRef(segment, offset, end - offset), length, Times.RECOVERY_NS);
     }
 
-    private void requireOpen() {
+    public void requireOpen() {
         if (closed) {
             throw new Steps.Stopped(new Failure(Failure.Code.UNAVAILABLE, "the inquiry has ended"));
         }

@@ -2,8 +2,10 @@ package io.weft.core.recovery;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.core.archive.ArchiveRegistry;
+import io.weft.core.archive.Mending;
 import io.weft.core.catalog.Catalog;
 import io.weft.core.catalog.GivenUp;
+import io.weft.core.catalog.Losses;
 import io.weft.core.cluster.Agent;
 import io.weft.core.front.FrontRoutes;
 import io.weft.core.host.Host;
@@ -91,6 +93,11 @@ public final class Recovery implements RootPart {
     record GiveUpAndSetBack(
             GiveUp giveUp, CountsSetBack counts, @Added long firstLost) implements Request<Done>, Upgrade.Format3 {}
 
+    /** The same with a plan for the archive. {@code counts} is null if no message is given up. */
+    @Tag(0xC4A6E504)
+    record GiveUpAndMend(GiveUp giveUp, @Nullable CountsSetBack counts, long firstLost, Mending.Mend archive)
+            implements Request<Done>, Upgrade.Format5 {}
+
     /** Drops the {@link UnconfirmedLoss} fact, unless there has been another recovery since it was shown. */
     @Tag(0x52E07B19)
     record ConfirmLoss(History shownIn) implements Request<Done>, Upgrade.Required {}
@@ -133,12 +140,16 @@ public final class Recovery implements RootPart {
     @Override
     public void register(Requests requests) {
         requests.query(PlanRecovery.class, this::onAsked);
-        requests.command(GiveUp.class, command -> giveUp(command, state.end()));
-        requests.command(GiveUpAndSetBack.class, command -> {
-            giveUp(command.giveUp, command.firstLost);
-            state.change(ViewChange.FactSet.of(command.counts.inHistoryOf(state.view())));
-            return new Done();
-        });
+        requests.command(GiveUp.class, command -> giveUp(command, null, state.end(), null));
+        requests.command(
+                GiveUpAndSetBack.class, command -> giveUp(command.giveUp, command.counts, command.firstLost, null));
+        requests.command(
+                GiveUpAndMend.class,
+                command -> giveUp(
+                        command.giveUp,
+                        command.counts,
+                        command.counts == null ? state.end() : command.firstLost,
+                        command.archive));
         requests.command(ConfirmLoss.class, confirm -> {
             refuseUnless(confirm.shownIn.equals(historyIn(state.view())));
             state.change(ViewChange.FactSet.of(UnconfirmedLoss.NONE));
@@ -192,6 +203,9 @@ public final class Recovery implements RootPart {
             job = new Job(request.ticket());
         }
         job.askedNs = nowNs;
+        if (job.applied == null || job.isWorking()) {
+            archive.mending().pauseJobs();
+        }
         return job.answer(request.consent());
     }
 
@@ -221,13 +235,18 @@ public final class Recovery implements RootPart {
         }
     }
 
-    private Done giveUp(GiveUp command, long firstLost) {
+    private Done giveUp(GiveUp command, @Nullable CountsSetBack counts, long firstLost, Mending.@Nullable Mend mend) {
         refuseUnless(command.ending.equals(historyIn(state.view()))
                 && command.cuts.stream().noneMatch(cut -> catalog.losses().isHeld(cut.segment()))
                 && log.canMend(command.epochs)
+                && (mend == null
+                        || (mend.isEmpty() && counts == null)
+                        || archive.mending().isCurrent(mend))
                 && checkpoints.canReplace(command.buckets));
         state.change(ViewChange.FactSet.of(command.unconfirmed));
-        archive.onRecovery(command.cuts, firstLost < state.end());
+        if (mend == null) {
+            archive.onRecovery(command.cuts);
+        }
         catalog.losses().cut(command.cuts);
         log.mend(command.epochs);
         state.change(
@@ -235,6 +254,12 @@ public final class Recovery implements RootPart {
         root.branchHistory(command.random);
         checkpoints.replace(command.buckets, state.nextEpoch());
         index.onRecovered(firstLost);
+        if (mend != null) {
+            archive.mending().apply(mend);
+        }
+        if (counts != null) {
+            state.change(ViewChange.FactSet.of(counts.inHistoryOf(state.view())));
+        }
         return new Done();
     }
 
@@ -267,13 +292,15 @@ public final class Recovery implements RootPart {
 
         Job(long ticket) {
             this.ticket = ticket;
+            List<Losses.Listed> segments = catalog.losses().list();
             RecoveryPlanner.Taken taken = new RecoveryPlanner.Taken(
                     state.view(),
                     state.end(),
                     state.nextEpoch(),
-                    catalog.losses().list(),
+                    segments,
                     log.take(),
-                    checkpoints.all());
+                    checkpoints.all(),
+                    archive.mending().take(segments));
             if (worker == null) {
                 worker = host.newLoop("recovery");
             }
@@ -302,7 +329,7 @@ public final class Recovery implements RootPart {
             RecoveryPlan made = outcome(plan);
             if (consent == Consent.NONE
                     || (consent == Consent.ALL ? made.givesUpNothing() : made.lostSegments() == 0)) {
-                return new RecoveryState("", made, planner.join().lostArchiveSegments());
+                return planner.join().stateWith(made);
             }
             if (applied == null && made.lostSegments() == 0) {
                 applied = submit(new ConfirmLoss(historyIn(studied)));
@@ -319,7 +346,7 @@ public final class Recovery implements RootPart {
                 return new RecoveryState("storing what was rebuilt, which needs f+1 brokers with room");
             }
             outcome(applied);
-            return new RecoveryState("", made, planner.join().lostArchiveSegments());
+            return planner.join().stateWith(made);
         }
 
         void close() {

@@ -5,6 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.weft.core.archive.ArchiveSalvage;
+import io.weft.core.archive.Mending;
 import io.weft.core.catalog.GivenUp;
 import io.weft.core.catalog.Losses;
 import io.weft.core.catalog.SurvivingCopies;
@@ -24,8 +26,10 @@ import io.weft.core.timeline.UnconfirmedLoss;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.Member;
 import io.weft.core.writer.SegmentWriter;
+import io.weft.protocol.admin.RecoveryMessages.ArchivePlan;
 import io.weft.protocol.admin.RecoveryMessages.PositionRange;
 import io.weft.protocol.admin.RecoveryMessages.RecoveryPlan;
+import io.weft.protocol.admin.RecoveryMessages.RecoveryState;
 import io.weft.protocol.segment.RecordRef;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
@@ -65,6 +69,8 @@ final class RecoveryPlanner {
     private final List<SegmentWriter> writers = new ArrayList<>();
     private List<BucketSalvage.Rebuilt> rebuilt = List.of();
     private @Nullable CountsSetBack counts;
+    private @Nullable ArchivePlan archivePlan;
+    private Mending.@Nullable Mend mend;
     private long lostMessages;
     private int lostArchiveSegments;
 
@@ -75,7 +81,8 @@ final class RecoveryPlanner {
             long nextEpoch,
             List<Losses.Listed> segments,
             EpochSalvage.Taken log,
-            Checkpoints.Latest checkpoints) {}
+            Checkpoints.Latest checkpoints,
+            ArchiveSalvage.@Nullable Taken archive) {}
 
     RecoveryPlanner(Host host, Cluster cluster, Tenant<?> tenant, Taken root) {
         this.host = host;
@@ -90,12 +97,33 @@ final class RecoveryPlanner {
     CompletableFuture<RecoveryPlan> plan() {
         return surviving.measure().thenCompose(measured -> {
             BucketSalvage buckets = new BucketSalvage(surviving, tenant, root.checkpoints);
-            CompletableFuture<Void> studied = surviving.cuts().isEmpty()
-                    ? completedFuture(null)
+            CompletableFuture<?> studied = surviving.cuts().isEmpty()
+                    ? studyArchive()
                     : epochs.mend()
                             .thenCompose(mended -> epochs.walk(0, earlier, new LostPositions(buckets)))
-                            .thenCompose(walked -> buckets.rebuild(epochs, lostMessages > 0, root.nextEpoch, root.end));
+                            .thenCompose(walked -> studyArchive())
+                            .thenCompose(keptBelow ->
+                                    buckets.rebuild(epochs, lostMessages > 0, keptBelow, root.nextEpoch, root.end));
             return studied.thenApply(done -> describe(buckets));
+        });
+    }
+
+    /** Gives the position below which no message is given up. */
+    private CompletableFuture<Long> studyArchive() {
+        if (root.archive == null) {
+            return completedFuture(root.view.start());
+        }
+        ArchiveSalvage archive = new ArchiveSalvage(host, surviving, root.archive, ranges);
+        return archive.study().thenApply(studied -> {
+            archivePlan = archive.plan();
+            mend = archive.mend();
+            List<PositionRange> left = ranges.stream()
+                    .flatMap(range -> range.within(archive.keptBelow(), Long.MAX_VALUE))
+                    .toList();
+            ranges.clear();
+            lostMessages = 0;
+            left.forEach(range -> lose(range.first(), range.end()));
+            return archive.keptBelow();
         });
     }
 
@@ -118,13 +146,23 @@ final class RecoveryPlanner {
                                         .mapToObj(i -> replacement(rebuilt.get(i), checkpoints.get(i)))
                                         .toList(),
                                 unconfirmed))
-                .thenApply(
-                        giveUp -> counts == null ? giveUp : new Recovery.GiveUpAndSetBack(giveUp, counts, firstLost()));
+                .thenApply(giveUp -> mend != null
+                        ? new Recovery.GiveUpAndMend(giveUp, counts, firstLost(), mend)
+                        : counts == null ? giveUp : new Recovery.GiveUpAndSetBack(giveUp, counts, firstLost()));
     }
 
     /** After {@link #plan}, for any thread. */
-    int lostArchiveSegments() {
-        return lostArchiveSegments;
+    RecoveryState stateWith(RecoveryPlan plan) {
+        return new RecoveryState(
+                "",
+                plan,
+                lostArchiveSegments,
+                archivePlan == null
+                        ? null
+                        : new ArchivePlan(
+                                archivePlan.lostObjects(),
+                                archivePlan.localStart(),
+                                archivePlan.ranges().stream().limit(MOST_NAMES).toList()));
     }
 
     private long firstLost() {
@@ -171,19 +209,20 @@ final class RecoveryPlanner {
                 .map(listed -> listed.segment().id())
                 .filter(cut::contains)
                 .toList();
-        lostArchiveSegments = ofArchive.size();
+        int lostObjects = archivePlan == null ? 0 : archivePlan.lostObjects();
+        lostArchiveSegments = ofArchive.size() + lostObjects;
         List<Integer> down = root.view.members().values().stream()
                 .filter(member -> !member.up() && member.has(Role.BROKER))
                 .map(Member::id)
                 .toList();
         Function<String, RecoveryPlan> named = id -> new RecoveryPlan(
                 id,
-                surviving.cuts().size(),
+                surviving.cuts().size() + lostObjects,
                 down,
                 id.isEmpty() ? 0 : root.view.start(),
                 id.isEmpty() ? 0 : root.end,
                 lostMessages,
-                ranges,
+                ranges.stream().limit(MOST_RANGES).toList(),
                 buckets.groups().stream().limit(MOST_NAMES).toList(),
                 buckets.names().stream().limit(MOST_NAMES).toList(),
                 buckets.setBackBuckets(),
@@ -192,6 +231,9 @@ final class RecoveryPlanner {
         ByteBuf loss = Unpooled.buffer();
         Wire.write(loss, RecoveryPlan.class, named.apply(""));
         ofArchive.forEach(loss::writeLong);
+        if (archivePlan != null) {
+            Wire.write(loss, ArchivePlan.class, archivePlan);
+        }
         UUID digest = UUID.nameUUIDFromBytes(ByteBufUtil.getBytes(loss));
         return named.apply(HexFormat.of().toHexDigits((int) digest.getLeastSignificantBits()));
     }
@@ -205,7 +247,7 @@ final class RecoveryPlanner {
         int last = ranges.size() - 1;
         if (last >= 0 && ranges.get(last).end() == first) {
             ranges.set(last, new PositionRange(ranges.get(last).first(), endPosition));
-        } else if (ranges.size() < MOST_RANGES) {
+        } else {
             ranges.add(new PositionRange(first, endPosition));
         }
     }

@@ -240,7 +240,7 @@ public final class CopyManager {
                         fates -> confirm(
                                 view,
                                 closed.length > 0 || !Arrays.equals(fates.floors(), floors),
-                                () -> onFates(fates)));
+                                () -> onFates(fates, view)));
             }
         }
     }
@@ -260,7 +260,7 @@ public final class CopyManager {
         }
     }
 
-    private void onFates(Fates fates) {
+    private void onFates(Fates fates, ClusterView asked) {
         if (fates.hold() != null
                 && fates.hold().end() > SegmentHold.in(cluster.view()).end()) {
             busy = false;
@@ -277,7 +277,7 @@ public final class CopyManager {
             listed.remove(segment);
             unlisted.add(segment);
         }
-        delete(gone.toLongArray(), kept.needed(fates.gone()), () -> seal(fates.listed(), () -> busy = false));
+        delete(gone.toLongArray(), asked, kept.needed(fates.gone()), () -> seal(fates.listed(), () -> busy = false));
     }
 
     /** This is only a hint, after which it asks for those segments' fates. */
@@ -337,7 +337,7 @@ public final class CopyManager {
                         surplus.segments().length > 0,
                         () -> {
                             end.run();
-                            delete(surplus.segments(), segment -> false, () -> busy = false);
+                            delete(surplus.segments(), view, segment -> false, () -> busy = false);
                         },
                         end),
                 failure -> end.run());
@@ -394,11 +394,11 @@ public final class CopyManager {
     }
 
     /** They cease to be listed first, or the scrub would take a copy that has just gone for a damaged one. */
-    private void delete(long[] segments, LongPredicate spared, Runnable next) {
+    private void delete(long[] segments, ClusterView asked, LongPredicate spared, Runnable next) {
         Arrays.stream(segments).forEach(listed::remove);
         unsettled.addAll(LongArrayList.wrap(segments));
         long[] unheld = Arrays.stream(segments)
-                .filter(segment -> !forBackups.spares(segment))
+                .filter(segment -> !forBackups.spares(segment, asked))
                 .toArray();
         onDisk(() -> discard(Arrays.stream(unheld).filter(spared.negate()).toArray()), done -> {
             for (long segment : segments) {

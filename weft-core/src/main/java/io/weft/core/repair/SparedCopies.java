@@ -3,7 +3,9 @@ package io.weft.core.repair;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.store.DiskLoops;
 import io.weft.core.store.SegmentStore;
+import io.weft.core.view.ClusterView;
 import io.weft.core.view.SegmentHold;
+import io.weft.core.view.UncheckedArchive;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
@@ -14,7 +16,8 @@ import java.util.stream.LongStream;
  * A broker's copies of segments that are gone, but that a {@link SegmentHold} keeps for a backup. The catalog has forgotten them, so
  * they count towards no limit, and are neither checked nor repaired.
  *
- * <p>Publishers come first: while the disks are short of room nothing is spared, and the backup may fail.
+ * <p>Publishers come first: while the disks are short of room nothing is spared, and the backup may fail. Only an {@link UncheckedArchive}
+ * keeps them even then, since they may be the last copies of its files.
  */
 final class SparedCopies {
     private final Cluster cluster;
@@ -37,9 +40,9 @@ final class SparedCopies {
         return batches.isEmpty() ? segments : takeOutside(batches, hold().firstBatches(), hold().end());
     }
 
-    /** Takes a segment of any kind that is gone, and says whether its copy must stay. */
-    boolean spares(long segment) {
-        boolean isHeld = segment < hold().end();
+    /** Takes a segment of any kind that is gone, as the root said when asked in a view, and says whether its copy must stay. */
+    boolean spares(long segment, ClusterView asked) {
+        boolean isHeld = segment < hold().end() || UncheckedArchive.isIn(asked);
         if (isHeld) {
             others.add(segment);
         }
@@ -48,7 +51,9 @@ final class SparedCopies {
 
     /** Those that {@link #spares} has kept, and that are held no longer. */
     long[] takeReleased() {
-        return others.isEmpty() ? new long[0] : takeOutside(others, 0, hold().end());
+        return others.isEmpty() || UncheckedArchive.isIn(cluster.view())
+                ? new long[0]
+                : takeOutside(others, 0, hold().end());
     }
 
     void checkRoom(long wantedBytes) {

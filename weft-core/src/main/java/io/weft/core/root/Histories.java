@@ -160,9 +160,13 @@ final class Histories implements RootPart {
                 branch(command.log);
             }
         } else if (known.era() < command.era && isAccepted()) {
+            machine.parts().forEach(RootPart::onWentBack);
             branch(command.era, command.log);
             Rollbacks.skipTo(machine, machine.view().nextSegment() + SEGMENTS_AFTER_ROLLBACK);
         } else if (known.era() < command.era) {
+            if (!Objects.requireNonNull(Origin.of(machine.view())).isPending()) {
+                machine.parts().forEach(RootPart::onWentBack);
+            }
             follow(known, history, command.era, command.log);
             members.endAll();
         }

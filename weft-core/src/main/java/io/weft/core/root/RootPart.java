@@ -81,6 +81,9 @@ public interface RootPart {
     /** Runs in the first entry of a log that has been restored from a backup. */
     default void onRestored() {}
 
+    /** From a command: a history is about to begin from a log that may lack committed entries. */
+    default void onWentBack() {}
+
     /** Runs after a node has left the cluster for good. */
     default void onMemberRemoved(int node) {}
 

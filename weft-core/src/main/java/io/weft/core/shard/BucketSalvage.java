@@ -67,6 +67,7 @@ public final class BucketSalvage {
     private final SortedMap<String, Long> groups = new TreeMap<>();
     private final SortedMap<String, Long> names = new TreeMap<>();
     private @Nullable CountsSetBack counts;
+    private long keptBelow;
 
     /** A bucket's new checkpoint. Unless it is set back, it is the state before {@code epoch}. */
     public record Rebuilt(int bucket, boolean setBack, long epoch, byte[] payload) {}
@@ -111,8 +112,10 @@ public final class BucketSalvage {
         });
     }
 
-    /** {@code nextEpoch} and {@code end} are where the log ends. */
-    public CompletableFuture<Void> rebuild(EpochSalvage log, boolean losesMessages, long nextEpoch, long end) {
+    /** {@code nextEpoch} and {@code end} are where the log ends. No message below {@code start} is given up. */
+    public CompletableFuture<Void> rebuild(
+            EpochSalvage log, boolean losesMessages, long start, long nextEpoch, long end) {
+        keptBelow = start;
         return findBases()
                 .thenCompose(found -> forgotten.find(log, bucket -> isStranded(bucket, log)))
                 .thenCompose(found -> replay(log, losesMessages || forgotten.countForgottenMessages(), nextEpoch, end));
@@ -233,7 +236,7 @@ public final class BucketSalvage {
     /** A running node's copy may count messages that were ordered after the log was taken. */
     private CompletableFuture<Void> recount(EpochSalvage log, long nextEpoch, long end) {
         ClusterView view = surviving.cluster().view();
-        NameSalvage salvage = new NameSalvage(buckets, countedEnds, surviving.lacking(), view);
+        NameSalvage salvage = new NameSalvage(buckets, countedEnds, surviving.lacking(), keptBelow, view);
         CompletableFuture<Status.Report> now = new CompletableFuture<>();
         surviving.cluster().askRoot(new AskHealth(), now::complete, Steps.failing(now));
         return log.walk(0, GivenUp.of(view), salvage).thenAcceptBoth(now, (walked, report) -> {

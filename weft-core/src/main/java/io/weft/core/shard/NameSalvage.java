@@ -54,13 +54,13 @@ final class NameSalvage implements EpochSalvage.Visitor {
     }
 
     /** {@code countedEnds} has, for each bucket, the position below which its state has every message. */
-    NameSalvage(BucketRange buckets, long[] countedEnds, GivenUp lacking, ClusterView view) {
+    NameSalvage(BucketRange buckets, long[] countedEnds, GivenUp lacking, long start, ClusterView view) {
         this.buckets = buckets;
         this.countedEnds = countedEnds;
         this.lacking = lacking;
         this.earlier = GivenUp.of(view);
         this.unapplied = CountsSetBack.in(view);
-        this.start = view.start();
+        this.start = start;
         for (int number = 0; number < Buckets.COUNT; number++) {
             Bucket bucket = buckets.get(number);
             bucket.lastingNames().forEach(name -> byFirstIdentity.put(name.firstId(), new Tally(bucket, name)));

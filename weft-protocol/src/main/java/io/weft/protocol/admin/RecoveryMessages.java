@@ -3,8 +3,10 @@ package io.weft.protocol.admin;
 import io.weft.protocol.net.History;
 import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Sized;
 import io.weft.protocol.wire.Tag;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What an operator asks after a loss beyond f, and for a backup. All need the admin right, and all may be repeated. */
@@ -29,9 +31,12 @@ public final class RecoveryMessages {
 
     /** {@code work} says what is being done or waited for. Once it is empty, there is a plan. */
     public record RecoveryState(
-            String work, @Nullable RecoveryPlan plan, @Added int lostArchiveSegments) {
+            String work,
+            @Nullable RecoveryPlan plan,
+            @Added int lostArchiveSegments,
+            @Added @Nullable ArchivePlan archive) {
         public RecoveryState(String work) {
-            this(work, null, 0);
+            this(work, null, 0, null);
         }
     }
 
@@ -39,7 +44,7 @@ public final class RecoveryMessages {
      * All that a recovery gives up. Each list is cut short at some hundred thousand items, and the counts are exact.
      *
      * @param id the same for the same loss
-     * @param lostSegments how many have no whole copy on a node that is up
+     * @param lostSegments how many have no whole copy on a node that is up, and how many objects the store has lost
      * @param downNodes brokers whose disks are taken to be gone
      * @param lostPositions in order. Readers will pass over them, and they are never given out again
      * @param groups those whose latest commits may be lost
@@ -68,7 +73,39 @@ public final class RecoveryMessages {
     }
 
     /** The positions from {@code first} up to, and without, {@code end}. */
-    public record PositionRange(long first, long end) {}
+    public record PositionRange(long first, long end) {
+        public boolean overlaps(PositionRange other) {
+            return Math.max(first, other.first) < Math.min(end, other.end);
+        }
+
+        /** Its part between two positions, if it has any. */
+        public Stream<PositionRange> within(long from, long to) {
+            return Stream.of(new PositionRange(Math.max(first, from), Math.min(end, to)))
+                    .filter(part -> part.first < part.end);
+        }
+    }
+
+    /**
+     * What a recovery does about the archive. The plan's id covers it.
+     *
+     * @param lostObjects how many of the plan's lost segments are objects that the store no longer has
+     * @param localStart where the brokers' disks will begin, or 0 if that stays
+     */
+    @Sized
+    public record ArchivePlan(int lostObjects, long localStart, List<TopicRange> ranges) {}
+
+    /** What becomes of a topic's messages from {@code first} up to, and without, {@code end}. The topic is empty for the log itself. */
+    @Sized
+    public record TopicRange(String topic, long first, long end, Fate fate) {}
+
+    /** What a recovery does to a {@link TopicRange}. */
+    public enum Fate {
+        LOST,
+        /** Compaction or retention may have dropped some, because of messages or changes that are given up. */
+        THINNED,
+        /** Its own files have them, although the log gives up those positions. */
+        KEPT
+    }
 
     /** A group with the position, or a name with the count, that it goes back to. */
     public record SetBack(String name, long to) {

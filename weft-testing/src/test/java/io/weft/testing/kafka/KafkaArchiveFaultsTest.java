@@ -27,7 +27,6 @@ class KafkaArchiveFaultsTest {
     private KeptLog log;
 
     @Test
-    @ExpectedToFail("journal/bugs/backup-lost-file-hides-older-ones-from-kafka.md")
     void aLostFileDoesNotHideTheOlderOnes() throws IOException {
         log = new KeptLog(KeptLog.clusterOf(1, false));
         DamagedArchive damaged = new DamagedArchive(log);

@@ -4,6 +4,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weft.protocol.admin.RecoveryMessages.PositionRange;
 import io.weft.testing.archive.KeptLog;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -13,7 +14,6 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A recovery gives up only what is lost from both the log and the archive, and all readers agree on that. */
 class ArchiveLossTest {
@@ -36,7 +36,6 @@ class ArchiveLossTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/backup-lost-page-drops-every-kept-topic.md")
     void aLostPageOfTheManifestCostsNoFile() throws IOException {
         start(false);
         String[] topics = IntStream.range(0, 260).mapToObj(i -> "kept-" + i).toArray(String[]::new);
@@ -78,7 +77,6 @@ class ArchiveLossTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/backup-given-up-message-comes-back.md")
     void aTrimDoesNotChangeWhatARecoveryLeftOfAKeptTopic() throws IOException {
         start(false);
         log.create("audit", Map.of("retention.time", "unlimited", "index.keys", "true"));
@@ -87,11 +85,10 @@ class ArchiveLossTest {
 
         log.trimAll();
 
-        assertThat(log.read("audit")).isEqualTo(before);
+        assertThat(log.read("audit")).isEqualTo(before).isEqualTo(log.sent("audit"));
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/bucket-given-up-messages-come-back.md")
     void theBucketAgreesWithTheBrokersOnWhatARecoveryLeft() throws IOException {
         start(true);
         loseFromTheLog("plain");
@@ -100,7 +97,7 @@ class ArchiveLossTest {
         log.publish("filler", 8000);
         log.awaitArchive("the disks are trimmed", archive -> archive.localStart() > 0);
 
-        assertThat(log.read("plain")).isEqualTo(before);
+        assertThat(log.read("plain")).isEqualTo(before).isEqualTo(log.sent("plain"));
     }
 
     @Test
@@ -124,7 +121,7 @@ class ArchiveLossTest {
     }
 
     @Test
-    void wholeFilesStayIfTheLogHasLostMessagesToo() throws IOException {
+    void aLostFileIsCopiedAgainWithoutWhatTheLogGivesUp() throws IOException {
         start(false);
         log.create("audit", Map.of("retention.time", "unlimited", "index.keys", "true"));
         log.publish("audit", 1);
@@ -135,10 +132,14 @@ class ArchiveLossTest {
         lost.addAll(damaged.batchesOf(log.sent().get(1)));
 
         damaged.lose(lost);
-        damaged.recover();
-        log.trimAll();
 
-        assertThat(log.read("audit")).contains(log.sent().get(1));
+        assertThat(damaged.recover().plan().lostPositions()).containsExactly(new PositionRange(1, 2));
+
+        assertThat(log.read("audit"))
+                .isEqualTo(log.read())
+                .containsExactly(log.sent().get(0));
+        log.trimAll();
+        assertThat(log.read("audit")).containsExactly(log.sent().get(0));
     }
 
     private void loseFromTheLog(String topic) throws IOException {

@@ -9,7 +9,6 @@ import io.weft.testing.archive.KeptLog;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -69,7 +68,10 @@ class ArchiveRecoveryTest {
 
         List<KeptLog.Sent> left = log.read("table");
         assertThat(left.size()).isBetween(5000, 19_999);
-        assertThat(Set.copyOf(log.sent("table")).containsAll(left)).isTrue();
+        assertThat(left)
+                .isEqualTo(log.sent("table").stream()
+                        .filter(sent -> !DamagedArchive.givesUp(recovery, sent))
+                        .toList());
         assertThatThrownBy(() -> log.read(log.weft.reader().topics("table").from(1)))
                 .hasStackTraceContaining("TrimmedException");
         log.publish("table", 20_000);

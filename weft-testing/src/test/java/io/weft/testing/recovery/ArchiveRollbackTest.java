@@ -10,7 +10,6 @@ import io.weft.testing.sim.SimMachine;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The voters of a cluster with kept topics are put back to old disks, while the brokers keep theirs. */
 class ArchiveRollbackTest {
@@ -38,7 +37,6 @@ class ArchiveRollbackTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/backup-rollback-destroys-archive-files.md")
     void acceptingARollbackKeepsWhatWasCompactedSince() {
         KeptLog log = acceptRollbackOfACompaction();
 
@@ -46,7 +44,6 @@ class ArchiveRollbackTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/bucket-old-root-log-lists-deleted-objects.md")
     void aCompactedTopicInABucketCanBeReadAfterAnAcceptedRollback() {
         cluster.set("archive.url", "s3://bucket/log");
         KeptLog log = acceptRollbackOfACompaction();

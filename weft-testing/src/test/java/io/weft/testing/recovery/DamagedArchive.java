@@ -1,9 +1,12 @@
 package io.weft.testing.recovery;
 
 import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
 
 import io.weft.client.PlannedRecovery;
 import io.weft.core.store.StoredCopies;
+import io.weft.protocol.admin.RecoveryMessages.Fate;
+import io.weft.protocol.admin.RecoveryMessages.PositionRange;
 import io.weft.testing.archive.KeptLog;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -15,7 +18,7 @@ import java.util.regex.Pattern;
 /** Finds and loses chosen segments of a cluster that uses the archive, and recovers it. */
 public final class DamagedArchive {
     private static final Pattern COMPRESSED = Pattern.compile("(?s)^.{0,200}\\x28\\xb5\\x2f\\xfd");
-    private static final Pattern NAMING_A_FILE = Pattern.compile("[0-9a-f]{24}/[0-9a-f]{12}-");
+    private static final Pattern NAMING_A_FILE = Pattern.compile("(?s)^(?!.*WEFTNAME).*[0-9a-f]{24}/[0-9a-f]{12}-");
 
     private final KeptLog log;
     private final Site site;
@@ -39,7 +42,7 @@ public final class DamagedArchive {
         return segmentsWith(COMPRESSED);
     }
 
-    List<Long> pages() throws IOException {
+    public List<Long> pages() throws IOException {
         return segmentsWith(NAMING_A_FILE);
     }
 
@@ -52,25 +55,54 @@ public final class DamagedArchive {
     }
 
     public void lose(List<Long> segments) throws IOException {
+        restartWithout(segments);
+        log.cluster.awaitStatus(
+                "the loss is known", report -> report.waitingFor().contains("recover"));
+        log.world.run(ofSeconds(5));
+    }
+
+    public void restartWithout(List<Long> segments) throws IOException {
         site.killAll();
         for (int node : log.cluster.ids()) {
             StoredCopies.lose(site.disk(node), segments);
         }
         log.cluster.ids().forEach(log.cluster::start);
-        log.cluster.awaitStatus(
-                "the loss is known", report -> report.waitingFor().contains("recover"));
-        log.world.run(ofSeconds(5));
     }
 
     PlannedRecovery plan() {
         return log.cluster.await(site.client().admin().planRecovery(work -> {}));
     }
 
-    public void recover() {
-        log.cluster.await(plan().accept());
+    public PlannedRecovery recover() {
+        PlannedRecovery recovery = plan();
+        log.cluster.await(recovery.accept());
         log.cluster.awaitHealthy();
         log.world.run(ofSeconds(20));
         log.reconnect();
+        return recovery;
+    }
+
+    /** Whether a plan says that a reader of a message's topic will not get it. */
+    public static boolean givesUp(PlannedRecovery recovery, KeptLog.Sent message) {
+        long position = message.position();
+        boolean isGoneFromLog = names(recovery, "", position, Fate.LOST)
+                || recovery.plan().lostPositions().stream()
+                        .anyMatch(new PositionRange(position, position + 1)::overlaps);
+        return names(recovery, message.topic(), position, Fate.LOST)
+                || (isGoneFromLog && !names(recovery, message.topic(), position, Fate.KEPT));
+    }
+
+    public static boolean names(PlannedRecovery recovery, String topic, long position, Fate fate) {
+        return requireNonNull(recovery.archive()).ranges().stream()
+                .anyMatch(range -> range.topic().equals(topic)
+                        && range.fate() == fate
+                        && range.first() <= position
+                        && position < range.end());
+    }
+
+    /** Of every kind. */
+    public List<Long> segments() throws IOException {
+        return segmentsWith(Pattern.compile("(?s)."));
     }
 
     private List<Long> segmentsWith(Pattern bytes) throws IOException {

@@ -191,7 +191,8 @@ public final class Merge {
 
     private void copyRow(Rows rows, int row, FileWriter out) {
         Topic topic = rules.topics.get(rows.topic());
-        if (topic == null) {
+        // A recovery may have listed the file with an earlier end.
+        if (topic == null || rows.position(row) >= writtenTo) {
             return;
         }
         if (rows.position(row) < topic.floor(rows.partition(row))) {

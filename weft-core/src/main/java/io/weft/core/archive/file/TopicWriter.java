@@ -106,9 +106,10 @@ final class TopicWriter {
 
     TopicPage page(long to) {
         List<Place> after = IntStream.range(0, partitions.size())
-                .mapToObj(i -> i < merged.size()
+                .mapToObj(i -> i < merged.size() && merged.get(i).lastEnd() <= to
                         ? merged.get(i)
                         : partitions.get(i).count.at(to, numbering))
+                .map(place -> place.position() > to ? place.at(to, numbering) : place)
                 .toList();
         return new TopicPage(
                 numbering,

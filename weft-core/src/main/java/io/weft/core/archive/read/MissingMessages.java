@@ -103,7 +103,7 @@ final class MissingMessages {
     /** What is gone by now. A reader that accepts this still needs the tombstones that are kept. */
     List<Offset> marks() {
         List<Offset> losses = listing.kept().stream()
-                .map(kept -> PassedFloors.lossMark(kept.name(), kept.lostTo()))
+                .map(kept -> PassedFloors.lossMark(kept.name(), Math.max(kept.lostTo(), kept.givenUpTo())))
                 .toList();
         List<Offset> forgotten = forgottenEnds.entrySet().stream()
                 .map(end -> PassedFloors.lossMark(end.getKey(), end.getValue()))
@@ -186,7 +186,9 @@ final class MissingMessages {
         PassedFloors passed = new PassedFloors(marks);
         List<Progress> stands = standsOf(request);
         for (KeptTopic kept : listing.kept()) {
-            if (kept.lostTo() > Math.max(request.from(), passed.loss(kept.name()))) {
+            // Kafka's consumers could be told of a gap only by hiding all before it.
+            long givenUpTo = request.wanted().partition() == ArchiveMessages.ALL_PARTITIONS ? kept.givenUpTo() : 0;
+            if (Math.max(kept.lostTo(), givenUpTo) > Math.max(request.from(), passed.loss(kept.name()))) {
                 return completedFuture(
                         Optional.of("messages of " + kept.name() + " were given up before they were archived"));
             }

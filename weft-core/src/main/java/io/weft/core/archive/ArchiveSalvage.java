@@ -1,0 +1,283 @@
+package io.weft.core.archive;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.weft.core.archive.file.FileInfo;
+import io.weft.core.catalog.SurvivingCopies;
+import io.weft.core.host.Host;
+import io.weft.core.host.Steps;
+import io.weft.core.view.ArchiveBounds;
+import io.weft.core.view.ClusterView;
+import io.weft.core.view.UncheckedArchive;
+import io.weft.protocol.admin.RecoveryMessages.ArchivePlan;
+import io.weft.protocol.admin.RecoveryMessages.Fate;
+import io.weft.protocol.admin.RecoveryMessages.PositionRange;
+import io.weft.protocol.admin.RecoveryMessages.TopicRange;
+import io.weft.protocol.wire.Failure;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The archive's part of a recovery's plan. It keeps true that a loss is a range, which hides nothing outside it:
+ *
+ * <ul>
+ *   <li>A lost file's place is taken by unlisted files that have its range. What the log has of the rest is copied again.
+ *   <li>The brokers' disks begin after the lost positions that the object store has.
+ *   <li>Positions that the log gives up leave the topics' files too, so that all readers agree. Only where they are the log's first, the
+ *       log begins after them instead, and the files stay.
+ * </ul>
+ */
+public final class ArchiveSalvage {
+    /** They must fit in one command of the root. */
+    private static final int MOST_UNLISTED = 20_000;
+
+    private final SurvivingCopies surviving;
+    private final Taken root;
+    private final List<PositionRange> lostInLog;
+    private final boolean hasWholeLog;
+    private final Manifest manifest;
+    private final Inventory inventory;
+    private final List<Mending.Series> changes = new ArrayList<>();
+    private final List<TopicRange> ranges = new ArrayList<>();
+    private Map<Long, List<FileEntry>> whole = Map.of();
+    private Map<Long, List<FileEntry>> lost = Map.of();
+    private Map<Long, List<UnlistedFiles.Found>> unlisted = Map.of();
+    /** What the whole log's files lack below the brokers' disks, and the part of that which is lost now. */
+    private List<PositionRange> holes = List.of();
+
+    private List<PositionRange> newHoles = List.of();
+    private long localStart;
+    private boolean isChecked;
+
+    /**
+     * What it needs of the root.
+     *
+     * @param floors by series, the position below which a topic needs no file
+     * @param unwanted the names and prefixes of files that are to be deleted, or whose jobs have not committed
+     * @param segments the archive's, without those of such jobs
+     */
+    public record Taken(
+            ClusterView view,
+            ManifestTree.Version manifest,
+            long lastEdit,
+            long logEnd,
+            long logBytes,
+            List<KeptTopic> topics,
+            Map<Long, Long> floors,
+            Set<String> unwanted,
+            long[] segments,
+            List<String> folders,
+            List<String> samples) {}
+
+    /** {@code lostInLog} are the positions that the brokers have lost, in order. */
+    public ArchiveSalvage(Host host, SurvivingCopies surviving, Taken root, List<PositionRange> lostInLog) {
+        this.surviving = surviving;
+        this.root = root;
+        this.lostInLog = List.copyOf(lostInLog);
+        this.hasWholeLog = ArchiveBounds.in(root.view).hasWholeLog();
+        this.localStart = root.view.start();
+        this.manifest = new Manifest(host, surviving.cluster(), surviving.fetcher());
+        this.inventory =
+                new Inventory(surviving.cluster(), manifest, surviving.lacking(), localStart, surviving::requireOpen);
+    }
+
+    /** An object store that is away has lost nothing. The plan goes on without it, unless the brokers' loss bears on the archive. */
+    public CompletableFuture<Void> study() {
+        return manifest.verifyStore(root.samples)
+                .thenCompose(verified -> inventory.take(root.manifest))
+                .thenCompose(done -> inventory.lost.isEmpty()
+                                && inventory.lostPages.isEmpty()
+                                && (lostInLog.isEmpty() || !UncheckedArchive.isIn(root.view))
+                        ? completedFuture(List.<UnlistedFiles.Found>of())
+                        : new UnlistedFiles(surviving, manifest, inventory, root).search())
+                .handle((found, thrown) -> {
+                    if (thrown == null) {
+                        decide(found);
+                    } else if (!hasWholeLog) {
+                        throw new Steps.Stopped(Steps.cause(thrown));
+                    } else if (isNeeded()) {
+                        throw new Steps.Stopped(new Failure(
+                                Failure.Code.INVALID,
+                                "nothing is given up while the root's leader cannot tell what the object store has: "
+                                        + Steps.cause(thrown).message()));
+                    }
+                    return null;
+                });
+    }
+
+    /** The positions below this one are not given up, whatever the brokers have lost. */
+    public long keptBelow() {
+        return hasWholeLog ? localStart : root.view.start();
+    }
+
+    public ArchivePlan plan() {
+        long objects = Stream.concat(
+                        inventory.lost.stream()
+                                .filter(file ->
+                                        file.series() == FileEntry.WHOLE_LOG || root.floors.containsKey(file.series()))
+                                .map(FileEntry::stored),
+                        lostPages().map(ManifestTree.Link::stored))
+                .filter(file -> isChecked && file.runs().isEmpty())
+                .count();
+        return new ArchivePlan((int) objects, localStart > root.view.start() ? localStart : 0, ranges);
+    }
+
+    public Mending.Mend mend() {
+        List<ManifestTree.Link> pages = lostPages().toList();
+        LongSet used = new LongOpenHashSet(inventory.segments);
+        changes.forEach(change ->
+                change.added().forEach(file -> file.stored().segments().forEach(used::add)));
+        return new Mending.Mend(
+                root.lastEdit,
+                root.view.start(),
+                ArchiveBounds.logStart(root.view),
+                isChecked,
+                localStart,
+                changes,
+                pages,
+                Arrays.stream(root.segments)
+                        .filter(segment -> !pages.isEmpty() && !used.contains(segment))
+                        .toArray());
+    }
+
+    private Stream<ManifestTree.Link> lostPages() {
+        return inventory.lostPages.stream().filter(page -> isChecked).map(Inventory.LostPage::link);
+    }
+
+    private boolean isNeeded() {
+        long copiedEnd = root.topics.stream().mapToLong(KeptTopic::end).reduce(root.logEnd, Math::max);
+        return lostInLog.stream().anyMatch(range -> range.first() < copiedEnd || UncheckedArchive.isIn(root.view))
+                || Arrays.stream(root.segments)
+                        .anyMatch(segment -> surviving.lacking().lacks(segment, Integer.MAX_VALUE));
+    }
+
+    private void decide(List<UnlistedFiles.Found> found) {
+        isChecked = true;
+        whole = inventory.whole.stream().collect(Collectors.groupingBy(FileEntry::series));
+        lost = inventory.lost.stream().collect(Collectors.groupingBy(FileEntry::series));
+        unlisted = found.stream()
+                .limit(MOST_UNLISTED)
+                .collect(Collectors.groupingBy(each -> each.file().series()));
+        if (hasWholeLog) {
+            mendLog();
+        } else if (!lostInLog.isEmpty() && lostInLog.get(0).first() == localStart) {
+            PositionRange first = lostInLog.get(0);
+            if (Stream.concat(inventory.whole.stream(), found.stream().map(UnlistedFiles.Found::file))
+                    .anyMatch(file -> root.floors.containsKey(file.series())
+                            && file.range().overlaps(first))) {
+                localStart = first.end();
+                newHoles = List.of(first);
+            }
+        }
+        root.topics.forEach(this::mendTopic);
+    }
+
+    private void mendLog() {
+        long logStart = ArchiveBounds.logStart(root.view);
+        SeriesSalvage log = salvage(FileEntry.WHOLE_LOG, root.logEnd, root.logBytes);
+        log.fill(UncheckedArchive.isIn(root.view) ? Long.MAX_VALUE : 0, Long.MAX_VALUE, false);
+        long lostEnd =
+                lostInLog.isEmpty() ? 0 : lostInLog.get(lostInLog.size() - 1).end();
+        log.rewind(log.taken.stream()
+                .map(found -> found.file().info())
+                .filter(file -> file.from() < lostEnd)
+                .mapToLong(FileInfo::to)
+                .reduce(root.logEnd, Math::max));
+        // What only the brokers have must be copied again before their disks can begin after it.
+        log.gaps(localStart).stream()
+                .filter(gap ->
+                        lostInLog.stream().noneMatch(range -> range.first() <= gap.first() && range.end() >= gap.end()))
+                .findFirst()
+                .ifPresent(gap -> log.rewind(gap.first()));
+        localStart = lostInLog.stream()
+                .flatMap(range -> log.covered(range).stream())
+                .mapToLong(PositionRange::end)
+                .reduce(localStart, Math::max);
+        log.gaps(localStart).stream().findFirst().ifPresent(gap -> log.rewind(gap.first()));
+        holes = log.uncovered(new PositionRange(logStart, localStart));
+        newHoles = log.gaps(logStart);
+        name("", newHoles, Fate.LOST);
+        log.change(0).ifPresent(changes::add);
+    }
+
+    private void mendTopic(KeptTopic topic) {
+        long floor = requireNonNull(root.floors.get(topic.series()));
+        SeriesSalvage files = salvage(topic.series(), topic.end(), topic.bytes());
+        files.fill(hasWholeLog ? 0 : localStart, copiedFrom(files), topic.tombstonesFrom() == 0);
+        long copiedFrom = Math.max(floor, copiedFrom(files));
+        // Later files go too: they may have dropped the tombstones of the values that the copy brings back.
+        files.gaps(copiedFrom).stream().findFirst().ifPresent(gap -> files.rewind(gap.first()));
+        List<PositionRange> forgotten = thinnedByForgotten(files);
+        forgotten.stream()
+                .flatMap(range -> range.within(copiedFrom, files.end()))
+                .findFirst()
+                .ifPresent(range -> files.rewind(range.first()));
+        boolean hasReplaced = false;
+        for (PositionRange range : lostInLog) {
+            Optional<PositionRange> givenUp = range.within(localStart, files.end())
+                    .filter(part -> !files.covered(part).isEmpty())
+                    .findAny();
+            hasReplaced |= range.end() > localStart && Math.max(range.first(), localStart) < topic.compactedTo();
+            givenUp.ifPresent(part -> files.rewind(part.first()));
+        }
+        if (hasReplaced) {
+            files.rewind(copiedFrom);
+        }
+        List<PositionRange> gaps = files.gaps(floor);
+        List<PositionRange> thinned = (hasReplaced ? files.covered(new PositionRange(floor, copiedFrom)) : forgotten)
+                .stream().flatMap(range -> range.within(floor, files.end())).toList();
+        name(topic.name(), gaps, Fate.LOST);
+        name(topic.name(), thinned, Fate.THINNED);
+        newHoles.forEach(hole -> name(topic.name(), files.covered(hole), Fate.KEPT));
+        long lostTo = Stream.concat(
+                        gaps.stream(), forgotten.stream().flatMap(range -> range.within(floor, files.end())))
+                .mapToLong(PositionRange::end)
+                .max()
+                .orElse(0);
+        files.change(lostTo).ifPresent(changes::add);
+    }
+
+    /** From here on the log has all that a topic's files have, or gives it up. */
+    private long copiedFrom(SeriesSalvage files) {
+        return holes.stream()
+                .filter(hole -> !files.covered(hole).isEmpty())
+                .mapToLong(PositionRange::end)
+                .reduce(hasWholeLog ? ArchiveBounds.logStart(root.view) : localStart, Math::max);
+    }
+
+    private List<PositionRange> thinnedByForgotten(SeriesSalvage files) {
+        return SeriesSalvage.joined(files.taken.stream()
+                .filter(found -> found.label().isThinned() && found.sharedEnd() < Long.MAX_VALUE)
+                .map(found -> found.file().range())
+                .filter(range -> UncheckedArchive.isIn(root.view)
+                        || lost.getOrDefault(files.series, List.of()).stream()
+                                .anyMatch(file -> file.range().overlaps(range))));
+    }
+
+    private SeriesSalvage salvage(long series, long end, long bytes) {
+        return new SeriesSalvage(
+                series,
+                end,
+                bytes,
+                whole.getOrDefault(series, List.of()),
+                lost.getOrDefault(series, List.of()),
+                inventory.lostPages.stream()
+                        .flatMap(page -> page.rangeIn(series))
+                        .toList(),
+                unlisted.getOrDefault(series, List.of()));
+    }
+
+    private void name(String topic, List<PositionRange> some, Fate fate) {
+        some.forEach(range -> ranges.add(new TopicRange(topic, range.first(), range.end(), fate)));
+    }
+}

@@ -1,0 +1,248 @@
+package io.weft.core.archive;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.weft.core.catalog.GivenUp;
+import io.weft.core.catalog.Losses;
+import io.weft.core.root.RootPart;
+import io.weft.core.root.RootState;
+import io.weft.core.segment.SegmentInfo;
+import io.weft.core.view.ArchiveBounds;
+import io.weft.core.view.UncheckedArchive;
+import io.weft.core.view.ViewChange;
+import io.weft.protocol.topic.Topic;
+import io.weft.protocol.wire.Sized;
+import io.weft.protocol.wire.Wire;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Puts a recovery's plan for the archive in force, and has jobs do what is left: a fold leaves out the lost pages, and files that hold
+ * messages beyond their ends are cut. Until then no file follows such a one, so no read goes that far.
+ */
+public final class Mending implements RootPart {
+    private final ArchiveRegistry archive;
+    private final RootState root;
+    private final Set<String> lostPages = new TreeSet<>();
+    private final Set<FileEntry.Key> overlong = new TreeSet<>();
+
+    /**
+     * What an {@link ArchiveSalvage} has decided, when the manifest had {@code lastEdit} and the log these two starts.
+     *
+     * @param isChecked false if the object store was away
+     * @param unusedSegments those below lost pages that no file is listed in again
+     */
+    @Sized
+    public record Mend(
+            long lastEdit,
+            long localStart,
+            long logStart,
+            boolean isChecked,
+            long nextLocalStart,
+            List<Series> series,
+            List<ManifestTree.Link> lostPages,
+            long[] unusedSegments) {
+        public boolean isEmpty() {
+            return series.isEmpty() && lostPages.isEmpty() && nextLocalStart == localStart;
+        }
+    }
+
+    /**
+     * The changes to one series, and its end and size after them.
+     *
+     * @param forgotten the segments of added files that the catalog has to take back
+     * @param overlong the ends of the files to cut
+     */
+    @Sized
+    public record Series(
+            long series,
+            long end,
+            long bytes,
+            long lostTo,
+            List<FileEntry.Key> removed,
+            List<StoredFile> freed,
+            List<FileEntry> added,
+            List<GivenUp.Cut> forgotten,
+            List<Long> overlong) {}
+
+    @Sized
+    record SavedMending(List<String> lostPages, List<FileEntry.Key> overlong) {}
+
+    Mending(ArchiveRegistry archive) {
+        this.archive = archive;
+        this.root = archive.root;
+    }
+
+    /** On the leader: the state for a plan. There is none before format 5, where a fold finds out afterwards what is lost. */
+    public ArchiveSalvage.@Nullable Taken take(List<Losses.Listed> segments) {
+        if (!root.view().hasFormat(5) || !ArchiveBounds.in(root.view()).inUse()) {
+            return null;
+        }
+        List<Leases.Lease> leases = archive.leases.all();
+        LongSet leased = LongOpenHashSet.toSet(leases.stream().flatMapToLong(lease -> Arrays.stream(lease.segments())));
+        // A job that an old log knows as unfinished may have committed since.
+        Stream<String> unwanted = Stream.concat(
+                        leases.stream().map(Leases.Lease::prefix),
+                        archive.manifest.garbage().stream().map(JobMessages.Unlisted::name))
+                .filter(name -> !isUnchecked() || !FileNames.isPrefix(name));
+        return new ArchiveSalvage.Taken(
+                root.view(),
+                archive.manifest.version(series -> true),
+                archive.manifest.lastEdit(),
+                archive.logEnd(),
+                archive.logBytes(),
+                List.copyOf(archive.kept.all()),
+                archive.kept.all().stream().collect(Collectors.toMap(KeptTopic::series, this::floorOf)),
+                unwanted.collect(Collectors.toSet()),
+                segments.stream()
+                        .map(Losses.Listed::segment)
+                        .filter(segment -> segment.kind() == SegmentInfo.Kind.ARCHIVE && !leased.contains(segment.id()))
+                        .mapToLong(segment -> segment.id())
+                        .toArray(),
+                archive.ownership.folders(),
+                archive.samples());
+    }
+
+    /** On the leader: no job begins for some seconds, so that a plan stays true. */
+    public void pauseJobs() {
+        archive.tellPlanner(JobPlanner::pause);
+    }
+
+    public boolean isCurrent(Mend mend) {
+        return mend.lastEdit == archive.manifest.lastEdit()
+                && (mend.isEmpty()
+                        || (mend.localStart == root.view().start()
+                                && mend.logStart == ArchiveBounds.logStart(root.view())))
+                && mend.series.stream()
+                        .allMatch(each -> (each.series == FileEntry.WHOLE_LOG || archive.kept.find(each.series) != null)
+                                && (each.forgotten.isEmpty() || isUnchecked()));
+    }
+
+    /** From a recovery's command. */
+    public void apply(Mend mend) {
+        archive.leases.fence(lease -> true);
+        for (ManifestTree.Link page : mend.lostPages) {
+            lostPages.add(page.stored().name());
+            // This edit leads the fold to the page.
+            archive.manifest.remove(page.last(), true);
+        }
+        mend.series.forEach(this::apply);
+        Arrays.stream(mend.unusedSegments).forEach(archive.catalog::delete);
+        archive.catalog.retention().skipTo(mend.nextLocalStart);
+        archive.kept.update(topic -> topic.reaching(ArchiveBounds.logStart(root.view())));
+        if (!mend.isEmpty()) {
+            archive.changeBounds(ArchiveBounds::withLoss);
+        }
+        archive.tellPlanner(JobPlanner::resume);
+        if (mend.isChecked) {
+            endCheck();
+        }
+    }
+
+    @Override
+    public String name() {
+        return "mending";
+    }
+
+    @Override
+    public void onWentBack() {
+        if (root.view().hasFormat(5) && ArchiveBounds.in(root.view()).inUse()) {
+            archive.leases.fence(lease -> true);
+            root.change(ViewChange.FactSet.of(new UncheckedArchive(true)));
+        }
+    }
+
+    @Override
+    public void save(ByteBuf out) {
+        Wire.write(out, SavedMending.class, new SavedMending(lostPages(), List.copyOf(overlong)));
+    }
+
+    @Override
+    public void load(ByteBuf in) {
+        SavedMending saved = Wire.read(in, SavedMending.class);
+        lostPages.clear();
+        lostPages.addAll(saved.lostPages);
+        overlong.clear();
+        overlong.addAll(saved.overlong);
+    }
+
+    boolean isUnchecked() {
+        return UncheckedArchive.isIn(root.view());
+    }
+
+    /** Forgotten files may also have what the log turns out to have lost. */
+    boolean isCheckDue() {
+        return isUnchecked() && archive.catalog.losses().areAllHeld();
+    }
+
+    void onChecked() {
+        if (isCheckDue()) {
+            endCheck();
+        }
+    }
+
+    List<String> lostPages() {
+        return List.copyOf(lostPages);
+    }
+
+    void onFolded() {
+        lostPages.clear();
+    }
+
+    Stream<Task> cuts() {
+        return overlong.stream()
+                .filter(key -> archive.kept.find(key.series()) != null)
+                .map(key -> new Task(Task.Kind.TIDY, key.series(), 0, key.to()));
+    }
+
+    void onTidied(Task task) {
+        overlong.removeIf(key ->
+                key.equals(new FileEntry.Key(task.series(), task.to())) || archive.kept.find(key.series()) == null);
+    }
+
+    /** Whether a task must wait for a cut. */
+    boolean holdsUp(Task task) {
+        return cuts().noneMatch(task::equals)
+                && cuts().anyMatch(cut -> task.track().equals(cut.track())
+                        || task.track()
+                                .equals(requireNonNull(archive.kept.find(cut.series()))
+                                        .copiedBy()));
+    }
+
+    private void endCheck() {
+        if (isUnchecked()) {
+            root.change(ViewChange.FactSet.of(new UncheckedArchive(false)));
+        }
+    }
+
+    private long floorOf(KeptTopic kept) {
+        Topic topic = requireNonNull(archive.topics.find(kept.name()));
+        return Math.max(kept.from(), Math.max(topic.firstCreated(), topic.lowestFloor()));
+    }
+
+    private void apply(Series change) {
+        change.removed.forEach(key -> archive.manifest.remove(key, false));
+        change.freed.forEach(archive.manifest::free);
+        change.forgotten.forEach(archive.catalog.losses()::takeBack);
+        for (FileEntry file : change.added) {
+            archive.manifest.add(file);
+            archive.manifest.garbage().removeIf(unlisted -> file.stored().name().startsWith(unlisted.name()));
+            // Another cluster may list it, so the next history's hold must cover it.
+            archive.leases.skipPast(FileNames.generationOf(file.stored().name()));
+        }
+        change.overlong.forEach(end -> overlong.add(new FileEntry.Key(change.series, end)));
+        if (change.series == FileEntry.WHOLE_LOG) {
+            archive.onLogMended(change.end, change.bytes);
+        } else {
+            archive.kept.put(requireNonNull(archive.kept.find(change.series)).after(change));
+        }
+    }
+}
