@@ -13,4 +13,6 @@ Such clients cannot be slowed by not reading. So once a user has left 1 MiB, `Un
 
 **Cost.** That user's new consumers wait too.
 
-**What is left.** Connections that were open already can leave more. Beyond 32 MiB on a thread they are dropped as before, since the node would otherwise run out of memory.
+**Connections that were open already** can leave more, since Netty empties a socket whose peer has closed. The first fix dropped them beyond 32 MiB on a thread.
+Now what is left beyond 16 MiB waits in a `SpillFile` in the temporary folder, or in memory if that is full. A cluster without users has no login to hold back, so its port stops accepting at 256 MiB.
+`KafkaQuotaTest.soIsWhatACrowdLeavesAtOnce` shows it. Leaving the bytes in the kernel was not tried: it means working around Netty's transport.

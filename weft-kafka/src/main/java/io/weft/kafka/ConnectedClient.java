@@ -165,6 +165,9 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
             producer.abandon();
         }
         if (waitsForNothing) {
+            if (lane.unreadAtClose().exceedsMemory()) {
+                framer.spill();
+            }
             fetchHandler.close();
             send();
             framer.resume();
@@ -184,7 +187,6 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
     /** The clients of a listener that is cut off go on elsewhere, and what they left here must not be stored long after. */
     private boolean mayLinger() {
         return (login.isDone() || !login.needsCredentials())
-                && !lane.unreadAtClose().isOverfull()
                 && !lane.control().liveness.isLost();
     }
 

@@ -7,7 +7,6 @@ import io.weft.protocol.memory.Pace;
 import io.weft.protocol.net.netty.Transport;
 import io.weft.protocol.wire.MalformedException;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +53,7 @@ final class Framer {
     private final Lane lane;
     private final RequestQueue queue;
     private final ConnectedClient client;
-    private final ArrayDeque<ByteBuf> unread = new ArrayDeque<>();
+    private final UnreadBytes unread;
     private final RequestQueue.Place place;
     private final Pace pace = new Pace();
     private final SendDeadline deadline = new SendDeadline();
@@ -88,6 +87,7 @@ final class Framer {
         this.lane = lane;
         this.queue = lane.requests();
         this.client = client;
+        this.unread = new UnreadBytes(lane.unreadAtClose().file());
         this.place = new RequestQueue.Place(lane.loop(), this::onAdmitted);
         channel.config().setRecvByteBufAllocator(new Reads().maxMessagesPerRead(READS_PER_TURN));
     }
@@ -104,12 +104,9 @@ final class Framer {
         }
         running = true;
         try {
-            while (!client.isClosed()
-                    && !unread.isEmpty()
-                    && client.wantsMore(frame != null)
-                    && read(unread.element())) {
-                if (!unread.element().isReadable()) {
-                    unread.remove().release();
+            while (!client.isClosed() && !unread.isEmpty() && client.wantsMore(frame != null) && read(unread.first())) {
+                if (!unread.first().isReadable()) {
+                    unread.dropFirst();
                 }
             }
             channel.config().setAutoRead(unread.isEmpty());
@@ -125,7 +122,12 @@ final class Framer {
     }
 
     long unreadBytes() {
-        return unread.stream().mapToLong(ByteBuf::capacity).sum();
+        return unread.bytesInMemory();
+    }
+
+    /** See {@link UnreadBytes#spill}. */
+    void spill() {
+        unread.spill();
     }
 
     /** Whether it is the lane that keeps the connection from being read. */
@@ -146,7 +148,6 @@ final class Framer {
 
     void close() {
         leaveQueues();
-        unread.forEach(ByteBuf::release);
         unread.clear();
         if (frame != null) {
             setInService(false);
@@ -278,7 +279,7 @@ final class Framer {
     private boolean retireIfLate() {
         boolean late = !unread.isEmpty()
                 && deadline.hasPassed(
-                        unread.element(), client.software(), lane.loop().nowNs());
+                        unread.first(), client.software(), lane.loop().nowNs());
         if (late) {
             lane.loop().execute(client::retire);
         }

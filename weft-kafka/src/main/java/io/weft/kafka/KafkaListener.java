@@ -114,6 +114,8 @@ public final class KafkaListener {
         for (int i = 0; i < options.threads(); i++) {
             lanes.add(Lane.of(newLoop.apply("kafka-" + i), options, control, cache));
         }
+        controlLoop.execute(() -> handshakes.pauseWhile(
+                () -> lanes.stream().anyMatch(lane -> lane.unreadAtClose().holdsUpPort())));
         MemoryShare producers = options.memory().share(MemoryUse.KAFKA_PRODUCERS);
         writers = new PartitionWriters(lanes.stream().map(Lane::producing).toList(), producers);
         socket.pipeline().addLast(new Acceptor());

@@ -7,18 +7,24 @@ import java.util.Map;
 
 /**
  * Counts what one lane's closed connections still hold. A client with acks=0 closes once it has written, so not reading does not slow
- * it. Instead a user who has left much gets no answer on new connections, until its quota has let some of that be stored.
+ * it. Instead a user who has left much gets no answer on new connections, until its quota has let some of that be stored. A cluster without
+ * users has no login to hold back, so there the port stops accepting. Connections that were open already can leave more, which waits in a file.
  *
  * <p>It has one entry for each user who has left something, and one for each connection that waits.
  */
 final class UnreadAtClose {
     private static final int USER_BYTES = 1 << 20;
-    private static final int MOST_BYTES = 32 << 20;
+    private static final int MEMORY_BYTES = 16 << 20;
+
+    /** It is high, because all clients wait from then on. */
+    private static final int UNNAMED_BYTES = 256 << 20;
 
     private final Loop loop;
     private final Map<String, Long> byUser = new HashMap<>();
     private final Map<Runnable, String> waiting = new LinkedHashMap<>();
+    private final SpillFile file = new SpillFile();
     private long bytes;
+    private volatile boolean holdsUpPort;
 
     UnreadAtClose(Loop loop) {
         this.loop = loop;
@@ -29,6 +35,7 @@ final class UnreadAtClose {
         bytes += change;
         byUser.merge(user, change, Long::sum);
         byUser.remove(user, 0L);
+        holdsUpPort = byUser.getOrDefault("", 0L) > UNNAMED_BYTES;
         waiting.entrySet().removeIf(waiter -> {
             boolean goesOn = hasRoom(waiter.getValue());
             if (goesOn) {
@@ -38,9 +45,17 @@ final class UnreadAtClose {
         });
     }
 
-    /** Connections that were open already can leave more than their user may. */
-    boolean isOverfull() {
-        return bytes > MOST_BYTES;
+    boolean exceedsMemory() {
+        return bytes > MEMORY_BYTES;
+    }
+
+    SpillFile file() {
+        return file;
+    }
+
+    /** From any thread. */
+    boolean holdsUpPort() {
+        return holdsUpPort;
     }
 
     /** Returns whether a new connection of the user may be answered, and otherwise runs the task when it may. */
@@ -55,7 +70,6 @@ final class UnreadAtClose {
         waiting.remove(retry);
     }
 
-    /** Without users there is no quota to wait for, and holding back the empty name would stop everybody. */
     private boolean hasRoom(String user) {
         return user.isEmpty() || byUser.getOrDefault(user, 0L) <= USER_BYTES;
     }

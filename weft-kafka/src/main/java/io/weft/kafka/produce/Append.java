@@ -56,6 +56,11 @@ final class Append {
     /** Once it is unpacked: whether its records are framed and numbered as every consumer needs. */
     boolean isRegular;
 
+    /** How many of its records have been unpacked, and their bytes. Only a batch that {@link #maySplit} is taken in parts. */
+    int unpackedRecords;
+
+    int unpackedBytes;
+
     /** Checks the header and the checksum, or throws one of Kafka's exceptions. */
     Append(
             BatchOrigin origin,
@@ -106,6 +111,11 @@ final class Append {
 
     int count() {
         return batch.countOrNull();
+    }
+
+    /** Whether it may become several of Weft's batches. Its sender would not hear of a refusal, and needs no offset. */
+    boolean maySplit() {
+        return !isAwaited && !batch.hasProducerId();
     }
 
     /** A copy of its records, if they are compressed and consumers can be given them as they are. */

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Batches for one partition that wait for a temporary name, and are published under it in order, on one loop. One Kafka
- * batch is one Weft batch. After a failure all that waits fails too, so that clients send it again in order, and the name
+ * batch is one Weft batch, unless it {@linkplain Append#maySplit may be split} and has too many records. After a failure all that waits fails too, so that clients send it again in order, and the name
  * is opened again, which fences whatever was left in flight. The queue is bounded by its connections' requests.
  */
 abstract class AppendQueue {
@@ -114,6 +114,7 @@ abstract class AppendQueue {
             return false;
         }
         Append append = queue.remove();
+        int unpackedBefore = append.unpackedRecords;
         MessageBatch batch;
         try {
             if (append.batch.hasProducerId()) {
@@ -133,7 +134,10 @@ abstract class AppendQueue {
             return true;
         }
         Flight flight = new Flight(append, current.id(), next, batch.bytes());
-        next += append.count();
+        if (!flight.isLastPart) {
+            queue.addFirst(append);
+        }
+        next += append.unpackedRecords - unpackedBefore;
         inFlight++;
         context.unanswered().take(flight.bytes);
         context.busy().onPublished(append.origin);
@@ -196,11 +200,15 @@ abstract class AppendQueue {
         private final long sequence;
         private final int bytes;
 
+        /** Only that answers. An earlier part's failure takes it along, whether it is in flight or still in the queue. */
+        private final boolean isLastPart;
+
         Flight(Append append, long publisherId, long sequence, int bytes) {
             this.append = append;
             this.publisherId = publisherId;
             this.sequence = sequence;
             this.bytes = bytes;
+            this.isLastPart = append.unpackedRecords == append.count();
         }
 
         @Override
@@ -211,7 +219,9 @@ abstract class AppendQueue {
             }
             land();
             AppendQueue.this.onOrdered(sequence, messages, firstPosition);
-            append.succeed(firstPosition);
+            if (isLastPart) {
+                append.succeed(firstPosition);
+            }
             pumpLater();
         }
 
@@ -219,7 +229,9 @@ abstract class AppendQueue {
         public void onFailed(PublishException failure, int messages) {
             land();
             boolean tooLarge = failure instanceof LostException && failure.code() == Failure.Code.INVALID;
-            append.fail(tooLarge ? Errors.MESSAGE_TOO_LARGE : passing(failure), failure.getMessage());
+            if (isLastPart) {
+                append.fail(tooLarge ? Errors.MESSAGE_TOO_LARGE : passing(failure), failure.getMessage());
+            }
             giveUp(Errors.REQUEST_TIMED_OUT, failure.getMessage());
             pumpLater();
         }

@@ -28,6 +28,9 @@ public final class BatchOrigin {
     /** Whose share of the brokers' credit its batches count for: its user's, or else its own. Set before its first batch. */
     Object sharer = this;
 
+    /** The id of the user among whose names a partition's counts, if this is its first writer. It is 0 for an admin. */
+    long user;
+
     /** When it was last sent a response, or else made. On its own loop. */
     long answeredNs = connectedNs;
 

@@ -133,6 +133,7 @@ final class PartitionWriter extends AppendQueue {
         waiting = true;
         listenersAtOpen = listeners.all();
         builder(partition.name())
+                .forUser(append.origin.user)
                 .term(1)
                 .keepOutcomes(1)
                 .openAsync()

@@ -102,6 +102,8 @@ public final class Producer {
         origin.sharer = caller.principal().name().isEmpty()
                 ? origin
                 : caller.principal().name();
+        origin.user =
+                caller.principal().mayAll(Right.ADMIN) ? 0 : caller.principal().id();
         return sends.screen(caller, request, () -> store(caller, request));
     }
 

@@ -72,20 +72,23 @@ public final class Unpacker {
         }
     }
 
-    /** Returns the batch, or throws one of Kafka's exceptions. */
+    /** Returns the batch, or its next part, or throws one of Kafka's exceptions. */
     MessageBatch unpack(Append append, Publisher publisher, long maxBytes) {
-        if (append.count() > Batches.MAX_MESSAGES) {
+        if (append.count() > Batches.MAX_MESSAGES && !append.maySplit()) {
             throw tooLarge();
         }
         ByteBuffer records = expand(append);
         int plainBytes = records.remaining();
-        MessageBatch batch = publisher.newBatch(plainBytes + 28 * append.count() + 2 * append.topic.length());
+        records.position(records.position() + append.unpackedBytes);
+        int count = Math.min(Batches.MAX_MESSAGES, append.count() - append.unpackedRecords);
+        MessageBatch batch = publisher.newBatch(
+                (int) ((long) plainBytes * count / append.count()) + 28 * count + 2 * append.topic.length());
         pins = pins.partitions == append.partitions ? pins : new Pins(append.partitions);
         pinsAll = format.getAsInt() >= 4;
         keylessHash += 0x9E3779B9;
         try {
-            append.isRegular = wasOneFrame;
-            for (int i = 0; i < append.count(); i++) {
+            append.isRegular = wasOneFrame && count == append.count();
+            for (int i = 0; i < count; i++) {
                 KafkaRecord record = KafkaRecord.read(records);
                 append.isRegular &= record.offsetDelta() == i;
                 add(batch, append, record);
@@ -94,7 +97,9 @@ public final class Unpacker {
             if (append.records.remaining() < plainBytes - plainBytes / 16) {
                 KafkaPartitions.setCodec(batch, append.codec.id);
             }
-            if (records.hasRemaining()) {
+            append.unpackedRecords += count;
+            append.unpackedBytes = plainBytes - records.remaining();
+            if (records.hasRemaining() && append.unpackedRecords == append.count()) {
                 throw new InvalidRecordException("the batch has more records than it says");
             } else if (batch.bytes() > maxBytes) {
                 // A broker's refusal would also cost the batches behind it, which may be other producers'.

@@ -76,9 +76,6 @@ class KafkaNamesRoomTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/fixes-plain-kafka-producer-takes-all-names.md",
-            withExceptions = AssertionError.class)
     void aProducerWithoutIdempotenceLeavesRoomForAnotherUser(@TempDir Path folder) throws Exception {
         try (KafkaCluster cluster = new KafkaCluster(folder, 1, true, "shard.names=40", "shards=1");
                 Line wide = asNewUser(cluster, "wide", 60);

@@ -1,5 +1,6 @@
 package io.weft.testing.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +11,7 @@ import io.weft.testing.process.Cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -47,7 +49,11 @@ class KafkaQuotaTest {
     @BeforeAll
     static void start(@TempDir Path folder) throws IOException {
         cluster = new KafkaCluster(folder, 1, new Layout().secure(true).jvmOption(1, "-XX:MaxRAM=1g"));
-        admin = Cli.at(cluster.nodes.servers())
+        admin = adminOf(cluster);
+    }
+
+    private static Cli adminOf(KafkaCluster cluster) {
+        return Cli.at(cluster.nodes.servers())
                 .with("WEFT_CA_FILE", cluster.nodes.folder().resolve("ca.pem"))
                 .with("WEFT_TOKEN_FILE", cluster.nodes.folder().resolve("admin.token"));
     }
@@ -67,13 +73,46 @@ class KafkaQuotaTest {
             }
         }
 
-        int stored = 0;
-        try (Reader reader = cluster.weft.reader().topics(user).open()) {
-            for (int more = 1; more > 0 && stored < 2 * jobs; stored += more) {
-                more = reader.poll(ofSeconds(30)).size();
+        assertThat(awaitRecords(cluster, user, 2 * jobs)).isEqualTo(2 * jobs);
+    }
+
+    /** All have logged in before the first closes, so none can be held back. Together they leave more than is kept in memory. */
+    @Test
+    void soIsWhatACrowdLeavesAtOnce(@TempDir Path folder) throws Exception {
+        int jobs = 500;
+        int sends = 5;
+        try (KafkaCluster small = new KafkaCluster(folder, 1, true, "kafka.threads=1")) {
+            Cli owner = adminOf(small);
+            small.weft.admin().topics().create("crowd", 1, Map.of()).join();
+            String token = owner.run("tokens create crowd --publish crowd")
+                    .expect(0)
+                    .out()
+                    .strip();
+            owner.run("admin quota crowd publish.rate=10KB").expect(0);
+            List<Line> lines = new ArrayList<>();
+            for (int job = 0; job < jobs; job++) {
+                lines.add(SecureLines.sendBareToken(small, token));
+                lines.get(job).receiveFrame();
             }
+            List<String> sent = new ArrayList<>();
+            for (Line line : lines) {
+                for (int i = 0; i < sends; i++) {
+                    sent.add("" + sent.size());
+                    byte[] value = (sent.get(sent.size() - 1) + " ".repeat(9_000)).getBytes(UTF_8);
+                    MemoryRecords records = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(value));
+                    line.send(Line.produce("crowd", records).setAcks((short) 0), 9);
+                }
+                line.close();
+            }
+
+            owner.run("admin quota crowd publish.rate=unlimited").expect(0);
+
+            assertThat(awaitRecords(small, "crowd", sent.size())).isEqualTo(sent.size());
+            assertThat(small.values("crowd").stream()
+                            .map(String::strip)
+                            .sorted(Comparator.comparingInt(number -> Integer.parseInt(number) / sends)))
+                    .isEqualTo(sent);
         }
-        assertThat(stored).isEqualTo(2 * jobs);
     }
 
     @Test
@@ -134,6 +173,16 @@ class KafkaQuotaTest {
 
         List<String> stored = cluster.values("flood");
         assertThat(stored.stream().filter(failed::contains).count()).isLessThan(stored.size() / 10);
+    }
+
+    private static int awaitRecords(KafkaCluster cluster, String topic, int expected) {
+        int stored = 0;
+        try (Reader reader = cluster.weft.reader().topics(topic).open()) {
+            for (int more = 1; more > 0 && stored < expected; stored += more) {
+                more = reader.poll(ofSeconds(30)).size();
+            }
+        }
+        return stored;
     }
 
     /** It has a topic of its own name. Returns its token. */

@@ -1,11 +1,14 @@
 package io.weft.testing.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.Reader;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
@@ -74,6 +77,26 @@ class UnawaitedRecordsTest extends OnThreeListeners {
         assertThat(cluster.values("ordered").stream().map(String::length).toList())
                 .hasSize(last)
                 .isSorted();
+    }
+
+    @Test
+    void aBatchWithMoreRecordsThanOneOfWeftsIsStoredInOrder() throws Exception {
+        cluster.create("many", 1);
+        List<String> values =
+                IntStream.range(0, 140_000).mapToObj(i -> "" + i % 997).toList();
+        MemoryRecords records = MemoryRecords.withRecords(
+                Compression.gzip().build(),
+                values.stream()
+                        .map(value -> new SimpleRecord(1, value.getBytes(UTF_8)))
+                        .toArray(SimpleRecord[]::new));
+        try (Line line = toLeader("many")) {
+            line.send(Line.produce("many", records).setAcks((short) 0), 9);
+            line.send(unawaited("many", 0, 0), 9);
+        }
+
+        assertStored("many", values.size() + 1);
+        assertThat(cluster.values("many"))
+                .isEqualTo(Stream.concat(values.stream(), Stream.of("")).toList());
     }
 
     @Test

@@ -6,6 +6,7 @@ import io.weft.protocol.time.Times;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 
 /**
  * The sockets of one port that have yet to say who they are. They take no client's place. A few are let in beyond the limit on
@@ -26,6 +27,7 @@ public final class PendingHandshakes {
     /** Oldest first. */
     private final Map<Channel, Guest> sockets = new LinkedHashMap<>();
 
+    private BooleanSupplier paused = () -> false;
     private boolean crowded;
 
     /** All calls come on the loop that accepts for the port. */
@@ -35,6 +37,11 @@ public final class PendingHandshakes {
         this.clients = clients;
         // Clients of another port can use up the room meanwhile.
         loop.execute(() -> loop.every(Times.TICK_NS, this::check));
+    }
+
+    /** The port also stops accepting while this holds. */
+    public void pauseWhile(BooleanSupplier condition) {
+        paused = condition;
     }
 
     /** The socket must have been given its loop. It leaves when it closes. */
@@ -64,7 +71,7 @@ public final class PendingHandshakes {
     }
 
     private void check() {
-        if (!crowded && !hasRoom()) {
+        if (!crowded && (!hasRoom() || paused.getAsBoolean())) {
             makeRoom();
         }
     }
@@ -79,7 +86,7 @@ public final class PendingHandshakes {
                 socket.eventLoop().execute(() -> socket.unsafe().close(socket.voidPromise()));
             }
         }
-        crowded = !hasRoom();
+        crowded = !hasRoom() || paused.getAsBoolean();
         port.config().setAutoRead(!crowded);
         if (crowded) {
             loop.schedule(Times.FIRST_RETRY_NS, this::makeRoom);
