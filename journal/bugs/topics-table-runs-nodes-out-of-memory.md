@@ -1,15 +1,15 @@
 # A table of topics within its stated limits runs a node of 1 GiB out of memory
 
-**Open.** Found by an independent test of topics.
+**Fixed.** Found by an independent test of topics.
 
 **How it showed.** With `topics.max=100000`, 99,000 topics with names of 245 characters ended a node.
 
-**Cause.** Up to six roles of a node each held a whole copy of the table.
+**Cause.** Each role of a node held a whole copy of the table, a snapshot was held three times while it was made, and a refused registration was answered with every name. Topics that a message created passed the table's 32 MiB.
 
-**Partial fix.** The copies share their records, through `SharedTopics`. Each keeps its own maps, since an indexer needs the table as of its own position.
+**Fix.** The root, its followers and the lanes share records and names. A snapshot is written into a buffer that grows by parts. A refusal carries ids, where it had names. In format 5 the 32 MiB hold for every new topic, and the share `topics` shows them.
 
-**Test.** `FullTopicTableTest` passes, on one node. `TopicTableMemoryTest` is expected to fail: it shows the cause that is left, and not the crash.
+**What failed.** Sharing only the followers' records left 227 MB live at 92,000 topics, and one node of three still ended.
 
-**Cost.** A follower encodes each record twice, to compare it.
+**Tests.** `TopicTableMemoryTest` and `FullTopicTableTest`.
 
-**What is left.** That was not enough: of three such nodes, one still ran out of memory once the topics had been created by messages. No share counts the table, and the root's own copy and its snapshots share nothing.
+**Cost.** 100,000 topics fit only if their names average under 80 characters, and 66,000 of the longest do. A table that 0.4 let grow further stays whole. A follower encodes each record twice, to compare it.

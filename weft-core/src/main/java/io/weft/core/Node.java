@@ -231,7 +231,8 @@ public final class Node {
                 new Catalog(root.state(), host.settings(), host.memory().share(MemoryUse.CATALOG)));
         Checkpoints checkpoints = root.add(new Checkpoints(catalog));
         EpochLog log = root.add(new EpochLog(host, agent, root, catalog, checkpoints::lowestReplayEpoch));
-        TopicRegistry topics = root.add(new TopicRegistry(root.state()));
+        TopicRegistry topics =
+                root.add(new TopicRegistry(root.state(), host.memory().share(MemoryUse.TOPICS)));
         UserTable users = root.add(new UserTable(host.settings()));
         users.setTopics(() -> topics.all().stream().map(Topic::name).toList());
         topics.limitOwners(root.add(new QuotaTable(root.state(), users)));

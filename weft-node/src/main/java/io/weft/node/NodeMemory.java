@@ -37,7 +37,7 @@ final class NodeMemory {
         this.settings = settings;
         Set<MemoryUse> uses =
                 Arrays.stream(MemoryUse.values()).filter(this::has).collect(Collectors.toSet());
-        budget = new MemoryBudget(heapBytes, bufferBytes, uses);
+        budget = new MemoryBudget(heapBytes, bufferBytes, uses).with(MemoryUse.TOPICS, MemoryUse.TOPICS_BYTES);
     }
 
     MemoryBudget budget() {
@@ -107,7 +107,7 @@ final class NodeMemory {
             case FEED_CACHE, FEED_READS, FILTERS -> roles.contains(Role.BROKER) || roles.contains(Role.RELAY);
             case ARCHIVE_WRITES, COMPACTION_KEYS -> roles.contains(Role.ARCHIVER) || roles.contains(Role.SEQUENCER);
             case ARCHIVE_CACHE, ARCHIVE_PAGES -> ArchiveServer.runsWith(roles);
-            case ROOT_LOG, EPOCHS, CATALOG -> roles.contains(Role.ROOT);
+            case ROOT_LOG, EPOCHS, CATALOG, TOPICS -> roles.contains(Role.ROOT);
             case HOLDS, PUBLISHERS, NAME_HISTORY, CONDITION_KEYS, GROUPS, TOPIC_INDEX -> roles.contains(Role.SEQUENCER);
             case KAFKA_CACHE,
                     KAFKA_READS,

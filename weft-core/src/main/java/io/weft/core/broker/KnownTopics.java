@@ -2,10 +2,13 @@ package io.weft.core.broker;
 
 import io.weft.core.cluster.Cluster;
 import io.weft.protocol.batch.BatchReader;
+import io.weft.protocol.batch.Topics;
 import io.weft.protocol.net.Backoff;
 import io.weft.protocol.publish.BrokerOutcomes;
 import io.weft.protocol.publish.KeyedBatches;
 import io.weft.protocol.time.Times;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -54,6 +57,9 @@ final class KnownTopics {
     /** Counts deletions and changes of the quota. An answer that was on its way during one is not remembered. */
     private long changes;
 
+    /** The ids of all topics, as of the last answer that found no room. */
+    private LongSet existing = LongSet.of();
+
     private long knownDeletion;
     private int quota;
     private boolean registering;
@@ -89,7 +95,10 @@ final class KnownTopics {
 
     boolean refuses(String user, String topic) {
         Long askedNs = fullAtNs.get(user);
-        return askedNs != null && cluster.loop().nowNs() - askedNs < Times.CACHED_NS && !registered.containsKey(topic);
+        return askedNs != null
+                && cluster.loop().nowNs() - askedNs < Times.CACHED_NS
+                && !registered.containsKey(topic)
+                && !existing.contains(Topics.id(topic));
     }
 
     /** Returns whether a batch's descriptor must wait. If so, the listener hears of its slot once, later. */
@@ -165,7 +174,8 @@ final class KnownTopics {
                     if (isCurrent) {
                         fullAtNs.values().removeIf(askedNs -> nowNs - askedNs >= Times.CACHED_NS);
                         fullAtNs.compute(user, (same, before) -> all.hasRoom() ? null : nowNs);
-                        registered.putAll(listed);
+                        listed.forEach((topic, conditional) -> registered.put(topic.intern(), conditional));
+                        existing = all.hasRoom() ? existing : new LongOpenHashSet(all.existing());
                     }
                     release(user, covered, listed, all, isCurrent);
                 },

@@ -33,18 +33,20 @@ public final class TopicRegistration {
     }
 
     /**
-     * @param topics empty if all fit and room is left, and otherwise every topic
+     * @param topics empty if all fit and room is left, and otherwise those of the request that exist. Before format 5, every topic
      * @param conditional the conditional ones among those, or else among those of the request
      * @param full whether they did not all fit or no room is left, which the list cannot say in a cluster without topics
      * @param deleted the request's deleted conditional topics, which only an admin creates again
      * @param unsettled the request's topics that must be asked about again, since their deletion is not settled or is news to the sender
+     * @param existing if it is full, from format 5 on: the id of every topic
      */
     public record Registered(
             List<String> topics,
             @Added List<String> conditional,
             @Added boolean full,
             @Added List<String> deleted,
-            @Added List<String> unsettled) {
+            @Added List<String> unsettled,
+            @Added long[] existing) {
         boolean hasRoom() {
             return !full && topics.isEmpty();
         }

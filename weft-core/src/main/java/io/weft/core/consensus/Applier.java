@@ -2,6 +2,7 @@ package io.weft.core.consensus;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.CompositeByteBuf;
 import io.netty.buffer.Unpooled;
 import io.weft.core.consensus.Change.Piece;
 import java.util.ArrayList;
@@ -32,13 +33,16 @@ final class Applier {
         if (index < applied) {
             throw new IllegalStateException("a snapshot at " + index + " of the state at " + applied);
         }
-        ByteBuf out = Unpooled.buffer(savedBytes + savedBytes / 8);
+        // It grows without being copied, and goes as its pieces are made, so a large state is not held twice.
+        CompositeByteBuf out = Unpooled.compositeBuffer(Integer.MAX_VALUE)
+                .capacity(Math.min(Change.PAGE_BYTES, savedBytes + savedBytes / 8));
         machine.save(out);
         savedBytes = out.readableBytes();
         List<Piece> pieces = new ArrayList<>();
         while (out.isReadable()) {
             pieces.add(
                     new Piece(ByteBufUtil.getBytes(out.readSlice(Math.min(Change.PAGE_BYTES, out.readableBytes())))));
+            out.discardReadComponents();
         }
         machine.blocks().forEach(block -> pieces.add(new Piece(block)));
         return pieces;
@@ -47,9 +51,8 @@ final class Applier {
     void load(long index, List<Piece> pieces) {
         if (index > applied) {
             applied = index;
-            ByteBuf in = Unpooled.buffer(pieces.stream().mapToInt(Piece::weight).sum());
-            pieces.forEach(piece -> in.writeBytes(piece.bytes()));
-            machine.load(in);
+            machine.load(
+                    Unpooled.wrappedBuffer(pieces.stream().map(Piece::bytes).toArray(byte[][]::new)));
         }
     }
 }

@@ -13,6 +13,7 @@ import io.weft.core.root.RootState;
 import io.weft.core.settings.KafkaSettings;
 import io.weft.core.view.ViewChange;
 import io.weft.protocol.batch.Topics;
+import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topic.TopicChange;
 import io.weft.protocol.topic.TopicMessages.Reason;
@@ -36,8 +37,8 @@ final class TopicEditor {
     private static final int MOST_DELETED_TOPICS = 20_000;
     private static final int MOST_EARLIER_SPANS = 256;
 
-    /** Topics that a first message creates may pass it, since {@code topics.max} bounds those. */
-    private static final long MOST_BYTES = 32 << 20;
+    /** Before format 5, topics that a first message creates may pass it. */
+    private static final long MOST_BYTES = MemoryUse.TOPICS_BYTES;
 
     private final RootState root;
     private final TopicStore store;
@@ -114,12 +115,16 @@ final class TopicEditor {
                     && store.liveTopics() < quota
                     && !store.hasIdOfAnother(name)
                     && hasRoom(owner, quota)) {
+                Topic topic = created(name, presumedPartitions(owner), TopicSettings.NONE);
+                if (root.view().hasFormat(5) && !makeRoomFor(topic)) {
+                    continue;
+                }
                 // A node that publishes for a user may not have heard of a deletion yet. Then the topic stays its
                 // owner's.
                 if (!owner.isEmpty()) {
                     store.setOwner(name, owner);
                 }
-                put(created(name, presumedPartitions(owner), TopicSettings.NONE));
+                put(topic);
             }
         }
         return store.liveTopics() < quota && names.stream().noneMatch(this::isCreatedByUse);
@@ -300,13 +305,17 @@ final class TopicEditor {
     }
 
     private Topic fitted(Topic topic) {
-        Topic before = store.find(topic.name());
-        long added = TopicStore.bytes(topic) - (before == null ? 0 : TopicStore.bytes(before));
         unless(
-                added <= 0 || room.make(store.bytes() + added - MOST_BYTES, TableRoom.Unit.BYTES),
+                makeRoomFor(topic),
                 Reason.FULL,
                 "the table of topics is full: delete topics or their settings, and trim the log");
         return topic;
+    }
+
+    private boolean makeRoomFor(Topic topic) {
+        Topic before = store.find(topic.name());
+        long added = TopicStore.bytes(topic) - (before == null ? 0 : TopicStore.bytes(before));
+        return added <= 0 || room.make(store.bytes() + added - MOST_BYTES, TableRoom.Unit.BYTES);
     }
 
     private void makeRoomForDeleted(Topic topic) {

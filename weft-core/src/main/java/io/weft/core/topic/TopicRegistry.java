@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.weft.core.broker.TopicRegistration;
 import io.weft.core.broker.TopicRegistration.RegisterTopics;
 import io.weft.core.cluster.SettingsInForce;
+import io.weft.core.epoch.Epoch;
 import io.weft.core.host.Settings;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.Refusal;
@@ -22,6 +23,7 @@ import io.weft.core.view.Upgrade;
 import io.weft.core.view.ViewChange;
 import io.weft.protocol.admin.DeleteTopics;
 import io.weft.protocol.group.GroupMessages.Offset;
+import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.publish.ListTopics;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topic.TopicChange;
@@ -72,6 +74,7 @@ public final class TopicRegistry implements RootPart {
     private static final int WITH_RECORDS = 2;
 
     private final RootState root;
+    private final MemoryShare memory;
     private final OldTopicList old;
     private final DeletionWaiters waiters = new DeletionWaiters(this);
     private Supplier<@Nullable Failure> awaitedSettings = () -> null;
@@ -110,7 +113,8 @@ public final class TopicRegistry implements RootPart {
     @Sized
     record Settlement(String topic, long version, long end, long shownEnd) {}
 
-    public TopicRegistry(RootState root) {
+    public TopicRegistry(RootState root, MemoryShare memory) {
+        this.memory = memory;
         this.root = root;
         this.old = new OldTopicList(root);
     }
@@ -264,6 +268,11 @@ public final class TopicRegistry implements RootPart {
     }
 
     @Override
+    public void onEpoch(Epoch epoch) {
+        memory.count(store == null ? 0 : store.bytes());
+    }
+
+    @Override
     public void save(ByteBuf out) {
         if (store == null) {
             Wire.write(out.writeByte(NAMES_ONLY), ListTopics.Names.class, names());
@@ -293,7 +302,10 @@ public final class TopicRegistry implements RootPart {
         List<String> used =
                 request.topics().stream().filter(name -> !held.contains(name)).toList();
         boolean hasRoom = store == null ? old.add(request) : editor().use(used, request.quota(), request.owner());
-        List<String> listed = hasRoom ? request.topics() : names().topics();
+        boolean takesIds = store != null && request.viewVersion() > 0;
+        List<String> listed = hasRoom
+                ? request.topics()
+                : takesIds ? used.stream().filter(store()::isLive).toList() : names().topics();
         return new TopicRegistration.Registered(
                 hasRoom ? List.of() : listed,
                 listed.stream().filter(this::isConditional).toList(),
@@ -301,7 +313,8 @@ public final class TopicRegistry implements RootPart {
                 request.topics().stream()
                         .filter(name -> isConditional(name) && !store().isLive(name))
                         .toList(),
-                List.copyOf(held));
+                List.copyOf(held),
+                takesIds && !hasRoom ? store().liveIds() : new long[0]);
     }
 
     private boolean isConditional(String name) {

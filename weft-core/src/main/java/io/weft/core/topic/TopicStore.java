@@ -1,6 +1,7 @@
 package io.weft.core.topic;
 
 import io.weft.protocol.batch.Topics;
+import io.weft.protocol.topic.SharedTopics;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topic.TopicMessages.AskTopics;
 import io.weft.protocol.topic.TopicMessages.Page;
@@ -59,7 +60,8 @@ final class TopicStore {
     private final SortedSet<String> droppedConditional = new TreeSet<>();
     private final Map<String, Integer> liveByOwner = new HashMap<>();
     private final Map<String, Long> partitionsByOwner = new HashMap<>();
-    private final LongSet ids = new LongOpenHashSet();
+    private final LongSet liveIds = new LongOpenHashSet();
+    private final LongSet deletedIds = new LongOpenHashSet();
     private final BitSet usedNames = new BitSet();
     private long version = 1;
     private long dropped;
@@ -95,7 +97,7 @@ final class TopicStore {
         version = saved.version;
         dropped = saved.dropped;
         usedNames.or(BitSet.valueOf(saved.usedNames));
-        saved.owners.forEach(owned -> owners.put(owned.topic, owned.user));
+        saved.owners.forEach(owned -> setOwner(owned.topic, owned.user));
         saved.topics.forEach(this::add);
         saved.deletions.forEach(this::note);
         saved.droppedConditional.forEach(this::keepName);
@@ -148,7 +150,7 @@ final class TopicStore {
 
     /** For a topic that is about to be created. The user is empty if it is nobody's. */
     void setOwner(String name, String user) {
-        owners.compute(name, (same, before) -> user.isEmpty() ? null : user);
+        owners.compute(name.intern(), (same, before) -> user.isEmpty() ? null : user.intern());
     }
 
     long livePartitions() {
@@ -168,8 +170,14 @@ final class TopicStore {
         return bytes;
     }
 
+    /** Of the topics that are not deleted. */
+    long[] liveIds() {
+        return liveIds.toLongArray();
+    }
+
     boolean hasIdOfAnother(String name) {
-        return !byName.containsKey(name) && ids.contains(Topics.id(name));
+        long id = Topics.id(name);
+        return !byName.containsKey(name) && (liveIds.contains(id) || deletedIds.contains(id));
     }
 
     boolean mayHaveBeenUsed(String name) {
@@ -314,10 +322,11 @@ final class TopicStore {
         return new Page(restart, topics, changed.hasNext(), reached, dropped, end, nextEpoch);
     }
 
-    private void add(Topic topic) {
+    private void add(Topic record) {
+        Topic topic = SharedTopics.intern(record);
         byName.put(topic.name(), topic);
         byVersion.put(topic.version(), topic);
-        ids.add(topic.id());
+        (topic.isDeleted() ? deletedIds : liveIds).add(topic.id());
         if (topic.isDeleted()) {
             deletedByVersion.put(topic.version(), topic);
         } else if (topic.settings().limitsRetention()
@@ -331,7 +340,7 @@ final class TopicStore {
     private void remove(Topic topic) {
         byName.remove(topic.name());
         byVersion.remove(topic.version());
-        ids.remove(topic.id());
+        (topic.isDeleted() ? deletedIds : liveIds).remove(topic.id());
         withRetention.remove(topic.name());
         deletedByVersion.remove(topic.version());
         count(topic, -1);

@@ -44,6 +44,7 @@ public enum MemoryUse {
     ARCHIVE_PAGES(Pool.HEAP, 2, "footers of the archive's files"),
     ROOT_LOG(Pool.HEAP, 4, "entries of the root's log"),
     CATALOG(Pool.HEAP, 4, "segments in the catalog"),
+    TOPICS(Pool.HEAP, 0, "topics"),
     LAG_QUESTIONS(Pool.HEAP, 3, "questions about lag"),
     KAFKA_PRODUCERS(Pool.HEAP, 4, "partitions that Kafka's producers write"),
     KAFKA_FETCHES(Pool.HEAP, 3, "partitions that Kafka's consumers fetch"),
@@ -51,6 +52,9 @@ public enum MemoryUse {
     KAFKA_REQUESTS(Pool.HEAP, 6, "requests of Kafka's clients"),
     KAFKA_SCANS(Pool.HEAP, 10, "batches that are expanded for Kafka's consumers"),
     KAFKA_GROUPS(Pool.HEAP, 4, "members of Kafka's groups");
+
+    /** The size of {@link #TOPICS}, which voters must agree on. It comes out of the heap that is not shared by weight. */
+    public static final long TOPICS_BYTES = 32 << 20;
 
     final Pool pool;
     final int weight;

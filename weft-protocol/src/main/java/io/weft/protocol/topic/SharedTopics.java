@@ -7,14 +7,14 @@ import java.util.Map;
 import java.util.WeakHashMap;
 
 /** Lets the copies of the table in one process share their records, which are most of their size. It keeps none alive. */
-final class SharedTopics {
+public final class SharedTopics {
     /** Each key is its record's own name, so the entry goes with the record. */
     private static final Map<String, WeakReference<Topic>> LATEST = new WeakHashMap<>();
 
     private SharedTopics() {}
 
     /** A record that is equal to the given one. Any thread may call it. */
-    static synchronized Topic intern(Topic topic) {
+    public static synchronized Topic intern(Topic topic) {
         WeakReference<Topic> reference = LATEST.get(topic.name());
         Topic known = reference == null ? null : reference.get();
         if (known != null

@@ -39,6 +39,7 @@ public record Topic(
     public static final int MAX_PARTITIONS = 4096;
     public static final long NO_BASE = Long.MAX_VALUE;
     public static final long NOT_DELETED = -1;
+    private static final long[] NO_FLOORS = {};
 
     /**
      * Messages from a position on fall into this many partitions.
@@ -55,6 +56,15 @@ public record Topic(
     /** Where a topic's kept messages began when the records from a position on took their positions as offsets. */
     @Sized
     public record Renumbered(long from, long floor, long[] floors) {}
+
+    /** A node may hold 100,000, so they share what they can. */
+    public Topic {
+        name = name.intern();
+        spans = List.copyOf(spans);
+        earlierSpans = List.copyOf(earlierSpans);
+        floors = floors.length == 0 ? NO_FLOORS : floors;
+        settings = settings.equals(TopicSettings.NONE) ? TopicSettings.NONE : settings;
+    }
 
     public static Topic of(String name, long created, long base, int partitions, TopicSettings settings) {
         List<Span> spans = List.of(new Span(0, partitions));

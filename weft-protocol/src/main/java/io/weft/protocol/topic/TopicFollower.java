@@ -7,15 +7,16 @@ import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,12 +34,15 @@ public final class TopicFollower {
 
     private final Source source;
     private final Map<String, Topic> byName = new ConcurrentSkipListMap<>();
-    private final Map<Long, Topic> byId = new ConcurrentHashMap<>();
+
     private final List<BiConsumer<@Nullable Topic, @Nullable Topic>> listeners = new ArrayList<>();
     private final SharedQuestion<Optional<Failure>> syncs = new SharedQuestion<>(this::fetch);
 
     /** While it starts again from the beginning: the names that no page has had yet. */
     private final Set<String> unseen = new HashSet<>();
+
+    /** Most copies never need it. */
+    private @Nullable Map<Long, Topic> byId;
 
     private AskTopics next = new AskTopics(0, 0);
     private volatile long version;
@@ -64,7 +68,12 @@ public final class TopicFollower {
         return byName.get(name);
     }
 
+    /** Only for the loop that syncs. */
     public @Nullable Topic topic(long id) {
+        if (byId == null) {
+            byId = byName.values().stream()
+                    .collect(Collectors.toMap(Topic::id, topic -> topic, (one, other) -> other, HashMap::new));
+        }
         return byId.get(id);
     }
 
@@ -133,13 +142,17 @@ public final class TopicFollower {
         Topic topic = SharedTopics.intern(fetched);
         unseen.remove(topic.name());
         Topic before = byName.put(topic.name(), topic);
-        byId.put(topic.id(), topic);
+        if (byId != null) {
+            byId.put(topic.id(), topic);
+        }
         listeners.forEach(listener -> listener.accept(before, topic));
     }
 
     private void remove(Topic topic) {
         byName.remove(topic.name());
-        byId.remove(topic.id(), topic);
+        if (byId != null) {
+            byId.remove(topic.id(), topic);
+        }
         listeners.forEach(listener -> listener.accept(topic, null));
     }
 }

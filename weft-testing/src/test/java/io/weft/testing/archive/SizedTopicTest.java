@@ -98,6 +98,30 @@ class SizedTopicTest {
         assertThat(positions(log.read("t"))).containsAll(newest(key)).hasSizeLessThanOrEqualTo(100);
     }
 
+    @Test
+    void anotherTopicsDamagedFilesDoNotStopIt() {
+        start(1, true, 1, Map.of("retention.bytes", LIMIT));
+        log.cluster.await(log.weft.admin().topics().create("broken", 1, KeptLog.FOR_EVER));
+        log.publish("broken", 100);
+        log.trimAll();
+        settle();
+        log.world.objectStore().files().replaceAll((name, bytes) -> new byte[bytes.length]);
+        log.set("broken", Map.of("retention.bytes", "10000"));
+
+        publish("key", 300);
+        settle();
+
+        assertThat(log.cluster
+                        .await(log.weft.admin().topics().describe("broken"))
+                        .floors())
+                .containsExactly(0L);
+        assertThat(log.cluster
+                        .await(log.weft.admin().topics().describe("t"))
+                        .floors()
+                        .get(0))
+                .isBetween(300L, 400L - KEPT);
+    }
+
     private void start(long seed, boolean hasObjectStore, int partitions, Map<String, String> settings) {
         log = new KeptLog(KeptLog.clusterOf(seed, hasObjectStore));
         log.cluster.await(log.weft.admin().topics().create("t", partitions, settings));

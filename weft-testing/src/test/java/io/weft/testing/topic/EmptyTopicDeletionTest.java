@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -12,7 +13,13 @@ import io.weft.client.Decision;
 import io.weft.client.Publisher;
 import io.weft.client.TopicAdmin;
 import io.weft.client.TopicInfo;
+import io.weft.core.broker.TopicRegistration.RegisterTopics;
+import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.FrameType;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.OneCall;
+import io.weft.protocol.net.Service;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topic.TopicChange;
 import io.weft.testing.archive.KeptLog;
@@ -139,6 +146,38 @@ class EmptyTopicDeletionTest {
             assertThat(record(name).partitions()).as(name).isEqualTo(3);
             assertThat(log.read(name)).hasSize(2).isEqualTo(log.sent(name));
         }
+    }
+
+    @Test
+    void aLateCopyOfARegistrationDoesNotCreateItAgain() {
+        log.create("t", FOR_EVER);
+        assertThat(deleteEmpty("t")).containsExactly("t");
+
+        Loop loop = log.cluster.clientMachine("late").newLoop();
+        Endpoint root = new Endpoint(
+                log.cluster.machine(log.cluster.status().rootLeader()).address(), Service.ROOT);
+        CompletableFuture<Object> answer = new CompletableFuture<>();
+        RegisterTopics late = new RegisterTopics(List.of("t", "new"), 100, "", 1);
+        loop.execute(() -> OneCall.send(loop, root, late, Times.CALL_NS, answer::complete, answer::complete));
+        log.cluster.await(answer);
+
+        assertThat(log.cluster.await(log.weft.topicsAsync())).containsExactly("new");
+    }
+
+    @Test
+    void aMessageOnItsWayWinsAgainstACreationWithFewerPartitions() {
+        log.create("t", FOR_EVER);
+        log.world
+                .network()
+                .intercept(frame ->
+                        frame.type() == FrameType.DESCRIPTORS ? Verdict.delay(ofMillis(200)) : Verdict.DELIVER);
+        log.send("t", KeptLog.keyOf(2, 3), 100);
+        log.world.run(ofMillis(20));
+        change(new TopicChange.Delete("t"));
+
+        assertThatThrownBy(() -> log.cluster.await(topics.create("t", 1, Map.of())))
+                .hasMessageContaining("already exists");
+        assertIsAsItWas();
     }
 
     private Topic record(String name) {
