@@ -12,4 +12,4 @@
 
 **Tests.** `TopicTableMemoryTest` and `FullTopicTableTest`.
 
-**Cost.** 100,000 topics fit only if their names average under 80 characters, and 66,000 of the longest do. A table that 0.4 let grow further stays whole. A follower encodes each record twice, to compare it.
+**Cost.** 100,000 topics fit only if their names average up to 47 characters, and 62,000 of the longest do. A table that 0.4 let grow further stays whole. A follower encodes each record twice, to compare it.

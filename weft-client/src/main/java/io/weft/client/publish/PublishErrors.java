@@ -58,7 +58,8 @@ final class PublishErrors {
                 new Failure(
                         Code.FULL,
                         "no room for the new topic '" + topic(batch, value)
-                                + "': run `weft topics delete --empty`, or raise topics.max or the user's quota");
+                                + "': run `weft topics delete --empty`, or raise topics.max or the user's quota"
+                                + " unless the table of topics is full");
             case BrokerOutcomes.WRONG_KIND_OF_TOPIC ->
                 new Failure(
                         Code.INVALID,

@@ -67,20 +67,24 @@ final class SizeWatch {
             askLater(0);
             return;
         }
-long askedNs = leadership.loop().nowNs();
-check(asked).thenRun(() -> askLater(Math.min(Times.SLOW_TICK_NS, leadership.loop().nowNs() - askedNs)));
-}
+        long askedNs = leadership.loop().nowNs();
+        check(asked)
+                .thenRun(() ->
+                        askLater(Math.min(Times.SLOW_TICK_NS, leadership.loop().nowNs() - askedNs)));
+    }
 
-/** One topic's bad file fails the whole question, so then each is asked about by itself. The future never fails. */
-private CompletableFuture<Void> check(List<Topic> asked) {
-client = client == null ? Weft.inNode(List.of(leadership.loop()), address) : client;
-return client.log()
-.placesAsync(AskPlaces.FRESH, asked.stream().map(SizeWatch::question).toList())
-.thenAccept(answers -> answers.ifPresent(all -> shrink(asked, all)))
-.exceptionallyCompose(thrown -> CompletableFuture.allOf(asked.stream()
-.filter(topic -> asked.size() > 1 && leadership.isActive())
-.map(topic -> check(List.of(topic))).toArray(CompletableFuture<?>[]::new)));
-}
+    /** One topic's bad file fails the whole question, so then each is asked about by itself. The future never fails. */
+    private CompletableFuture<Void> check(List<Topic> asked) {
+        client = client == null ? Weft.inNode(List.of(leadership.loop()), address) : client;
+        return client.log()
+                .placesAsync(
+                        AskPlaces.FRESH, asked.stream().map(SizeWatch::question).toList())
+                .thenAccept(answers -> answers.ifPresent(all -> shrink(asked, all)))
+                .exceptionallyCompose(thrown -> CompletableFuture.allOf(asked.stream()
+                        .filter(topic -> asked.size() > 1 && leadership.isActive())
+                        .map(topic -> check(List.of(topic)))
+                        .toArray(CompletableFuture<?>[]::new)));
+    }
 
     private List<Topic> next() {
         if (round.isEmpty()) {
