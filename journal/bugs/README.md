@@ -22,7 +22,6 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 | [order-leader-losing-large-packets-keeps-lead](order-leader-losing-large-packets-keeps-lead.md) | A leader that receives no full-sized packets stops all publishing, and keeps the lead and its shards |
 | [order-sequencer-cut-from-brokers-keeps-shards](order-sequencer-cut-from-brokers-keeps-shards.md) | A sequencer that no broker can reach keeps its shards, so their publishers stall while the status says ready |
 | [rights-kafka-flood-fails-stored-records](rights-kafka-flood-fails-stored-records.md) | Under a lasting flood over its quota, Kafka's producer reports many stored records as failed |
-| [topics-table-runs-nodes-out-of-memory](topics-table-runs-nodes-out-of-memory.md) | A table of topics within its stated limits runs a node of 1 GiB out of memory |
 | [forgotten-leader-of-replaced-voters](recovery/forgotten-leader-of-replaced-voters.md) | After a rollback with clocks behind, nodes can look for a forgotten leader for good |
 | [old-conditions-stall-after-takeover](publishing/old-conditions-stall-after-takeover.md) | After a takeover, conditions with old positions wait for seconds |
 | [restarts-outrun-slow-trims](retention/restarts-outrun-slow-trims.md) | Retention stands still while reads are slow and sequencers keep restarting |
@@ -106,6 +105,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [crash-rolled-back-voters-overwrite-objects](crash-rolled-back-voters-overwrite-objects.md) | A cluster that has stopped for a rollback overwrites the only copy of newer messages in its bucket |
 | [crash-slow-uplink-stops-archive-for-good](crash-slow-uplink-stops-archive-for-good.md) | An upload that takes over two minutes is thrown away, so a slow link never archives a backlog |
 | [crash-woken-archivers-object-stays](crash-woken-archivers-object-stays.md) | An archiver that wakes after two minutes leaves an object in the bucket that nothing ever deletes |
+| [damaged-file-stops-other-topics-sizes](damaged-file-stops-other-topics-sizes.md) | One topic's damaged file stops `retention.bytes` for other topics |
 | [empty-voter-follows-foreign-log](empty-voter-follows-foreign-log.md) | A voter with an empty disk follows another cluster's log, and the voter with the right one stops |
 | [fixes-accepted-loss-hides-later-tombstones](fixes-accepted-loss-hides-later-tombstones.md) | A group that accepted one topic's loss was not told when another's tombstones were dropped later |
 | [fixes-acks-0-hang-up-reorders-records](fixes-acks-0-hang-up-reorders-records.md) | One refused `acks=0` record makes the producer's other records land out of order |
@@ -244,6 +244,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [topics-paused-delete-erases-new-messages](topics-paused-delete-erases-new-messages.md) | A deletion of an empty topic that is held up for a second erases messages that were published and archived meanwhile |
 | [topics-policy-append-uses-stale-table](topics-policy-append-uses-stale-table.md) | Appending to or subtracting from `cleanup.policy` just after a topic was made turns its compaction off |
 | [topics-sized-topic-hidden-early-after-more-partitions](topics-sized-topic-hidden-early-after-more-partitions.md) | After a partition is added, a topic's `retention.bytes` hides nearly all that it should keep |
+| [topics-table-runs-nodes-out-of-memory](topics-table-runs-nodes-out-of-memory.md) | A table of topics within its stated limits runs a node of 1 GiB out of memory |
 | [topics-unlimited-bytes-deletes-messages](topics-unlimited-bytes-deletes-messages.md) | Raising a topic's `retention.bytes` to unlimited deletes its archived messages |
 | [upgrade-failed-trim-deletes-later](upgrade-failed-trim-deletes-later.md) | An `admin trim` that had failed deleted the messages later |
 | [upgrade-forced-trim-kills-old-voters](upgrade-forced-trim-kills-old-voters.md) | A forced trim during an upgrade from 0.3 stopped the voters that still ran 0.3 |
