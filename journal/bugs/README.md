@@ -11,7 +11,6 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 | [bucket-away-hides-every-groups-lag](bucket-away-hides-every-groups-lag.md) | While the store is away, one idle group makes `groups list` fail and takes every group's lag out of the metrics |
 | [bucket-away-stalls-kafkas-other-partitions](bucket-away-stalls-kafkas-other-partitions.md) | While the store is away, a Kafka consumer with one partition in the bucket gets nothing from its other partitions |
 | [crash-one-node-cut-from-store-stops-kafka](crash-one-node-cut-from-store-stops-kafka.md) | One node that cannot reach the object store stops Kafka's consumers of archived records, and status shows nothing |
-| [fixes-plain-kafka-producer-takes-all-names](fixes-plain-kafka-producer-takes-all-names.md) | One user's Kafka producer without idempotence takes all of a shard's names |
 | [forced-trim-past-every-sample-resets-commits](forced-trim-past-every-sample-resets-commits.md) | A forced trim almost to the log's end puts Kafka commits out of range that have lost nothing |
 | [groups-key-or-until-reader-told-falsely](groups-key-or-until-reader-told-falsely.md) | A reader of one key, or with an end, can be stopped by a trim of messages that it would never return |
 | [groups-share-told-of-message-hidden-before](groups-share-told-of-message-hidden-before.md) | A reader of a share of the keys gets `TrimmedException` for a message that was hidden before it began |
@@ -116,6 +115,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [fixes-group-that-read-all-topics-misses-tombstones](fixes-group-that-read-all-topics-misses-tombstones.md) | A group missed tombstones untold after a member that commits no marks had read the log |
 | [fixes-http-pages-overlap-after-compaction](fixes-http-pages-overlap-after-compaction.md) | An HTTP read of a compacted topic ran past its `Weft-End`, so the next page repeated messages |
 | [fixes-loss-after-forced-trim-untold-to-kafka](fixes-loss-after-forced-trim-untold-to-kafka.md) | After a forced trim, a Kafka group passes consecutive records that it loses later, and is not told |
+| [fixes-plain-kafka-producer-takes-all-names](fixes-plain-kafka-producer-takes-all-names.md) | One user's Kafka producer without idempotence takes all of a shard's names |
 | [fixes-release-ends-other-backups-hold](fixes-release-ends-other-backups-hold.md) | Releasing one replaced backup's hold also ends those of the others that were replaced that day |
 | [fixes-resets-use-up-groups-memory](fixes-resets-use-up-groups-memory.md) | With a few hundred topics, resets to the start used up the memory for groups |
 | [fixes-restart-during-move-trims-whole-log](fixes-restart-during-move-trims-whole-log.md) | A restart of one broker, while another's excess was being moved, deleted the whole log |
@@ -157,6 +157,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [http-throttled-read-gets-no-429](http-throttled-read-gets-no-429.md) | A throttled GET got no answer, where 429 is promised after 30 s |
 | [http-throttled-user-blocks-others-reads](http-throttled-user-blocks-others-reads.md) | One throttled user's HTTP reads stopped every other user's reads on that node |
 | [http-too-old-condition-ends-unknown](http-too-old-condition-ends-unknown.md) | In a healthy cluster, conditions that were too old ended with an unknown outcome |
+| [kafka-acks-0-batch-of-many-records-vanishes](kafka-acks-0-batch-of-many-records-vanishes.md) | An `acks=0` batch of over 65,536 records vanishes |
 | [kafka-deleted-group-still-described](kafka-deleted-group-still-described.md) | A Kafka group that `weft groups delete` has deleted is still described as existing |
 | [kafka-deleted-topics-offsets-cannot-be-deleted](kafka-deleted-topics-offsets-cannot-be-deleted.md) | A Kafka group's offsets in a deleted topic cannot be deleted, and pile up until its commits are refused |
 | [kafka-empty-group-forgets-its-kind](kafka-empty-group-forgets-its-kind.md) | A Kafka consumer group with no members loses its protocol type when its coordinator changes |
