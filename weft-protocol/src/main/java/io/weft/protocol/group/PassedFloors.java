@@ -56,7 +56,10 @@ public final class PassedFloors {
     private record Stand(PassedFloors passed, long position) {
         /** How high a mark of this name may be, if it is to hide no loss from these slots. */
         long allows(Offset mark) {
-            if (mark.name().equals(FILES) || (isOfTombstones(mark) && passed.isNew(position))) {
+            if (isOfTombstones(mark) && !passed.isNew(position) && !passed.hasReadOnlyFiles(position)) {
+                // Marks of tombstones hold only below that of the files, so slots further back can keep theirs.
+                return mark.name().equals(FILES) ? position : Long.MAX_VALUE;
+            } else if (mark.name().equals(FILES) || (isOfTombstones(mark) && passed.isNew(position))) {
                 return Long.MAX_VALUE;
             }
             return Math.max(

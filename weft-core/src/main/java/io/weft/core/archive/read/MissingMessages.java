@@ -33,6 +33,7 @@ import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -184,7 +185,7 @@ final class MissingMessages {
     /** What a reader must be told, if it has lost anything. */
     CompletableFuture<Optional<String>> loss(ReadArchive request, List<Offset> marks, TopicIndexClient index) {
         PassedFloors passed = new PassedFloors(marks);
-        List<Progress> stands = standsOf(request);
+
         for (KeptTopic kept : listing.kept()) {
             // Kafka's consumers could be told of a gap only by hiding all before it.
             long givenUpTo = request.wanted().partition() == ArchiveMessages.ALL_PARTITIONS ? kept.givenUpTo() : 0;
@@ -192,10 +193,8 @@ final class MissingMessages {
                 return completedFuture(
                         Optional.of("messages of " + kept.name() + " were given up before they were archived"));
             }
-            if (request.wanted().partition() == ArchiveMessages.ALL_PARTITIONS
-                    && stands.stream()
-                            .mapToLong(Progress::position)
-                            .anyMatch(at -> kept.tombstonesFrom() > Math.max(at, passed.tombstones(kept.name(), at)))) {
+            if (needingTombstones(request, passed, kept)
+                    .anyMatch(at -> at < listing.logStart() || request.from() >= listing.logStart())) {
                 return completedFuture(Optional.of(ArchiveMessages.TOMBSTONES_DROPPED + kept.name()));
             }
         }
@@ -211,6 +210,22 @@ final class MissingMessages {
                 .filter(topic -> !lookups(request, topic).isEmpty())
                 .toList();
         return accepted.isEmpty() ? completedFuture(Optional.empty()) : askIndex(request, accepted, index);
+    }
+
+    /** Whether some slots need tombstones that only the log still has. The files then serve the others only up to its start. */
+    boolean needsLog(ReadArchive request, List<Offset> marks) {
+        PassedFloors passed = new PassedFloors(marks);
+        return listing.kept().stream()
+                .flatMapToLong(kept -> needingTombstones(request, passed, kept))
+                .anyMatch(at -> at >= listing.logStart());
+    }
+
+    /** Where those slots stand that would miss a tombstone in a topic's files. */
+    private static LongStream needingTombstones(ReadArchive request, PassedFloors passed, KeptTopic kept) {
+        return standsOf(request).stream()
+                .mapToLong(Progress::position)
+                .filter(at -> request.wanted().partition() == ArchiveMessages.ALL_PARTITIONS
+                        && kept.tombstonesFrom() > Math.max(at, passed.tombstones(kept.name(), at)));
     }
 
     /** What a reader of some slots has to look out for in the files that it reads. */

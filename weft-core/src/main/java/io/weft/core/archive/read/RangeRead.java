@@ -43,6 +43,7 @@ final class RangeRead {
     private List<Offset> passed = List.of();
     private CompletableFuture<Listing> listed = new CompletableFuture<>();
     private boolean isLocal;
+    private long to;
 
     /** The log has values whose tombstones the files have dropped, and the group's next reader would not be told of missing those. */
     private boolean needsFiles;
@@ -59,6 +60,7 @@ final class RangeRead {
         this.request = request;
         this.wanted = request.wanted();
         this.from = request.from();
+        this.to = request.to();
         this.aheadBytes = aheadBytes;
     }
 
@@ -107,7 +109,10 @@ final class RangeRead {
         }
         missing = found;
         hidden = found.hiddenFrom(request, marks);
+        boolean needsLog = found.needsLog(request, marks);
+        to = needsLog && !isInLog ? Math.min(to, listing.logStart()) : to;
         needsFiles = wanted.inGroup()
+                && !needsLog
                 && new PassedFloors(marks).hasReadOnlyFiles(from)
                 && listing.kept().stream().anyMatch(kept -> kept.tombstonesFrom() > from);
         return found.loss(request, marks, sources.index())
@@ -145,7 +150,7 @@ final class RangeRead {
     }
 
     private CompletableFuture<Archived> readFiles(Listing listing) {
-        long end = Math.max(from, Math.min(listing.end(), request.to()));
+        long end = Math.max(from, Math.min(listing.end(), to));
         List<ArchiveFile> files = listing.files().stream()
                 .filter(file -> file.info().from() < end)
                 .toList();
