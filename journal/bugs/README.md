@@ -54,6 +54,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 
 | Bug | What happened |
 | --- | --- |
+| [admin-restore-does-withdrawn-trim](admin-restore-does-withdrawn-trim.md) | A restored cluster carries out a trim that the original withdrew and refused |
 | [archive-clock-step-drops-tombstones-early](archive-clock-step-drops-tombstones-early.md) | A forward step of the clock drops tombstones, and records under `min.compaction.lag.ms`, early |
 | [archive-compaction-switched-on-never-runs](archive-compaction-switched-on-never-runs.md) | A quiet topic is never compacted if its files were rewritten before `compact=true` was set |
 | [archive-deleted-keys-return-after-more-partitions](archive-deleted-keys-return-after-more-partitions.md) | Deleted keys return after a compacted topic is given more partitions |

@@ -135,6 +135,19 @@ public final class Trims implements RootPart {
                 : null;
     }
 
+    /** After a restore or a recovery no admin waits for a trim, and the entry that withdrew it may be missing. */
+    @Override
+    public void onWentBack() {
+        if (root.view().hasFormat(5)) {
+            withdraw();
+        }
+    }
+
+    @Override
+    public void onRestored() {
+        onWentBack();
+    }
+
     @Override
     public void lead(Leadership leadership) {
         trimmer = new Trimmer(leadership, this);
