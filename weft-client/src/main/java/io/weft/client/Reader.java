@@ -5,6 +5,7 @@ import io.weft.client.read.AssignedSlots;
 import io.weft.client.read.Floors;
 import io.weft.client.read.Inbox;
 import io.weft.client.read.Membership;
+import io.weft.client.read.ReadBounds;
 import io.weft.client.read.ReadFailure;
 import io.weft.client.read.ReadLoop;
 import io.weft.client.read.ReadOptions;
@@ -418,10 +419,11 @@ public final class Reader implements AutoCloseable {
         toldPosition = NOWHERE;
         keptPosition = NOWHERE;
         if (!moved.isEmpty()) {
+            ReadFailure told = inbox.failure();
             supply.stop(cursor.position());
             switch (kind) {
                 case TO_KEPT -> accepted.acceptGone(moved, position);
-                case PAST_LOSS -> accepted.acceptTold(moved, position);
+                case PAST_LOSS -> accepted.acceptTold(moved, told);
                 case TO_EVERY_MESSAGE -> {
                     accepted.acceptNothing(moved);
                     floors.refresh(inbox);
@@ -464,8 +466,9 @@ public final class Reader implements AutoCloseable {
             keptPosition = lost.position();
             throw new TrimmedException(lost.what(), lost.position(), lost.clear());
         } else if (readFailure instanceof ReadFailure.Outside outside) {
-            keptPosition = outside.position() < outside.start() ? outside.start() : NOWHERE;
-            new Bounds(outside.start(), outside.end()).check(outside.position(), outside.clear());
+            ReadBounds bounds = outside.bounds();
+            keptPosition = outside.position() < bounds.start() ? bounds.start() : NOWHERE;
+            new Bounds(bounds.start(), bounds.end()).check(outside.position(), bounds.clearOfTrim());
         }
     }
 

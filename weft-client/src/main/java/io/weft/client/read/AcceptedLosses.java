@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * For each of a reader's slots, the losses that it {@linkplain PassedFloors passes over}. They go with the slot's position: whatever
@@ -108,19 +109,12 @@ public final class AcceptedLosses {
                                 onFailure));
     }
 
-    /** For a seek to where an exception has said that reading goes on. A trim that has passed that since is another loss. */
-    public void acceptTold(Slots slots, long position) {
-        if (floors.topics().isEmpty()) {
-            acceptNothing(slots);
-            return;
-        }
-        askForSeek(
-                slots,
-                (onFound, onFailure) -> floors.findBounds()
-                        .start(
-                                bounds -> onFound.accept(new SlotMarks(
-                                        position < bounds.start() ? floors.hidden() : floors.gone(bounds))),
-                                onFailure));
+    /** For a seek to where an exception has said that reading goes on. It goes by what is known, since an answer could cover later losses. */
+    public synchronized void acceptTold(Slots slots, @Nullable ReadFailure failure) {
+        ReadBounds told = failure == null ? null : failure.bounds();
+        marks.update(slots, own -> told == null ? own.and(floors.hidden()) : floors.gone(told));
+        await(slots, ANSWERED);
+        floors.refresh(inbox);
     }
 
     /** For slots that begin where their group stands. */

@@ -161,7 +161,8 @@ public final class Subscription implements ChunkSource.Listener {
                 stop();
                 inbox.fail(
                         round,
-                        new ReadFailure.Lost(nextPosition, failure.message(), bounds.clearOf(failure, nextPosition)));
+                        new ReadFailure.Lost(
+                                nextPosition, failure.message(), bounds.clearOf(failure, nextPosition), bounds));
             } else if (nextPosition < archiveEnd) {
                 readAlone();
             } else if (!closed) {
@@ -415,7 +416,7 @@ public final class Subscription implements ChunkSource.Listener {
 
     private void endOutside(long position, ReadBounds bounds) {
         stop();
-        inbox.fail(round, new ReadFailure.Outside(position, bounds.start(), bounds.end(), bounds.clearOfTrim()));
+        inbox.fail(round, new ReadFailure.Outside(position, bounds));
     }
 
     private void stop() {

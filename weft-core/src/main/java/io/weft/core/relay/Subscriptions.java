@@ -320,7 +320,9 @@ final class Subscriptions {
 
     private static Failure failureOf(ReadFailure readFailure) {
         return readFailure instanceof ReadFailure.Outside outside
-                ? new Failure(Failure.Code.TRIMMED, "the first position kept is " + outside.start())
+                ? new Failure(
+                        Failure.Code.TRIMMED,
+                        "the first position kept is " + outside.bounds().start())
                 : ((ReadFailure.Failed) readFailure).cause();
     }
 }

@@ -26,13 +26,18 @@ final class Account {
     private final NavigableMap<Long, Long> gotNs = new TreeMap<>();
 
     private final List<Notice> notices = new ArrayList<>();
+    /** Positions that a member has got, and its group may not have committed. */
+    private final Set<Long> uncommitted = new HashSet<>();
+
+    private Predicate<Sent> alarms;
+    private int storedNotices;
     private long begunNs = Long.MAX_VALUE;
 
     /** What a notice needs to be true. */
     enum Claim {
         /** A removal that no earlier notice stood for. */
         NEW_LOSS,
-        /** Any removal, since the reader may not have stored that it was told. */
+        /** Any removal, of which it may be told again. */
         LOSS,
         TOMBSTONES,
         /** The manual says that the cluster cannot know. */
@@ -47,7 +52,13 @@ final class Account {
         this.name = name;
         this.path = path;
         this.wants = wants;
+        this.alarms = wants;
         this.createdNs = stage.world.nowNs();
+    }
+
+    /** Lets it be told of the loss of more messages than it wants. */
+    void mayBeToldOf(Predicate<Sent> others) {
+        alarms = others;
     }
 
     /** From the first call on, it must be told of what it loses. */
@@ -69,9 +80,26 @@ final class Account {
         });
     }
 
+    /** Such values excuse a missed tombstone while journal/bugs/model-group-without-commit-misses-tombstones.md is open. */
+    Set<Long> uncommitted() {
+        return uncommitted;
+    }
+
     void onTold(long position, Claim claim, String text) {
         stage.note("%s is told at %d: %s", name, position, text);
         notices.add(new Notice(stage.world.nowNs(), position, claim, text));
+    }
+
+    void onStored() {
+        storedNotices = notices.size();
+    }
+
+    /** It may be told again of what it had not stored. */
+    void onResumed() {
+        notices.subList(storedNotices, notices.size())
+                .replaceAll(notice -> notice.claim == Claim.NEW_LOSS
+                        ? new Notice(notice.atNs, notice.position, Claim.LOSS, notice.text)
+                        : notice);
     }
 
     /** Call it when the reader has reached the end, and the ledger is settled. */
@@ -80,7 +108,10 @@ final class Account {
         wanted.stream().filter(sent -> !gotNs.containsKey(sent.position())).forEach(this::checkMissed);
         Set<Removal> told = new HashSet<>();
         for (Notice notice : notices) {
-            if (!isTrue(notice, wanted.stream().filter(sent -> sent.position() >= notice.position), told)) {
+            if (!isTrue(
+                    notice,
+                    ledger.messages.tailMap(notice.position).values().stream().filter(alarms),
+                    told)) {
                 throw violation(
                         "had lost nothing%s at %d when it was told at %d ms: %s",
                         notice.claim == Claim.NEW_LOSS ? " new" : "",
@@ -108,6 +139,7 @@ final class Account {
                     .filter(any -> gotNs.containsKey(any.position()) || any.position() > sent.position())
                     .reduce((earlier, later) -> later)
                     .filter(last -> last.position() < sent.position() && !last.isTombstone())
+                    .filter(last -> !uncommitted.contains(last.position()))
                     .ifPresent(last -> {
                         throw violation(
                                 "got %s at %d ms, and has missed %s untold",

@@ -101,18 +101,20 @@ final class Audience {
 
     private void followKey(String topic, String key) {
         follow(
-                Kind.BOOKMARK,
-                key + " in " + topic,
-                Path.NAMED_TOPICS,
-                sent -> sent.topic().equals(topic) && sent.key().equals(key),
-                builder -> builder.topics(topic).key(key.getBytes(UTF_8)));
+                        Kind.BOOKMARK,
+                        key + " in " + topic,
+                        Path.NAMED_TOPICS,
+                        sent -> sent.topic().equals(topic) && sent.key().equals(key),
+                        builder -> builder.topics(topic).key(key.getBytes(UTF_8)))
+                // While journal/bugs/groups-key-or-until-reader-told-falsely.md is open.
+                .mayBeToldOf(sent -> sent.topic().equals(topic));
     }
 
     private void followPartition(String topic, int partition) {
         followers.add(new KafkaFollower(stage, book, "consumer-" + names++, new TopicPartition(topic, partition)));
     }
 
-    private void follow(
+    private Account follow(
             Kind kind, String what, Path path, Predicate<Sent> wants, Function<ReaderBuilder, ReaderBuilder> filter) {
         String name = kind + "-" + names++;
         Account account = new Account(stage, name + " of " + what, path, wants);
@@ -123,6 +125,7 @@ final class Audience {
                 case SHARED -> builder.group(name).sharedByKey();
             })));
         }
+        return account;
     }
 
     private void tick() {

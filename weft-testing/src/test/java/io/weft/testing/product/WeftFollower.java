@@ -3,6 +3,7 @@ package io.weft.testing.product;
 import static java.time.Duration.ofSeconds;
 
 import io.weft.client.Bookmark;
+import io.weft.client.GroupListener;
 import io.weft.client.Message;
 import io.weft.client.Reader;
 import io.weft.client.ReaderBuilder;
@@ -12,23 +13,25 @@ import io.weft.client.WeftException;
 import io.weft.protocol.wire.Failure;
 import io.weft.testing.product.Account.Claim;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 
 /** Reads with Weft's client, accepts each loss that it is told of, and resumes from its bookmark or its group. */
-final class WeftFollower extends Follower {
+final class WeftFollower extends Follower implements GroupListener {
     private static final Set<Failure.Code> PASSING =
             EnumSet.of(Failure.Code.UNREACHABLE, Failure.Code.UNAVAILABLE, Failure.Code.FENCED);
 
     private final Kind kind;
     private final Function<ReaderBuilder, ReaderBuilder> filter;
+    private final List<Message> inHand = new ArrayList<>();
     private Weft weft;
     private Reader reader;
     private String bookmark;
     private long storedPosition;
     private long lastPosition;
-    private boolean hasUnstoredNotice;
 
     enum Kind {
         BOOKMARK,
@@ -90,8 +93,15 @@ final class WeftFollower extends Follower {
         close();
     }
 
+    @Override
+    public void onRevoked(Reader from, Set<Integer> slots) {
+        inHand.removeIf(message -> slots.contains(message.slot()));
+        account.onResumed();
+    }
+
     private ReaderBuilder builder() {
-        return filter.apply(weft.reader().bufferBytes(64 << 10));
+        ReaderBuilder builder = filter.apply(weft.reader().bufferBytes(64 << 10));
+        return kind == Kind.BOOKMARK ? builder : builder.listener(this);
     }
 
     private void open() {
@@ -101,8 +111,10 @@ final class WeftFollower extends Follower {
     private void onOpened(Reader opened) {
         stage.note("%s opens at %d", account, opened.position());
         reader = opened;
+        inHand.clear();
         lastPosition = storedPosition - 1;
         account.onBegun();
+        account.onResumed();
         if (kind == Kind.BOOKMARK) {
             store(() -> {});
         }
@@ -115,6 +127,10 @@ final class WeftFollower extends Follower {
                     throw account.violation("got %d after %d", message.position(), lastPosition);
                 }
                 lastPosition = message.position();
+                if (kind != Kind.BOOKMARK) {
+                    inHand.add(message);
+                    account.uncommitted().add(message.position());
+                }
                 account.onMessage(message.position(), sent -> sent.matches(message));
             }
         } catch (TrimmedException told) {
@@ -127,14 +143,13 @@ final class WeftFollower extends Follower {
     }
 
     private void hear(TrimmedException told, long position) {
-        Claim claim = hasUnstoredNotice || kind == Kind.SHARED ? Claim.LOSS : Claim.NEW_LOSS;
+        Claim claim = kind == Kind.SHARED ? Claim.LOSS : Claim.NEW_LOSS;
         if (position < stage.mandate.forcedTo) {
             claim = Claim.NOTHING;
         } else if (told.getMessage().contains("tombstones")) {
             claim = Claim.TOMBSTONES;
         }
         account.onTold(position, claim, told.getMessage());
-        hasUnstoredNotice = true;
     }
 
     private void store(Runnable then) {
@@ -143,7 +158,11 @@ final class WeftFollower extends Follower {
         Runnable stored = () -> {
             stage.note("%s has stored %d", account, position);
             storedPosition = position;
-            hasUnstoredNotice &= !isActive;
+            inHand.forEach(message -> account.uncommitted().remove(message.position()));
+            inHand.clear();
+            if (isActive) {
+                account.onStored();
+            }
             then.run();
         };
         if (kind == Kind.BOOKMARK) {

@@ -25,7 +25,7 @@ final class Writers {
 
     private final Stage stage;
     private final Ledger ledger;
-    /** Conditional calls whose outcome is unknown, which is allowed if the key's past is gone. Their positions are guesses. */
+    /** Conditional calls whose outcome is unknown, as when their key's past or their topic went during a fault. Their positions are guesses. */
     private final List<Sent> unknown = new ArrayList<>();
 
     private Publisher publisher;
@@ -73,12 +73,10 @@ final class Writers {
                 : publisher.publish(topic, key.getBytes(UTF_8), value).thenAccept(onStored);
         outcome.whenComplete((done, thrown) -> {
             unanswered--;
-            if (thrown != null
-                    && thrown.getCause() instanceof OutcomeUnknownException
-                    && thrown.getMessage().contains("too old")) {
+            Throwable allowed = thrown != null && topic.equals(TopicOperator.CONDITIONAL) ? thrown.getCause() : null;
+            if (allowed instanceof OutcomeUnknownException) {
                 unknown.add(guess);
-            } else if (thrown != null
-                    && !(topic.equals(TopicOperator.CONDITIONAL) && thrown.getCause() instanceof LostException)) {
+            } else if (thrown != null && !(allowed instanceof LostException)) {
                 ledger.checkLater(() -> {
                     throw new AssertionError(
                             "a publish to " + topic + " from " + sentNs / 1_000_000 + " ms has failed: " + thrown,

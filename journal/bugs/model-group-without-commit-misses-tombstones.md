@@ -1,0 +1,11 @@
+# A new group that was handed values, and never committed, misses their tombstones untold
+
+**Open.** [The simulation of all features](../product-simulation.md) found it with seed 58.
+
+**How it showed.** A new group's member got a compacted topic's values, and ended before its first commit. A key was deleted, and its tombstone dropped. The next member was not told, so a table that the group keeps elsewhere still has the key.
+
+**Cause.** A group's [marks](../accepted-losses.md) say that it has read nothing, and only a commit changes them.
+
+**Remedy.** Empty the table if its group has never committed.
+
+**Test.** `LaterLossesTest.aGroupThatWasHandedValuesIsNotNewThoughItHasNotCommitted`.
