@@ -104,6 +104,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [clients-more-partitions-move-old-leaders](clients-more-partitions-move-old-leaders.md) | Adding partitions moves the old ones to other listeners, and running `acks=0` producers lose records |
 | [clients-read-refuses-keys-like-options](clients-read-refuses-keys-like-options.md) | `weft read` could not name a key that begins with `-h` or `-V` |
 | [connectors-rebalance-in-replay-stops-group](connectors-rebalance-in-replay-stops-group.md) | A rebalance during a replay stopped a shared group for good, for a tombstone that it did not need |
+| [connectors-steady-http-readers-are-closed](connectors-steady-http-readers-are-closed.md) | HTTP readers of large messages are closed although they never stand still |
 | [crash-rolled-back-voters-overwrite-objects](crash-rolled-back-voters-overwrite-objects.md) | A cluster that has stopped for a rollback overwrites the only copy of newer messages in its bucket |
 | [crash-slow-uplink-stops-archive-for-good](crash-slow-uplink-stops-archive-for-good.md) | An upload that takes over two minutes is thrown away, so a slow link never archives a backlog |
 | [crash-woken-archivers-object-stays](crash-woken-archivers-object-stays.md) | An archiver that wakes after two minutes leaves an object in the bucket that nothing ever deletes |

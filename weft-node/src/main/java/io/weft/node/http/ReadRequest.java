@@ -13,6 +13,8 @@ import io.weft.client.read.ReadBounds;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Principal;
+import io.weft.protocol.net.netty.SocketBacklog;
+import io.weft.protocol.net.netty.Sockets;
 import io.weft.protocol.quota.Throttle;
 import io.weft.protocol.time.Times;
 import java.io.IOException;
@@ -49,6 +51,7 @@ final class ReadRequest implements Throttle.Waiter {
     private final Exchange exchange;
     private final Principal caller;
     private final MemoryShare unsent;
+    private final SocketBacklog backlog;
     private final long startNs;
     private @Nullable Reader reader;
     private long wanted;
@@ -69,6 +72,7 @@ final class ReadRequest implements Throttle.Waiter {
         this.api = api;
         this.exchange = exchange;
         this.caller = caller;
+        backlog = new SocketBacklog(exchange.channel());
         startNs = api.loop().nowNs();
         unsent = api.memory(MemoryUse.HTTP_LINES);
     }
@@ -127,6 +131,7 @@ final class ReadRequest implements Throttle.Waiter {
 
     private void begin(Reader opened) {
         reader = opened;
+        Sockets.showProgress(exchange.channel());
         exchange.answerHeaders().set("weft-from", opened.position());
         if (!follow && wanted == Long.MAX_VALUE) {
             stateEnd(opened);
@@ -278,7 +283,7 @@ final class ReadRequest implements Throttle.Waiter {
         unsent.take(bytes);
         api.readQuota().spend(caller.name(), piece.readableBytes());
         ChannelFuture write = exchange.stream(piece);
-        makeWay(write, 0);
+        makeWay(write, backlog.sentBytes(), 0);
         write.addListener(written -> {
             unsent.giveBack(bytes);
             if (written.isSuccess()) {
@@ -297,14 +302,17 @@ final class ReadRequest implements Throttle.Waiter {
     }
 
     /** Until its next poll, it gives what it has read ahead to any who wait for memory. Unread lines can only go with the connection. */
-    private void makeWay(ChannelFuture write, long ticks) {
+    private void makeWay(ChannelFuture write, long sentBefore, long ticks) {
         exchange.deadline().set(TICK, () -> {
             freeIfAwaited();
-            if (ticks >= STANDSTILL_TICKS && !write.isDone() && unsent.isAwaited()) {
+            long sent = backlog.sentBytes();
+            if (sent > sentBefore) {
+                makeWay(write, sent, 0);
+            } else if (ticks >= STANDSTILL_TICKS && !write.isDone() && unsent.isAwaited()) {
                 // TLS would wait to say goodbye.
                 exchange.channel().pipeline().firstContext().close();
             } else {
-                makeWay(write, ticks + 1);
+                makeWay(write, sent, ticks + 1);
             }
         });
     }

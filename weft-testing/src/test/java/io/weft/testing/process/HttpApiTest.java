@@ -435,7 +435,7 @@ class HttpApiTest {
         }
     }
 
-    private static Layout small() {
+    static Layout small() {
         return new Layout().nodes(1).faults(0).jvmOption(1, "-XX:MaxRAM=1g");
     }
 
