@@ -22,8 +22,9 @@ final class Exchange {
 
     ByteBuf encodeProduce(ProduceResponseData body, Lane lane, String user) {
         long waitedNs = frame.waitedNs();
-        body.setThrottleTimeMs(
-                Math.max(lane.requests().throttleMs(waitedNs), lane.users().throttleMs(user, waitedNs)));
+        int pauseMs =
+                Math.max(lane.requests().throttleMs(waitedNs), lane.users().throttleMs(user, waitedNs));
+        body.setThrottleTimeMs(Math.max(body.throttleTimeMs(), pauseMs));
         return encode(Refusals.forVersion(body, header.apiVersion()));
     }
 

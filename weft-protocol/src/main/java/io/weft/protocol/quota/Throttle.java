@@ -122,7 +122,8 @@ public final class Throttle {
         }
     }
 
-    private Allowance allowance(String user) {
+    /** Not for the empty name. */
+    public Allowance allowance(String user) {
         return accounts.of(user).of(direction);
     }
 
