@@ -98,11 +98,10 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
     private Runnable endHangUp = () -> {};
     private @Nullable String clientId;
     private boolean aborted;
+    private boolean closed;
 
     /** Whether it takes no more requests, and closes once it has answered those that it has. */
     private boolean retiring;
-
-    private boolean closed;
 
     ConnectedClient(Channel channel, Lane lane, PartitionWriters writers, Login login) {
         this.channel = channel;

@@ -73,6 +73,11 @@ final class UserGate {
     }
 
     /** {@code onAdmitted} runs only if the pass is not admitted at once. */
+    Pass enter(String name, int bytes, Runnable onAdmitted) {
+        return enter(name, bytes, false, onAdmitted);
+    }
+
+    /** The same, for a request or for a place that a {@link Prepayment} keeps. */
     Pass enter(String name, int bytes, boolean isPlace, Runnable onAdmitted) {
         if (!name.equals(lastUser)) {
             sharedUntilNs = lastUser.isEmpty() ? sharedUntilNs : loop.nowNs() + SHARED_NS;
