@@ -11,3 +11,6 @@
 **Test.** `UsersLimitsTest.bodiesWithoutALengthKeepToTheQuota`.
 
 **Cost.** Such a request can get 429 in the middle of its body.
+
+**The first fix starved them.** The parts of all bodies took turns, so none of the 100 would have ended before 400 s. A body that has paid for a part now goes first, so they end one after another.
+`UsersLimitsTest.bodiesWithoutALengthEndOneAfterAnother` shows it.

@@ -116,7 +116,7 @@ final class PublishRequest implements Throttle.Waiter {
         content.content().readBytes(body, length, bytes);
         length += bytes;
         complete = content instanceof LastHttpContent;
-        if (hasTurn && length > paidBytes && !api.publishQuota().admits(user(), this)) {
+        if (hasTurn && length > paidBytes && !admitsPart()) {
             awaitQuota();
         } else if (hasTurn) {
             pay();
@@ -126,6 +126,12 @@ final class PublishRequest implements Throttle.Waiter {
                 awaitProgress();
             }
         }
+    }
+
+    private boolean admitsPart() {
+        return paidBytes > 0
+                ? api.publishQuota().admitsBegun(user(), this)
+                : api.publishQuota().admits(user(), this);
     }
 
     private void makeRoom(int bytes) {

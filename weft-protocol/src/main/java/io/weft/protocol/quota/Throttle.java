@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -77,6 +78,15 @@ public final class Throttle {
         return false;
     }
 
+    /** The same for work that has had a turn, and is of no use until it is whole. It goes before all that has had none. */
+    public boolean admitsBegun(String user, Waiter waiter) {
+        if (spareBytes(user) > 0 || admits(user, waiter)) {
+            return true;
+        }
+        Objects.requireNonNull(lines.get(user)).begun.add(waiter);
+        return false;
+    }
+
     /** Runs a waiter's turn now, or when it has come. */
     public void inTurn(String user, Waiter waiter) {
         if (admits(user, waiter)) {
@@ -87,7 +97,7 @@ public final class Throttle {
     public void leave(String user, Waiter waiter) {
         Line line = lines.get(user);
         if (line != null) {
-            line.waiters.remove(waiter);
+            line.remove(waiter);
         }
     }
 
@@ -131,6 +141,10 @@ public final class Throttle {
     private final class Line {
         private final String user;
         private final Set<Waiter> waiters = new LinkedHashSet<>();
+
+        /** Those of the waiters that go first. */
+        private final Set<Waiter> begun = new LinkedHashSet<>();
+
         private long spokenNs = loop.nowNs();
         private long longestSleepNs = JITTER_NS / 2;
         private boolean serving;
@@ -145,11 +159,16 @@ public final class Throttle {
             loop.schedule(Math.min(waitNs(user), longestSleepNs) + loop.random().nextLong(JITTER_NS), this::serve);
         }
 
+        void remove(Waiter waiter) {
+            waiters.remove(waiter);
+            begun.remove(waiter);
+        }
+
         private void serve() {
             serving = true;
             while (!waiters.isEmpty() && spareBytes(user) > 0) {
-                Waiter first = waiters.iterator().next();
-                waiters.remove(first);
+                Waiter first = (begun.isEmpty() ? waiters : begun).iterator().next();
+                remove(first);
                 first.onTurn();
             }
             serving = false;

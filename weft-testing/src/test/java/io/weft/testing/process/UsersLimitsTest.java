@@ -15,6 +15,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -91,6 +94,29 @@ class UsersLimitsTest {
                 .isEqualTo(2);
         Drill.sleep(ofSeconds(1));
         assertThat(other.get("topic=logs").body().lines().count()).isLessThan(10);
+        for (Socket upload : uploads) {
+            upload.close();
+        }
+    }
+
+    /** Each takes 4 s of the quota. If their parts took turns, the first would end after minutes. */
+    @Test
+    void bodiesWithoutALengthEndOneAfterAnother() throws Exception {
+        HttpUser streams = newUser("streams", "publish.rate=20KB");
+        List<Socket> uploads = new ArrayList<>();
+        for (int i = 0; i < 30; i++) {
+            uploads.add(streams.begin("POST", "topic=streams", "Transfer-Encoding: chunked"));
+        }
+        Drill.sleep(ofSeconds(1));
+        String line = line(8_000);
+        String chunk = Integer.toHexString(line.length()) + "\r\n" + line + "\r\n";
+        for (Socket upload : uploads) {
+            upload.getOutputStream().write((chunk.repeat(10) + "0\r\n\r\n").getBytes(UTF_8));
+        }
+
+        CompletableFuture<String> first = new CompletableFuture<>();
+        uploads.forEach(upload -> new Thread(new FutureTask<>(() -> first.complete(statusOf(upload)))).start());
+        assertThat(first.completeOnTimeout("none", 40, TimeUnit.SECONDS).get()).isEqualTo("200");
         for (Socket upload : uploads) {
             upload.close();
         }
