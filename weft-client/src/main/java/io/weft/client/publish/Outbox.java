@@ -96,10 +96,12 @@ public final class Outbox {
     /** Takes over a batch that the caller built, and returns true, unless there is no room and it is not to wait. */
     public synchronized boolean offer(BatchBuilder builder, PublishReceipt receipt, boolean wait)
             throws InterruptedException {
-        if (!wait && !closed && !hasRoom()) {
+        // Other publishers take room without this lock, so one that must not wait looks only once.
+        if (wait || closed) {
+            awaitRoom();
+        } else if (!hasRoom()) {
             return false;
         }
-        awaitRoom();
         finishOpen();
         accept(builder, loop.nowNs(), receipt);
         return true;
