@@ -1,5 +1,6 @@
 package io.weft.core.group;
 
+import io.weft.client.KafkaGroups;
 import io.weft.core.access.Authenticator;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.ShardRouter;
@@ -35,7 +36,9 @@ import io.weft.protocol.wire.MalformedException;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Takes clients' requests about groups on any node, checks their rights, and passes them to the group's shard. */
@@ -137,7 +140,36 @@ public final class GroupRoutes {
     }
 
     private void describe(Cluster cluster, DescribeGroup describe, Reply<GroupState> reply) {
-        ask(cluster, Right.WATCH, describe, reply, reply::send);
+        ask(
+                cluster,
+                Right.WATCH,
+                describe,
+                reply,
+                state -> reply.send(seenBy(reply.session().connection().principal(), describe.group(), state)));
+    }
+
+    /** Leaves out Kafka's offsets in topics whose lag the user may not see, and with them the members' subscriptions. */
+    private static GroupState seenBy(Principal user, String group, GroupState state) {
+        if (user.mayAll(Right.READ)) {
+            return state;
+        }
+        Set<String> hidden = KafkaGroups.partitionOffsets(KafkaGroups.byName(state.offsets())).keySet().stream()
+                .filter(name -> !user.maySeeLag(
+                        group, KafkaGroups.topicOf(name).stream().toList()))
+                .collect(Collectors.toSet());
+        List<GroupMessages.Offset> seen = state.offsets().stream()
+                .filter(offset -> !hidden.contains(offset.name())
+                        && (hidden.isEmpty() || !offset.name().equals(KafkaGroups.ROSTER)))
+                .toList();
+        return new GroupState(
+                state.shared(),
+                state.topics(),
+                state.generation(),
+                state.members(),
+                state.owners(),
+                state.positions(),
+                state.fence(),
+                seen);
     }
 
     private <R> void ask(Cluster cluster, Right needed, GroupRequest<R> request, Reply<?> reply, Consumer<R> onReply) {

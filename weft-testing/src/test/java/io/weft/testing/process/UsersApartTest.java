@@ -6,12 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.weft.cli.local.Layout;
 import io.weft.cli.local.LocalCluster;
+import io.weft.client.GroupInfo;
+import io.weft.client.KafkaGroups;
 import io.weft.client.Weft;
 import java.io.IOException;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -66,6 +70,28 @@ class UsersApartTest {
 
         assertThat(consumer.page("/metrics")).contains("weft_cluster_ready").doesNotContain("payroll");
         assertThat(consumer.page("/overview")).contains("servedBy").doesNotContain("payroll");
+    }
+
+    @Test
+    void aKafkaGroupsOffsetsNameNoTopicThatItsUserMayNotSee() throws Exception {
+        GroupInfo.Offset zero = new GroupInfo.Offset(0, "");
+        try (Weft weft = cluster.connect()) {
+            weft.groups()
+                    .commitOffsets("mixed", 1, Map.of(KafkaGroups.IDLE, zero, "salaries/0", zero, "menus/0", zero));
+        }
+        Path token = Files.writeString(
+                folder.resolve("cook.token"),
+                admin.run("tokens create cook --read menus --group mixed")
+                        .expect(0)
+                        .out());
+        Cli cook = Cli.at(cluster.servers())
+                .with("WEFT_CA_FILE", cluster.folder().resolve("ca.pem"))
+                .with("WEFT_TOKEN_FILE", token);
+
+        assertThat(cook.run("groups describe mixed").expect(0).out())
+                .contains("menus")
+                .doesNotContain("salaries");
+        assertThat(admin.run("groups describe mixed").expect(0).out()).contains("menus", "salaries");
     }
 
     @Test
