@@ -9,6 +9,7 @@ import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.FencedOffsets;
 import io.weft.kafka.common.Futures;
 import io.weft.kafka.common.Listeners;
+import io.weft.kafka.common.Software;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
@@ -188,7 +189,12 @@ final class ClassicGroup {
 
     /** Sets or removes offsets, unless the request may have been sent before a later one for them. */
     CompletableFuture<Void> store(Caller caller, Map<String, Offset> offsets) {
-        if (!order.admit(offsets, caller.connectedNs())) {
+        // Only Java's admin client is known to try again. Another would fail for having connected before the members
+        // left.
+        boolean mayPrecedeMembers = isEmpty()
+                && caller.software() == Software.JAVA
+                && order.mayPrecedeLastGeneration(offsets.keySet(), caller.connectedNs());
+        if (mayPrecedeMembers || !order.admit(offsets, caller.connectedNs())) {
             throw caller.refuseAsLate();
         }
         return write(KafkaGroups.withReadScope(offsets, caller.principal().readScope()))

@@ -100,6 +100,13 @@ final class CommitOrder {
         return connectedNs - committedNs > 0 || committerNs.equals(OptionalLong.of(connectedNs));
     }
 
+    /** Whether a request for these offsets may have been sent before the last commit, which an earlier generation made. */
+    boolean mayPrecedeLastGeneration(Set<String> names, long connectedNs) {
+        return newestNs.isEmpty()
+                && !followsLastCommit(connectedNs)
+                && names.stream().anyMatch(this::has);
+    }
+
     /** About what it takes on the heap. */
     long bytes() {
         return (long) ENTRY_BYTES * latest.size();

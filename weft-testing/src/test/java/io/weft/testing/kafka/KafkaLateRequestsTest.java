@@ -216,6 +216,35 @@ class KafkaLateRequestsTest extends OnThreeListeners {
         }
     }
 
+    @Test
+    void aLateResetByJavasToolDoesNotUndoWhatMembersCommittedBeforeTheyLeft() throws Exception {
+        String group = cluster.create("late-reset", 1).get(0).topic();
+        int node = coordinator(coordinator(1, 0, group), 0, group);
+        ApiVersionsRequestData java = new ApiVersionsRequestData()
+                .setClientSoftwareName("apache-kafka-java")
+                .setClientSoftwareVersion("4");
+        try (Line abandoned = line(node);
+                Line consumer = line(node)) {
+            abandoned.call(java, 3, ApiVersionsResponseData.class);
+            JoinGroupResponseData member = join(consumer, group, "");
+            assertThat(commit(consumer, group, member, 7)).isEqualTo(Errors.NONE);
+            consumer.call(
+                    new LeaveGroupRequestData().setGroupId(group).setMemberId(member.memberId()),
+                    2,
+                    LeaveGroupResponseData.class);
+
+            abandoned.send(commitOf(group, NO_MEMBER, 0), 8);
+            assertThat(abandoned.isClosedByListener())
+                    .as("the late reset is refused")
+                    .isTrue();
+        }
+        assertThat(cluster.weft.groups().describe(group).partitionOffsets()).containsEntry(group + "/0", 7L);
+        try (Line retry = line(node)) {
+            retry.call(java, 3, ApiVersionsResponseData.class);
+            assertThat(commit(retry, group, NO_MEMBER, 0)).isEqualTo(Errors.NONE);
+        }
+    }
+
     private static void assertLate(Line line, String group, long offset, long stored) throws IOException {
         line.send(commitOf(group, NO_MEMBER, offset), 8);
         assertThat(line.isClosedByListener()).isTrue();
