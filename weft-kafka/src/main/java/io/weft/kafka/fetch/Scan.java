@@ -37,6 +37,7 @@ final class Scan {
     private @Nullable Reader reader;
     private Filter readerFilter = Filter.ALL;
     private int readerEpoch;
+    private int readerAheadBytes;
     private int blockBytes = LEAST_BLOCK_BYTES;
     private int blockMessages = 1;
 
@@ -70,19 +71,22 @@ final class Scan {
         timer.cancel();
         Interests.Selection selection = cache.interests.selection();
         Filter wanted = filter.of(selection);
+        int aheadBytes = filter.aheadBytes(cache.readAheadBytes());
         if (reader != null
                 && reader.position() == from
                 && wanted.equals(readerFilter)
+                && aheadBytes == readerAheadBytes
                 && selection.epoch() == readerEpoch) {
             beginBlock(from, selection);
             return;
         }
         closeReader();
         readerFilter = wanted;
+        readerAheadBytes = aheadBytes;
         readerEpoch = selection.epoch();
         KafkaPartitions.filtered(weft.reader(), wanted)
                 .from(from)
-                .bufferBytes(cache.readAheadBytes())
+                .bufferBytes(aheadBytes)
                 .openAsync()
                 .whenCompleteAsync((opened, thrown) -> onOpened(from, selection, opened, thrown), loop);
     }
