@@ -272,10 +272,10 @@ final class Fetch implements ArchiveWalk.Owner<PartitionResponse> {
     private CompletableFuture<Void> readKnown() {
         long fillEndNs = context.loop().nowNs() + FILL_NS;
         CompletableFuture<Void> read = walk(
-                () -> hasErrors
+                () -> (hasErrors && hasSome())
                         || (room.takenBytes >= Math.max(1, request.minBytes())
                                 && context.loop().nowNs() - fillEndNs >= 0),
-                Math.max(LEAST_READ_MS, leftMs()));
+                Math.max(LEAST_READ_MS, hasErrors ? 0 : leftMs()));
         Walk started = Objects.requireNonNull(walk);
         if (!read.isDone()) {
             context.loop().schedule(FILL_NS, () -> started.step(false));

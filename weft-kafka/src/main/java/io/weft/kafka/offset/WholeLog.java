@@ -14,6 +14,7 @@ import io.weft.protocol.topicindex.AskPlaces.Question;
 import io.weft.protocol.topicindex.Lookup;
 import io.weft.protocol.topicindex.Place;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -51,11 +52,21 @@ final class WholeLog {
                 List<Topic> seen = topics.all().stream()
                         .filter(topic -> principal.may(Right.READ, topic.name()))
                         .toList();
-                return log.placesAsync(bounds.end(), questions(seen, timeMs, bounds.start()))
+                return places(seen, timeMs, bounds.start(), bounds.end())
                         .thenApply(answers -> answers.isPresent()
                                 ? joined(seen, answers.get(), bounds, seesAll)
                                 : uncounted(seen, bounds, seesAll));
             });
+        });
+    }
+
+    /** An indexer that has yet to hear of a trim does not count its losses. So all are asked again if any knows a later start. */
+    private CompletableFuture<Optional<List<Answer>>> places(
+            List<Topic> seen, OptionalLong timeMs, long start, long end) {
+        return log.placesAsync(end, questions(seen, timeMs, start)).thenCompose(answers -> {
+            long newest =
+                    answers.orElse(List.of()).stream().mapToLong(Answer::start).reduce(start, Math::max);
+            return newest > start ? places(seen, timeMs, newest, Math.max(end, newest)) : completedFuture(answers);
         });
     }
 

@@ -192,7 +192,7 @@ class KafkaBoundsTest extends OnThreeListeners {
         assertThat(caughtUp.highWatermark()).isEqualTo(last + 1);
     }
 
-    /** An error for one partition ends a fetch before it has looked at the log for the others. */
+    /** An error for one partition ends a fetch before it has as many bytes as it asks for. */
     @Test
     void aFetchThatIsCutShortHasTheExactWatermark() throws Exception {
         TopicPartition partition = cluster.create("cut-short", 1).get(0);

@@ -9,6 +9,8 @@ import io.weft.client.Admin;
 import io.weft.client.Publisher;
 import io.weft.core.cluster.ShardRequests.ListBatches;
 import io.weft.kafka.common.Software;
+import io.weft.kafka.topic.TopicTable;
+import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.wire.Tag;
 import io.weft.testing.cluster.SimCluster;
@@ -20,8 +22,11 @@ import io.weft.testing.kafka.SimFetching.Seen;
 import io.weft.testing.sim.SimMachine;
 import io.weft.testing.sim.SimNetwork.Verdict;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
@@ -225,6 +230,66 @@ class KafkaTrimsTest {
 
         for (int sequence = 0; sequence <= 5; sequence++) {
             assertThat(producer.append("state", 0, batch(7, sequence))).isEqualTo((long) sequence);
+        }
+    }
+
+    /** The topics' indexers hear of a trim at different moments. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void aLimitedConsumerOfTheWholeLogSkipsNothingDuringATrim(int seed) {
+        connect(new SimCluster(seed, 1).start());
+        IntStream.range(0, 8).forEach(i -> cluster.await(admin.topics().create("shop-" + i, 1, Map.of())));
+        Publisher publisher = cluster.await(cluster.client("app").publisher().openAsync());
+        IntStream.range(0, 17).forEach(i -> cluster.await(publisher.publish("shop-" + i % 8, new byte[1])));
+        SimFetching listener = new SimFetching(cluster, seed);
+        TopicPartition whole = new TopicPartition(TopicTable.WHOLE_LOG, 0);
+        for (long next = 0; next < 16; next++) {
+            long offset = next;
+            List<CompletableFuture<List<Fetched>>> fetches = new ArrayList<>();
+            CompletableFuture<?> trimmed = admin.trim(offset + 1);
+            while (!trimmed.isDone()) {
+                fetches.add(
+                        listener.new Connection(new ShopReader(), "plain").fetch(Map.of(whole, offset), 1 << 20, 100));
+                cluster.world().run(Duration.ofNanos(300_000));
+            }
+
+            for (CompletableFuture<List<Fetched>> fetch : fetches) {
+                assertThat(cluster.await(fetch).get(0).records().stream().limit(1))
+                        .allMatch(first -> first.offset() == offset);
+            }
+        }
+    }
+
+    @Test
+    void aPartitionThatStaysOutOfRangeStarvesNoOther() {
+        connect(new SimCluster(1, 1).start());
+        cluster.await(admin.topics().create("work", 2, Map.of()));
+        publishAmongOthers(3);
+
+        Map<TopicPartition, Long> offsets = Map.of(WORK, 0L, new TopicPartition("work", 1), 1000L);
+        List<Seen> records = new ArrayList<>();
+        for (int i = 0; i < 20 && records.isEmpty(); i++) {
+            cluster.await(consumer.fetch(offsets, 1 << 20, 500)).forEach(part -> records.addAll(part.records()));
+            cluster.world().run(Duration.ofMillis(100));
+        }
+
+        assertThat(records).isNotEmpty();
+    }
+
+    private record ShopReader() implements Principal {
+        @Override
+        public long id() {
+            return 7;
+        }
+
+        @Override
+        public boolean may(Right right, String name) {
+            return name.startsWith("shop-");
+        }
+
+        @Override
+        public boolean mayAll(Right right) {
+            return false;
         }
     }
 

@@ -1,0 +1,26 @@
+# Suspicions about rights and quotas
+
+| Suspicion | Verdict | Test or reason |
+| --- | --- | --- |
+| Streamed POSTs keep to the quota only because none ends | True, and [fixed](../bugs/rights-chunked-posts-pass-the-quota.md) | `UsersLimitsTest.bodiesWithoutALengthEndOneAfterAnother` |
+| `weft groups describe` names topics that the user may not see | [Fixed for Kafka's groups](../bugs/rights-describe-names-hidden-topics.md), and still true of Weft's | `UsersApartTest` |
+| Fetches and archive reads take their turns before they are charged | Already fixed | `KafkaQuotaTest`, `ThrottledArchiveTest` |
+| Subscriptions do the same | Not settled | `FeedLane` limits what a turn sends. No crowd was staged |
+| An archive read whose reader has left is still served and charged | Already fixed | `ArchiveServer.inQuotaTurn` checks the session |
+| Throttled users' waiting reads take all of an archive server's 1,024 places | Not settled | One user gets 64, so it takes sixteen at once |
+| `--group '*'` opens lags and lookups of any topic | Already fixed | Both ask `Principal.maySeeTopic` |
+| `lost` and a trim's warning miss a limited group's deleted topic | Already fixed | They use the list that `LimitedLagTest` checks |
+| The metric of throttled time names other users | Already fixed | [Every series with a `user`](../bugs/rights-metrics-name-other-users.md) is filtered |
+| One user takes all connections through Weft's or Kafka's clients, or all publishers, names or partitions | Fixed | `ConnectionLimitTest`, `SharedLimitsTest`, `KafkaNamesRoomTest` |
+| One user takes all groups | True by the code, and not fixed | `GroupQuota` knows no user. It needs a stored owner for each group |
+| A revoked key keeps its idle HTTP connections | Already fixed | [One watch](../bugs/rights-revoked-user-keeps-http-connections.md) serves tokens and keys |
+| A lowered quota meets a batch that has grown too large for it | True, and not fixed | [A batch under way](../bugs/rights-lowered-quota-loses-lines.md) must fit into the timeout |
+| Just after a deletion, a topic that HTTP or Kafka brings back counts for its earlier owner | True, and meant | `TopicEditor.use` keeps the owner if the node names none |
+| A user at its quota of topics fills a node's queue of creations | Not settled | `RequestLimiter` has 1,024 places for all users |
+| A node's HTTP users get one share of a full cluster together | Not settled | They share one publisher |
+| A limited HTTP read, a throttled pull's read-ahead, and an old condition's search are not charged, or time out | Not settled | Not staged |
+| A limited reader of thousands of topics cannot resume after a trim | Not settled | Not staged |
+| Wide groups also hide lags from the page, and `weft_group_lost` | Not settled | They use the answer that `LagSurveyTest` checks, but were not run |
+| A user with only `--watch` gets an empty `__weft_log`, and no refusal | Not settled | It is shown nothing |
+| `topics delete --empty` succeeds without `--admin` if there is nothing to delete | Not settled | Nothing is changed |
+| A reader with a small `read.rate` gets 1.8 MB at once | Not settled | The manual allows a lead of one batch or fetch. Its size was not checked |
