@@ -21,7 +21,6 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 | [order-leader-cut-from-brokers-keeps-lead](order-leader-cut-from-brokers-keeps-lead.md) | A leader that is cut off from the brokers, but not from the voters, keeps the lead and declares all brokers dead |
 | [order-leader-losing-large-packets-keeps-lead](order-leader-losing-large-packets-keeps-lead.md) | A leader that receives no full-sized packets stops all publishing, and keeps the lead and its shards |
 | [order-sequencer-cut-from-brokers-keeps-shards](order-sequencer-cut-from-brokers-keeps-shards.md) | A sequencer that no broker can reach keeps its shards, so their publishers stall while the status says ready |
-| [rights-kafka-flood-fails-stored-records](rights-kafka-flood-fails-stored-records.md) | Under a lasting flood over its quota, Kafka's producer reports many stored records as failed |
 | [forgotten-leader-of-replaced-voters](recovery/forgotten-leader-of-replaced-voters.md) | After a rollback with clocks behind, nodes can look for a forgotten leader for good |
 | [old-conditions-stall-after-takeover](publishing/old-conditions-stall-after-takeover.md) | After a takeover, conditions with old positions wait for seconds |
 | [restarts-outrun-slow-trims](retention/restarts-outrun-slow-trims.md) | Retention stands still while reads are slow and sequencers keep restarting |
@@ -165,10 +164,13 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [kafka-deleted-group-still-described](kafka-deleted-group-still-described.md) | A Kafka group that `weft groups delete` has deleted is still described as existing |
 | [kafka-deleted-topics-offsets-cannot-be-deleted](kafka-deleted-topics-offsets-cannot-be-deleted.md) | A Kafka group's offsets in a deleted topic cannot be deleted, and pile up until its commits are refused |
 | [kafka-empty-group-forgets-its-kind](kafka-empty-group-forgets-its-kind.md) | A Kafka consumer group with no members loses its protocol type when its coordinator changes |
+| [kafka-failing-partition-starves-others](kafka-failing-partition-starves-others.md) | A Kafka consumer gets no records while it keeps naming a partition that has an error |
 | [kafka-fetch-overtaken-by-trim-skips](kafka-fetch-overtaken-by-trim-skips.md) | A Kafka fetch from the archive that a trim overtakes skips records, and the consumer is not told |
 | [kafka-idle-groups-lock-out-consumers](kafka-idle-groups-lock-out-consumers.md) | Forty Kafka groups that have no members fill a listener's memory for groups, and no consumer can join for minutes |
 | [kafka-large-group-lost-at-failover](kafka-large-group-lost-at-failover.md) | A Kafka group with large subscriptions is forgotten when its coordinator stops |
+| [kafka-late-reset-undoes-commits](kafka-late-reset-undoes-commits.md) | A tool's late reset undoes what a Kafka group's members committed before they left |
 | [kafka-refused-commit-locks-out-consumers](kafka-refused-commit-locks-out-consumers.md) | One Kafka commit that is refused as too large keeps consumers of all other groups from joining at that listener |
+| [kafka-trial-read-wastes-read-ahead](kafka-trial-read-wastes-read-ahead.md) | A Kafka consumer of a small topic makes the brokers serve tens of megabytes of others |
 | [kafka-waiting-fetches-starve-others](kafka-waiting-fetches-starve-others.md) | Idle Kafka consumers kept any consumer of over 16 partitions from getting a record |
 | [kafka-wide-fetch-crashes-node](kafka-wide-fetch-crashes-node.md) | One Kafka consumer of very many partitions ran its listener's node out of memory |
 | [kafka-wide-produce-refused-for-room](kafka-wide-produce-refused-for-room.md) | An idle listener refused part of one wide produce request, and with `acks=0` those records vanished |
@@ -197,7 +199,9 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [reset-across-releases-skips-archive](reset-across-releases-skips-archive.md) | A new group's reset to the start skipped the archive, if the command or the next member was of release 0.4 |
 | [rights-chunked-posts-pass-the-quota](rights-chunked-posts-pass-the-quota.md) | Streamed HTTP publishes passed a user's `publish.rate` many times over |
 | [rights-conditional-publish-loses-lines-to-quota](rights-conditional-publish-loses-lines-to-quota.md) | Under a quota, `weft publish --if-unchanged-since` lost lines instead of slowing its input |
+| [rights-describe-names-hidden-topics](rights-describe-names-hidden-topics.md) | `weft groups describe` shows a Kafka group's offsets in topics that the user may not see |
 | [rights-group-star-sees-every-topic](rights-group-star-sees-every-topic.md) | A user with `--group '*'` sees every topic's name, count and rate |
+| [rights-kafka-flood-fails-stored-records](rights-kafka-flood-fails-stored-records.md) | Under a lasting flood over its quota, Kafka's producer reports many stored records as failed |
 | [rights-limited-groups-lag-omits-deleted-topic](rights-limited-groups-lag-omits-deleted-topic.md) | A group with limited rights shows an exact lag of 0 while it has unread messages of a deleted topic |
 | [rights-limited-http-reader-gets-false-410](rights-limited-http-reader-gets-false-410.md) | Over HTTP, a user with limited rights is told of a loss when only others' messages were trimmed |
 | [rights-lowered-quota-loses-lines](rights-lowered-quota-loses-lines.md) | Lowering a quota made a running `weft publish` lose lines |
@@ -252,6 +256,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [topics-sized-topic-hidden-early-after-more-partitions](topics-sized-topic-hidden-early-after-more-partitions.md) | After a partition is added, a topic's `retention.bytes` hides nearly all that it should keep |
 | [topics-table-runs-nodes-out-of-memory](topics-table-runs-nodes-out-of-memory.md) | A table of topics within its stated limits runs a node of 1 GiB out of memory |
 | [topics-unlimited-bytes-deletes-messages](topics-unlimited-bytes-deletes-messages.md) | Raising a topic's `retention.bytes` to unlimited deletes its archived messages |
+| [try-publish-waits-for-room](try-publish-waits-for-room.md) | `tryPublish` can wait for room |
 | [upgrade-failed-trim-deletes-later](upgrade-failed-trim-deletes-later.md) | An `admin trim` that had failed deleted the messages later |
 | [upgrade-forced-trim-kills-old-voters](upgrade-forced-trim-kills-old-voters.md) | A forced trim during an upgrade from 0.3 stopped the voters that still ran 0.3 |
 | [upgrade-from-0.1-full-disks-elect-no-leader](upgrade-from-0.1-full-disks-elect-no-leader.md) | Data of 0.1 on full disks elected no leader, so it could not be read |
