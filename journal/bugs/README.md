@@ -184,10 +184,12 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [operator-recovery-confirms-given-up-post](operator-recovery-confirms-given-up-post.md) | After a recovery, a POST with an Idempotency-Key is acknowledged with a position that was given up |
 | [operator-reshard-takes-groups-memory](operator-reshard-takes-groups-memory.md) | After a reshard, every commit of a wide Kafka group fails, though the memory for groups is nearly empty |
 | [operator-restore-unseen-by-http-clients](operator-restore-unseen-by-http-clients.md) | A client of HTTP could not tell that the cluster had been restored |
+| [order-cancelled-drain-brings-moved-shard-back](order-cancelled-drain-brings-moved-shard-back.md) | A moved shard goes back to its node when that node's drain is cancelled |
 | [order-crowd-of-opens-uses-up-publishers](order-crowd-of-opens-uses-up-publishers.md) | 40,000 publishers that open at once use up the room for 90,000, and later opens are refused |
 | [order-idle-publisher-ends-after-expiry-lowered](order-idle-publisher-ends-after-expiry-lowered.md) | After `publisher.expiry` is lowered, idle publishers that send during a failover end with unknown outcomes |
 | [order-idle-publisher-loses-place-to-newcomers](order-idle-publisher-loses-place-to-newcomers.md) | An open, idle publisher loses its place to newcomers, and its messages are then reported lost |
 | [order-one-large-batch-jams-all-brokers](order-one-large-batch-jams-all-brokers.md) | One batch that took over 10 s to copy stopped publishing on all brokers |
+| [order-reshard-returns-early](order-reshard-returns-early.md) | Amid an earlier reshard, `admin reshard` can return before the shards are equal |
 | [reader-of-many-topics-told-falsely](reader-of-many-topics-told-falsely.md) | A reader of thousands of topics was told of a trim that had taken nothing of its own |
 | [recipe-worker-forgets-its-place](recipe-worker-forgets-its-place.md) | The exactly-once worker repeats or skips input once its checkpoints have been trimmed |
 | [record-calls-after-close-hang](record-calls-after-close-hang.md) | After `Weft.close()`, calls on an earlier `Log`, `Groups` or `Admin` hung for ever |

@@ -8,6 +8,7 @@ import io.weft.client.Weft;
 import io.weft.protocol.admin.AccessMessages.KeyId;
 import io.weft.protocol.admin.AccessMessages.RevokeKey;
 import io.weft.protocol.front.AskPin;
+import io.weft.protocol.front.Buckets;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.front.Survival;
 import io.weft.protocol.net.netty.Addresses;
@@ -207,9 +208,15 @@ final class AdminCommand {
         if (report.wantedShards() != shards) {
             throw new IllegalStateException("someone else has asked for " + report.wantedShards() + " shards since");
         }
-        return report.shards().size() == shards
-                ? ""
-                : shards + " shards, of which there are " + report.shards().size();
+        return leftToRecut(report.shards(), shards);
+    }
+
+    /** Amid an earlier reshard their number can be right while their sizes are not. */
+    static String leftToRecut(List<Status.Shard> present, int shards) {
+        long done = present.stream()
+                .filter(shard -> Math.abs((shard.endBucket() - shard.firstBucket()) * shards - Buckets.COUNT) < shards)
+                .count();
+        return done == shards && present.size() == shards ? "" : shards + " equal shards, of which there are " + done;
     }
 
     @Command(description = "Moves a shard to a node, and keeps it there while that node is up.")

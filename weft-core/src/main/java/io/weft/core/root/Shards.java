@@ -235,6 +235,9 @@ final class Shards implements RootPart {
 
     @Override
     public void onDrainingChanged(Member member) {
+        if (member.draining() && state.view().hasFormat(5)) {
+            pins.values().removeIf(pin -> pin.node() == member.id());
+        }
         chooseStandbys(member);
     }
 
