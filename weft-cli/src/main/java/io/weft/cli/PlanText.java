@@ -42,7 +42,8 @@ final class PlanText {
         lines.add("Plan " + plan.id() + ": " + plan.lostSegments() + " " + units + " have no whole copy"
                 + (plan.downNodes().isEmpty() ? "." : ", unless brokers " + plan.downNodes() + " come back."));
         lines.add("It gives up " + plan.lostMessages() + " of the " + (plan.end() - plan.start())
-                + " messages from position " + plan.start() + " to " + plan.end() + ". Readers will pass over them.");
+                + " messages from position " + plan.start() + " to " + plan.end()
+                + (archive != null && archive.localStart() > 0 ? "." : ". Readers will pass over them."));
         list(lines, plan.lostPositions(), range -> "positions " + range.first() + " to " + (range.end() - 1));
         if (archive != null) {
             if (lostArchiveSegments > 0) {

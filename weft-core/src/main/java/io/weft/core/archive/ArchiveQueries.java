@@ -73,6 +73,7 @@ record ArchiveQueries(ArchiveRegistry archive) {
                 ArchiveBounds.logStart(archive.root.view()),
                 archive.hasWholeLog() ? archive.logEnd() : 0,
                 archive.root.view().start(),
-                named);
+                named,
+                archive.mending.holes());
     }
 }

@@ -372,7 +372,6 @@ public final class ArchiveRegistry implements RootPart {
             end(lease, replaced.added().stream().map(FileEntry::stored).toList());
             remove(replaced.removed(), manifest::freeReplaced);
             replaced.added().forEach(manifest::add);
-            mending.onTidied(lease.task());
             kept.put(requireNonNull(kept.find(lease.task().series())).with(replaced.tidied()));
         } else if (result instanceof Expired expired) {
             end(lease, List.of());
@@ -393,6 +392,9 @@ public final class ArchiveRegistry implements RootPart {
         } else if (result instanceof JobMessages.Checked) {
             end(lease, List.of());
             mending.onChecked();
+        } else if (result instanceof JobMessages.Shortened cut) {
+            end(lease, cut.added().stream().map(FileEntry::stored).toList());
+            mending.onCut(lease.task(), cut);
         } else if (result instanceof Adopted adopted) {
             end(lease, adopted.copies().stream().map(FileEntry::stored).toList());
             adoption.onAdopted(lease.task(), adopted);
@@ -431,7 +433,7 @@ public final class ArchiveRegistry implements RootPart {
         manifest.add(file);
     }
 
-    private void remove(List<FileEntry> files, Consumer<StoredFile> free) {
+    void remove(List<FileEntry> files, Consumer<StoredFile> free) {
         boolean isFolding = !leases.of(Task.of(Task.Kind.FOLD).track()).isEmpty();
         files.forEach(file -> manifest.remove(file.key(), isFolding));
         files.forEach(file -> free.accept(file.stored()));

@@ -3,7 +3,6 @@ package io.weft.core.archive;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.weft.core.archive.file.FileInfo;
 import io.weft.core.catalog.SurvivingCopies;
 import io.weft.core.host.Host;
 import io.weft.core.host.Steps;
@@ -33,8 +32,8 @@ import java.util.stream.Stream;
  * <ul>
  *   <li>A lost file's place is taken by unlisted files that have its range. What the log has of the rest is copied again.
  *   <li>The brokers' disks begin after the lost positions that the object store has.
- *   <li>Positions that the log gives up leave the topics' files too, so that all readers agree. Only where they are the log's first, the
- *       log begins after them instead, and the files stay.
+ *   <li>Positions that the log gives up leave the topics' files too, so that all readers agree. Only where they are the brokers' first,
+ *       the disks begin after them instead, and the files stay.
  * </ul>
  */
 public final class ArchiveSalvage {
@@ -77,7 +76,8 @@ public final class ArchiveSalvage {
             Set<String> unwanted,
             long[] segments,
             List<String> folders,
-            List<String> samples) {}
+            List<String> samples,
+            List<PositionRange> holes) {}
 
     /** {@code lostInLog} are the positions that the brokers have lost, in order. */
     public ArchiveSalvage(Host host, SurvivingCopies surviving, Taken root, List<PositionRange> lostInLog) {
@@ -147,7 +147,8 @@ public final class ArchiveSalvage {
                 pages,
                 Arrays.stream(root.segments)
                         .filter(segment -> !pages.isEmpty() && !used.contains(segment))
-                        .toArray());
+                        .toArray(),
+                hasWholeLog ? newHoles : List.of());
     }
 
     private Stream<ManifestTree.Link> lostPages() {
@@ -170,28 +171,41 @@ public final class ArchiveSalvage {
                 .collect(Collectors.groupingBy(each -> each.file().series()));
         if (hasWholeLog) {
             mendLog();
-        } else if (!lostInLog.isEmpty() && lostInLog.get(0).first() == localStart) {
-            PositionRange first = lostInLog.get(0);
-            if (Stream.concat(inventory.whole.stream(), found.stream().map(UnlistedFiles.Found::file))
-                    .anyMatch(file -> root.floors.containsKey(file.series())
-                            && file.range().overlaps(first))) {
+        } else {
+            firstLoss().ifPresent(first -> {
                 localStart = first.end();
                 newHoles = List.of(first);
-            }
+                name("", first.equals(lostInLog.get(0)) ? List.of() : newHoles, Fate.LOST);
+            });
         }
         root.topics.forEach(this::mendTopic);
+    }
+
+    /**
+     * The lost positions with which the brokers' disks begin, if topics have files there. What an old root misses while all brokers are up has
+     * been trimmed since, and so has all between those segments.
+     */
+    private Optional<PositionRange> firstLoss() {
+        boolean wasTrimmed = UncheckedArchive.isIn(root.view) && !root.view.hasBrokerDown();
+        return lostInLog.stream()
+                .filter(range -> range.end() > localStart && (wasTrimmed || range.first() <= localStart))
+                .reduce((earlier, later) -> later)
+                .map(last -> new PositionRange(localStart, last.end()))
+                .filter(first -> Stream.concat(
+                                inventory.whole.stream(),
+                                unlisted.values().stream().flatMap(List::stream).map(UnlistedFiles.Found::file))
+                        .anyMatch(file -> root.floors.containsKey(file.series())
+                                && file.range().overlaps(first)));
     }
 
     private void mendLog() {
         long logStart = ArchiveBounds.logStart(root.view);
         SeriesSalvage log = salvage(FileEntry.WHOLE_LOG, root.logEnd, root.logBytes);
-        log.fill(UncheckedArchive.isIn(root.view) ? Long.MAX_VALUE : 0, Long.MAX_VALUE, false);
         long lostEnd =
                 lostInLog.isEmpty() ? 0 : lostInLog.get(lostInLog.size() - 1).end();
-        log.rewind(log.taken.stream()
-                .map(found -> found.file().info())
-                .filter(file -> file.from() < lostEnd)
-                .mapToLong(FileInfo::to)
+        log.fill(UncheckedArchive.isIn(root.view) ? lostEnd : 0, localStart, false);
+        log.rewind(log.covered(new PositionRange(0, lostEnd)).stream()
+                .mapToLong(PositionRange::end)
                 .reduce(root.logEnd, Math::max));
         // What only the brokers have must be copied again before their disks can begin after it.
         log.gaps(localStart).stream()
@@ -204,8 +218,10 @@ public final class ArchiveSalvage {
                 .mapToLong(PositionRange::end)
                 .reduce(localStart, Math::max);
         log.gaps(localStart).stream().findFirst().ifPresent(gap -> log.rewind(gap.first()));
-        holes = log.uncovered(new PositionRange(logStart, localStart));
+        localStart = firstLoss().map(PositionRange::end).orElse(localStart);
+        log.reach(localStart);
         newHoles = log.gaps(logStart);
+        holes = SeriesSalvage.joined(Stream.concat(root.holes.stream(), newHoles.stream()));
         name("", newHoles, Fate.LOST);
         log.change(0).ifPresent(changes::add);
     }
@@ -213,7 +229,10 @@ public final class ArchiveSalvage {
     private void mendTopic(KeptTopic topic) {
         long floor = requireNonNull(root.floors.get(topic.series()));
         SeriesSalvage files = salvage(topic.series(), topic.end(), topic.bytes());
-        files.fill(hasWholeLog ? 0 : localStart, copiedFrom(files), topic.tombstonesFrom() == 0);
+        files.fill(
+                newHoles.isEmpty() ? 0 : newHoles.get(newHoles.size() - 1).end(),
+                copiedFrom(files),
+                topic.tombstonesFrom() == 0);
         long copiedFrom = Math.max(floor, copiedFrom(files));
         // Later files go too: they may have dropped the tombstones of the values that the copy brings back.
         files.gaps(copiedFrom).stream().findFirst().ifPresent(gap -> files.rewind(gap.first()));
@@ -234,8 +253,13 @@ public final class ArchiveSalvage {
             files.rewind(copiedFrom);
         }
         List<PositionRange> gaps = files.gaps(floor);
-        List<PositionRange> thinned = (hasReplaced ? files.covered(new PositionRange(floor, copiedFrom)) : forgotten)
-                .stream().flatMap(range -> range.within(floor, files.end())).toList();
+        long replacedTo = gaps.stream()
+                .mapToLong(PositionRange::first)
+                .filter(first -> first < topic.compactedTo())
+                .reduce(hasReplaced ? copiedFrom : 0, Math::max);
+        List<PositionRange> thinned = SeriesSalvage.joined(
+                Stream.concat(files.covered(new PositionRange(floor, replacedTo)).stream(), forgotten.stream())
+                        .flatMap(range -> range.within(floor, files.end())));
         name(topic.name(), gaps, Fate.LOST);
         name(topic.name(), thinned, Fate.THINNED);
         newHoles.forEach(hole -> name(topic.name(), files.covered(hole), Fate.KEPT));

@@ -149,6 +149,11 @@ final class JobMessages {
     @Tag(0xC4A6E503)
     record Checked() implements JobResult {}
 
+    @Sized
+    @Since(5)
+    @Tag(0xC4A6E506)
+    record Shortened(List<FileEntry> removed, List<FileEntry> added) implements JobResult {}
+
     /** {@code to} is the end of the last file that it looked at, or 0 if the series has no more. */
     @Sized
     @Since(5)

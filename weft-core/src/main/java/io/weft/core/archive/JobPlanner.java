@@ -300,7 +300,8 @@ final class JobPlanner {
                         .distinct()
                         .flatMap(track -> cutter(track).next().stream())
                         .sorted(Comparator.comparingLong(Task::from));
-            case TIDY -> archive.mending.cuts().filter(this::mayBegin).findFirst().or(this::untidy).stream();
+            case TIDY -> untidy().stream();
+            case CUT -> archive.mending.cuts();
             case EXPIRE ->
                 Stream.concat(
                         when(

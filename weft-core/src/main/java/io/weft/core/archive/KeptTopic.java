@@ -171,6 +171,11 @@ public record KeptTopic(
                 givenUpTo);
     }
 
+    KeptTopic without(long bytes) {
+        return with(new Tidied(
+                tidied.firstEnd, tidied.smallFrom, tidied.seenFiles, tidied.freedBytes + bytes, tidied.cleaned));
+    }
+
     KeptTopic withFile(long bytes) {
         return new KeptTopic(
                 name,

@@ -11,9 +11,11 @@ import io.weft.core.host.Host;
 import io.weft.core.host.Steps;
 import io.weft.core.segment.StoreSettings;
 import io.weft.core.view.ArchiveBounds;
+import io.weft.protocol.admin.RecoveryMessages.PositionRange;
 import io.weft.protocol.memory.BoundedMap;
 import io.weft.protocol.record.Records;
 import io.weft.protocol.segment.Fetcher;
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
@@ -50,8 +52,14 @@ public final class Manifest {
     @Tag(0x41C4B002)
     record AskManifest(List<String> topics) implements Request<State> {}
 
-    /** The whole log's files reach from {@code logStart} to {@code logEnd}. */
-    record State(ManifestTree.Version version, long logStart, long logEnd, long localStart, List<KeptTopic> kept) {}
+    /** The whole log's files reach from {@code logStart} to {@code logEnd}, but for the holes that recoveries have left. */
+    record State(
+            ManifestTree.Version version,
+            long logStart,
+            long logEnd,
+            long localStart,
+            List<KeptTopic> kept,
+            @Added List<PositionRange> holes) {}
 
     public Manifest(Host host, Cluster cluster, Fetcher fetcher) {
         this.host = host;
@@ -62,7 +70,7 @@ public final class Manifest {
 
     /**
      * About {@code most} files that end above a position, for a read of some topics, or with none of the whole log. They are the topics'
-     * own if the position is below the log's start, or if all have their own there. A listed file may be replaced and deleted at any time, so
+     * own if the position is below the log's start or in a hole, or if all have their own there. A listed file may be replaced and deleted at any time, so
      * a failure to read one counts only if it is listed again.
      */
     public CompletableFuture<Listing> files(long from, List<String> topics, int most) {
@@ -102,9 +110,14 @@ public final class Manifest {
     }
 
     private CompletableFuture<Listing> list(State state, long from, List<String> topics, int most) {
-        long ownEnd = state.kept.size() < topics.size()
+        long keptEnd = state.kept.size() < topics.size()
                 ? state.logStart
                 : state.kept.stream().mapToLong(KeptTopic::end).min().orElse(state.logStart);
+        PositionRange hole = state.holes.stream()
+                .filter(next -> next.end() > from && !state.kept.isEmpty())
+                .findFirst()
+                .orElse(new PositionRange(Long.MAX_VALUE, Long.MAX_VALUE));
+        long ownEnd = hole.first() <= from ? Math.max(keptEnd, hole.end()) : keptEnd;
         List<CompletableFuture<List<FileEntry>>> scans = from < ownEnd
                 ? state.kept.stream()
                         .map(topic -> scan(state.version, topic.series(), from, List.of(), most))
@@ -116,7 +129,7 @@ public final class Manifest {
                             scans.stream().flatMap(scan -> scan.join().stream()).toList();
                     // No scan was cut short below the end of so many files.
                     long end = Math.min(
-                            from < ownEnd ? ownEnd : state.logEnd,
+                            from < ownEnd ? ownEnd : Math.min(state.logEnd, hole.first()),
                             found.stream()
                                     .mapToLong(file -> file.info().to())
                                     .sorted()

@@ -11,6 +11,7 @@ import io.weft.core.segment.SegmentInfo;
 import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.UncheckedArchive;
 import io.weft.core.view.ViewChange;
+import io.weft.protocol.admin.RecoveryMessages.PositionRange;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.wire.Sized;
 import io.weft.protocol.wire.Wire;
@@ -33,6 +34,8 @@ public final class Mending implements RootPart {
     private final RootState root;
     private final Set<String> lostPages = new TreeSet<>();
     private final Set<FileEntry.Key> overlong = new TreeSet<>();
+    /** What recoveries have given up of the whole log's files. Topics may have those positions in files of their own. */
+    private List<PositionRange> holes = List.of();
 
     /**
      * What an {@link ArchiveSalvage} has decided, when the manifest had {@code lastEdit} and the log these two starts.
@@ -49,7 +52,8 @@ public final class Mending implements RootPart {
             long nextLocalStart,
             List<Series> series,
             List<ManifestTree.Link> lostPages,
-            long[] unusedSegments) {
+            long[] unusedSegments,
+            List<PositionRange> holes) {
         public boolean isEmpty() {
             return series.isEmpty() && lostPages.isEmpty() && nextLocalStart == localStart;
         }
@@ -74,7 +78,7 @@ public final class Mending implements RootPart {
             List<Long> overlong) {}
 
     @Sized
-    record SavedMending(List<String> lostPages, List<FileEntry.Key> overlong) {}
+    record SavedMending(List<String> lostPages, List<FileEntry.Key> overlong, List<PositionRange> holes) {}
 
     Mending(ArchiveRegistry archive) {
         this.archive = archive;
@@ -108,7 +112,8 @@ public final class Mending implements RootPart {
                         .mapToLong(segment -> segment.id())
                         .toArray(),
                 archive.ownership.folders(),
-                archive.samples());
+                archive.samples(),
+                holes());
     }
 
     /** On the leader: no job begins for some seconds, so that a plan stays true. */
@@ -122,8 +127,7 @@ public final class Mending implements RootPart {
                         || (mend.localStart == root.view().start()
                                 && mend.logStart == ArchiveBounds.logStart(root.view())))
                 && mend.series.stream()
-                        .allMatch(each -> (each.series == FileEntry.WHOLE_LOG || archive.kept.find(each.series) != null)
-                                && (each.forgotten.isEmpty() || isUnchecked()));
+                        .allMatch(each -> isKept(each.series) && (each.forgotten.isEmpty() || isUnchecked()));
     }
 
     /** From a recovery's command. */
@@ -135,6 +139,7 @@ public final class Mending implements RootPart {
             archive.manifest.remove(page.last(), true);
         }
         mend.series.forEach(this::apply);
+        holes = SeriesSalvage.joined(Stream.concat(holes().stream(), mend.holes.stream()));
         Arrays.stream(mend.unusedSegments).forEach(archive.catalog::delete);
         archive.catalog.retention().skipTo(mend.nextLocalStart);
         archive.kept.update(topic -> topic.reaching(ArchiveBounds.logStart(root.view())));
@@ -162,7 +167,7 @@ public final class Mending implements RootPart {
 
     @Override
     public void save(ByteBuf out) {
-        Wire.write(out, SavedMending.class, new SavedMending(lostPages(), List.copyOf(overlong)));
+        Wire.write(out, SavedMending.class, new SavedMending(lostPages(), List.copyOf(overlong), holes));
     }
 
     @Override
@@ -172,6 +177,7 @@ public final class Mending implements RootPart {
         lostPages.addAll(saved.lostPages);
         overlong.clear();
         overlong.addAll(saved.overlong);
+        holes = saved.holes;
     }
 
     boolean isUnchecked() {
@@ -199,22 +205,46 @@ public final class Mending implements RootPart {
 
     Stream<Task> cuts() {
         return overlong.stream()
-                .filter(key -> archive.kept.find(key.series()) != null)
-                .map(key -> new Task(Task.Kind.TIDY, key.series(), 0, key.to()));
+                .filter(key -> isKept(key.series()))
+                .map(key -> new Task(Task.Kind.CUT, key.series(), 0, key.to()));
     }
 
-    void onTidied(Task task) {
-        overlong.removeIf(key ->
-                key.equals(new FileEntry.Key(task.series(), task.to())) || archive.kept.find(key.series()) == null);
+    void onCut(Task task, JobMessages.Shortened cut) {
+        overlong.removeIf(key -> key.equals(new FileEntry.Key(task.series(), task.to())) || !isKept(key.series()));
+        if (!isKept(task.series())) {
+            cut.added().forEach(file -> archive.manifest.free(file.stored()));
+            return;
+        }
+        archive.remove(cut.removed(), archive.manifest::free);
+        cut.added().forEach(archive.manifest::add);
+        long freedBytes = FileEntry.bytesOf(cut.removed()) - FileEntry.bytesOf(cut.added());
+        if (task.series() == FileEntry.WHOLE_LOG) {
+            archive.onLogMended(archive.logEnd(), archive.logBytes() - freedBytes);
+        } else {
+            archive.kept.put(requireNonNull(archive.kept.find(task.series())).without(freedBytes));
+        }
     }
 
     /** Whether a task must wait for a cut. */
     boolean holdsUp(Task task) {
-        return cuts().noneMatch(task::equals)
-                && cuts().anyMatch(cut -> task.track().equals(cut.track())
-                        || task.track()
-                                .equals(requireNonNull(archive.kept.find(cut.series()))
-                                        .copiedBy()));
+        return cuts().anyMatch(cut -> {
+            KeptTopic topic = archive.kept.find(cut.series());
+            return task.track().equals(topic == null ? Task.Track.WHOLE_LOG : topic.copiedBy())
+                    || (task.series() == cut.series()
+                            && Set.of(Task.Kind.TIDY, Task.Kind.EXPIRE, Task.Kind.ADOPT)
+                                    .contains(task.kind()));
+        });
+    }
+
+    /** In order. */
+    List<PositionRange> holes() {
+        return holes.stream()
+                .filter(hole -> hole.end() > ArchiveBounds.logStart(root.view()))
+                .toList();
+    }
+
+    private boolean isKept(long series) {
+        return series == FileEntry.WHOLE_LOG || archive.kept.find(series) != null;
     }
 
     private void endCheck() {

@@ -2,6 +2,7 @@ package io.weft.core.archive;
 
 import io.weft.core.catalog.Retention;
 import io.weft.core.view.ArchiveBounds;
+import io.weft.protocol.admin.RecoveryMessages.PositionRange;
 import io.weft.protocol.net.Loop;
 import java.util.List;
 import java.util.Optional;
@@ -92,7 +93,12 @@ final class RangeCutter {
         }
     }
 
-    private Optional<Task> range(long from, long limit) {
+    /** A job counts the messages that it reads, so it must begin afresh after a hole in the whole log's files. */
+    private Optional<Task> range(long from, long wantedEnd) {
+        long limit = archive.mending.holes().stream()
+                .mapToLong(PositionRange::end)
+                .filter(end -> end > from)
+                .reduce(wantedEnd, Math::min);
         return limit > from
                 ? Optional.of(new Task(track.kind(), track.series(), from, from + Math.min(positions, limit - from)))
                 : Optional.empty();

@@ -69,7 +69,7 @@ final class SeriesSalvage {
      */
     void fill(long wantedEnd, long copiedFrom, boolean takesOlder) {
         PositionRange beyond = new PositionRange(end, wantedEnd);
-        end = Math.max(end, wantedEnd);
+        reach(wantedEnd);
         for (UnlistedFiles.Found found : unlisted) {
             PositionRange range = found.file().range();
             List<FileEntry> replaced =
@@ -87,10 +87,15 @@ final class SeriesSalvage {
             }
         }
         lost.forEach(file -> doubts.add(file.range()));
-        doubts.add(beyond);
         if (FileEntry.bytesOf(List.copyOf(files.values())) + FileEntry.bytesOf(lost) != listedBytes) {
             doubts.addAll(lostPages);
         }
+    }
+
+    /** It ends no earlier than a position, whether it has files up to there or not. */
+    void reach(long position) {
+        doubts.add(new PositionRange(end, position));
+        end = Math.max(end, position);
     }
 
     /** It ends at a position, and the rest is copied again. */
@@ -108,7 +113,7 @@ final class SeriesSalvage {
     }
 
     /** The parts of a range that no file has. */
-    List<PositionRange> uncovered(PositionRange range) {
+    private List<PositionRange> uncovered(PositionRange range) {
         List<PositionRange> parts = new ArrayList<>();
         long next = range.first();
         for (FileEntry file : overlapping(range)) {
@@ -173,13 +178,12 @@ final class SeriesSalvage {
         Map.Entry<Long, FileEntry> next = files.higherEntry(to);
         to = next == null ? to : Math.min(to, next.getValue().info().from());
         List<FileEntry> merged = overlapping(new PositionRange(info.from(), to));
-        boolean fits = series == FileEntry.WHOLE_LOG
-                ? to == info.to() && merged.isEmpty()
-                : (to == info.to() || to >= Math.min(end, copiedFrom))
-                        && merged.stream()
-                                .allMatch(file -> file.info().from() >= info.from()
-                                        && whole.contains(file)
-                                        && FileNames.generationOf(file.stored().name()) < found.generation());
+        boolean fits = (series != FileEntry.WHOLE_LOG || merged.isEmpty())
+                && (to == info.to() || to >= Math.min(end, copiedFrom))
+                && merged.stream()
+                        .allMatch(file -> file.info().from() >= info.from()
+                                && whole.contains(file)
+                                && FileNames.generationOf(file.stored().name()) < found.generation());
         if (fits && !uncovered(new PositionRange(info.from(), to)).isEmpty()) {
             merged.forEach(file -> files.remove(file.info().to()));
             if (to < info.to()) {

@@ -8,7 +8,7 @@ import io.weft.protocol.wire.Sized;
  *
  * @param series the one that it tidies or expires, or the first of those that it copies
  * @param from the first position that it copies
- * @param to the position below which it copies, or expires. For tidying it is 0, or the end of a file to cut
+ * @param to the position below which it copies, or expires, or cuts
  */
 @Sized
 record Task(Kind kind, long series, long from, long to) {
@@ -33,7 +33,10 @@ record Task(Kind kind, long series, long from, long to) {
         ADOPT(4, 5),
         /** Finds out whether the files that an old log of the root lists are still there. */
         @Since(5)
-        CHECK(5, 6);
+        CHECK(5, 6),
+        /** Shortens a file for a recovery. */
+        @Since(5)
+        CUT(4, 5);
 
         final int firstSlot;
         final int endSlot;

@@ -58,9 +58,7 @@ final class TidyJob {
     }
 
     private CompletableFuture<JobResult> run() {
-        if (input.task().to() > 0) {
-            return cut(input.task().to());
-        }
+
         return list(0).thenCompose(first -> {
             first.stream()
                     .filter(file -> file.info().to() <= topic.lowestFloor())
@@ -73,23 +71,6 @@ final class TidyJob {
                                     .thenCompose(this::join);
             return done.thenApply(any -> result(first));
         });
-    }
-
-    /** Rewrites the file that a recovery has listed with this end, without the messages beyond it. */
-    private CompletableFuture<JobResult> cut(long end) {
-        KeptTopic.Tidied last = kept.tidied();
-        return list(end - 1)
-                .thenCompose(next -> merge(
-                        next.stream().filter(file -> file.info().to() == end).toList(), Long.MAX_VALUE, 0))
-                .thenApply(done -> new Replaced(
-                        removed,
-                        added,
-                        new KeptTopic.Tidied(
-                                last.firstEnd(),
-                                smallFrom,
-                                seenFiles,
-                                last.freedBytes() + FileEntry.bytesOf(removed) - FileEntry.bytesOf(added),
-                                cleaned)));
     }
 
     private CompletableFuture<List<FileEntry>> list(long from) {

@@ -2,12 +2,14 @@ package io.weft.testing.recovery;
 
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.PlannedRecovery;
 import io.weft.core.store.StoredCopies;
 import io.weft.protocol.admin.RecoveryMessages.Fate;
 import io.weft.protocol.admin.RecoveryMessages.PositionRange;
 import io.weft.testing.archive.KeptLog;
+import io.weft.testing.cluster.SimCluster;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -26,6 +28,11 @@ public final class DamagedArchive {
     public DamagedArchive(KeptLog log) {
         this.log = log;
         this.site = new Site(log.cluster);
+    }
+
+    /** Nodes 1 to 3 vote, and the others are brokers. */
+    public static SimCluster clusterWithOwnVoters(long seed) {
+        return LossRecoveryTest.cluster((int) seed);
     }
 
     /** Publishes to a kept topic and trims the log. Returns the segments of the files that this has made. */
@@ -75,7 +82,10 @@ public final class DamagedArchive {
 
     public PlannedRecovery recover() {
         PlannedRecovery recovery = plan();
-        log.cluster.await(recovery.accept());
+        for (int plans = 1; !log.cluster.await(recovery.accept().handle((done, thrown) -> thrown == null)); plans++) {
+            assertThat(plans).as("plans that the cluster has changed under").isLessThan(3);
+            recovery = plan();
+        }
         log.cluster.awaitHealthy();
         log.world.run(ofSeconds(20));
         log.reconnect();
