@@ -8,7 +8,7 @@ Files went on serving what the log had given up. And after a rollback, brokers d
 ## The choice
 
 The plan takes an inventory of the manifest and the bucket, decides for each series which files it will have, and names what is missing from those. One command applies that, and is refused if the manifest has changed.
-There are only three moves: list an unlisted file, end a series earlier so that the rest is copied again, and begin the brokers' disks later. So no reader has to know of lost ranges.
+There are only three moves: list an unlisted file, end a series earlier so that the rest is copied again, and begin the brokers' disks later. So readers need no list of lost ranges. Only the holes in the whole log's files are remembered, since topics may have files of their own there.
 
 ## How a file says what it is
 
@@ -31,6 +31,8 @@ Where unlisted files overlap, the newest wins. Files that a backup holds stand i
 | Hide the range in every reader | Each path would need the list, for as long as the file lives |
 | **Begin the disks after it** | Chosen where that costs nothing: the bucket has all below it, or all below it is lost |
 | **Cut the files there, and copy the rest again** | Chosen otherwise. It gives up a copy that was whole, which the plan names |
+
+Beginning the disks later was at first a forced trim, done whenever a file's range touched the loss. That put the commits of unharmed topics out of range. It now counts as a loss of the index's counts, and needs a block with messages there.
 
 A compacted topic is copied again from the log's start, which brings back the values that given-up messages had replaced. For older ones the plan names the range.
 

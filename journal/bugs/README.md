@@ -126,6 +126,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [fixes-start-of-compacted-topic-is-refused](fixes-start-of-compacted-topic-is-refused.md) | After dropped tombstones, a 410's `position` could be refused too, and the next one passed live keys |
 | [fixes-upgrade-restarts-sized-topics-retention](fixes-upgrade-restarts-sized-topics-retention.md) | After the upgrade from 0.4, topics with only `retention.bytes` stop expiring for a whole `retention.time` |
 | [floor-hides-tombstone-of-moved-key](floor-hides-tombstone-of-moved-key.md) | A deleted key comes back when `retention.bytes` hides its tombstone in a partition that was added |
+| [forced-trim-hides-older-files-from-kafka](forced-trim-hides-older-files-from-kafka.md) | After a forced trim, a Kafka consumer cannot read the whole files that lie before the loss |
 | [forced-trim-resets-commits-that-lost-nothing](forced-trim-resets-commits-that-lost-nothing.md) | A forced trim put Kafka commits out of range that had lost nothing |
 | [groups-forgotten-topic-loss-untold-in-archive](groups-forgotten-topic-loss-untold-in-archive.md) | A reader in the archive was not told of trimmed messages of a forgotten topic |
 | [groups-forgotten-topic-loss-untold-to-shares](groups-forgotten-topic-loss-untold-to-shares.md) | Shares of all topics were not told of trimmed messages of a forgotten topic |
@@ -217,6 +218,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [rights-throttled-archive-read-fails](rights-throttled-archive-read-fails.md) | A read of the archive failed when it had to wait for its quota |
 | [rights-waiting-consumers-pass-the-quota](rights-waiting-consumers-pass-the-quota.md) | Kafka consumers that wait at the end passed their user's `read.rate` many times over |
 | [rights-wide-groups-hide-everyones-lag](rights-wide-groups-hide-everyones-lag.md) | One user's groups over many topics take every group's lag out of the metrics |
+| [rollback-after-trim-loses-kept-topics](rollback-after-trim-loses-kept-topics.md) | After a rollback, kept topics lose what was trimmed since, though their files have it |
 | [slow-key-reader-never-finishes](slow-key-reader-never-finishes.md) | A slow reader of one busy key of a compacted topic never reached its end |
 | [small-answers-cut-reader-off](small-answers-cut-reader-off.md) | Several small answers from the disk cut a healthy reader off |
 | [starved-broker-raises-p99](starved-broker-raises-p99.md) | A broker with a fifth of its processor can raise publishers' p99 by more than half |

@@ -55,6 +55,9 @@ public final class ArchiveSalvage {
     private List<PositionRange> holes = List.of();
 
     private List<PositionRange> newHoles = List.of();
+    /** The ranges of the topics' blocks near the brokers' loss. A file's own range may begin long before its first message. */
+    private final List<PositionRange> blocks = new ArrayList<>();
+
     private long localStart;
     private boolean isChecked;
 
@@ -100,6 +103,7 @@ public final class ArchiveSalvage {
                                 && (lostInLog.isEmpty() || !UncheckedArchive.isIn(root.view))
                         ? completedFuture(List.<UnlistedFiles.Found>of())
                         : new UnlistedFiles(surviving, manifest, inventory, root).search())
+                .thenCompose(found -> findMessages(found).thenApply(done -> found))
                 .handle((found, thrown) -> {
                     if (thrown == null) {
                         decide(found);
@@ -162,6 +166,28 @@ public final class ArchiveSalvage {
                         .anyMatch(segment -> surviving.lacking().lacks(segment, Integer.MAX_VALUE));
     }
 
+    private CompletableFuture<Void> findMessages(List<UnlistedFiles.Found> found) {
+        PositionRange near = new PositionRange(localStart, lostEnd());
+        List<FileEntry> files = Stream.concat(
+                        inventory.whole.stream(), found.stream().map(UnlistedFiles.Found::file))
+                .filter(file ->
+                        root.floors.containsKey(file.series()) && file.range().overlaps(near))
+                .toList();
+        return Steps.forEach(
+                surviving.cluster().loop(),
+                files,
+                file -> manifest.open(file)
+                        .footer()
+                        .thenApply(footer ->
+                                footer.blocks().stream().map(block -> new PositionRange(block.first(), block.end())))
+                        .exceptionally(thrown -> Stream.of(file.range()))
+                        .thenAccept(some -> blocks.addAll(SeriesSalvage.joined(some))));
+    }
+
+    private long lostEnd() {
+        return lostInLog.isEmpty() ? 0 : lostInLog.get(lostInLog.size() - 1).end();
+    }
+
     private void decide(List<UnlistedFiles.Found> found) {
         isChecked = true;
         whole = inventory.whole.stream().collect(Collectors.groupingBy(FileEntry::series));
@@ -182,7 +208,7 @@ public final class ArchiveSalvage {
     }
 
     /**
-     * The lost positions with which the brokers' disks begin, if topics have files there. What an old root misses while all brokers are up has
+     * The lost positions with which the brokers' disks begin, if topics' files have messages there. What an old root misses while all brokers are up has
      * been trimmed since, and so has all between those segments.
      */
     private Optional<PositionRange> firstLoss() {
@@ -191,18 +217,13 @@ public final class ArchiveSalvage {
                 .filter(range -> range.end() > localStart && (wasTrimmed || range.first() <= localStart))
                 .reduce((earlier, later) -> later)
                 .map(last -> new PositionRange(localStart, last.end()))
-                .filter(first -> Stream.concat(
-                                inventory.whole.stream(),
-                                unlisted.values().stream().flatMap(List::stream).map(UnlistedFiles.Found::file))
-                        .anyMatch(file -> root.floors.containsKey(file.series())
-                                && file.range().overlaps(first)));
+                .filter(first -> blocks.stream().anyMatch(first::overlaps));
     }
 
     private void mendLog() {
         long logStart = ArchiveBounds.logStart(root.view);
         SeriesSalvage log = salvage(FileEntry.WHOLE_LOG, root.logEnd, root.logBytes);
-        long lostEnd =
-                lostInLog.isEmpty() ? 0 : lostInLog.get(lostInLog.size() - 1).end();
+        long lostEnd = lostEnd();
         log.fill(UncheckedArchive.isIn(root.view) ? lostEnd : 0, localStart, false);
         log.rewind(log.covered(new PositionRange(0, lostEnd)).stream()
                 .mapToLong(PositionRange::end)
@@ -234,6 +255,10 @@ public final class ArchiveSalvage {
                 copiedFrom(files),
                 topic.tombstonesFrom() == 0);
         long copiedFrom = Math.max(floor, copiedFrom(files));
+        List<PositionRange> inHoles = files.gaps(floor).stream()
+                .flatMap(gap -> root.holes.stream()
+                        .flatMap(hole -> gap.within(hole.first(), Math.min(hole.end(), topic.end()))))
+                .toList();
         // Later files go too: they may have dropped the tombstones of the values that the copy brings back.
         files.gaps(copiedFrom).stream().findFirst().ifPresent(gap -> files.rewind(gap.first()));
         List<PositionRange> forgotten = thinnedByForgotten(files);
@@ -252,7 +277,7 @@ public final class ArchiveSalvage {
         if (hasReplaced) {
             files.rewind(copiedFrom);
         }
-        List<PositionRange> gaps = files.gaps(floor);
+        List<PositionRange> gaps = SeriesSalvage.joined(Stream.concat(files.gaps(floor).stream(), inHoles.stream()));
         long replacedTo = gaps.stream()
                 .mapToLong(PositionRange::first)
                 .filter(first -> first < topic.compactedTo())

@@ -12,6 +12,15 @@ import java.util.List;
  * @param kept those of the read's topics that have files of their own
  */
 public record Listing(List<ArchiveFile> files, long end, long logStart, long localStart, List<KeptTopic> kept) {
+    /** For one topic: no forced trim has left a gap between its first file and here. */
+    public long unbrokenEnd() {
+        return files.stream()
+                .limit(1)
+                .filter(first -> kept.stream().anyMatch(topic -> first.info().from() < topic.lostTo()))
+                .mapToLong(first -> first.info().to())
+                .reduce(end, Math::min);
+    }
+
     /** For one topic: the position from which its files or the log have all that it keeps. Floors do not count. */
     public long keptFrom() {
         return kept.stream()

@@ -253,7 +253,12 @@ public final class Recovery implements RootPart {
                 ViewChange.FactSet.of(GivenUp.of(state.view()).plus(command.cuts, state.end(), state.nextEpoch())));
         root.branchHistory(command.random);
         checkpoints.replace(command.buckets, state.nextEpoch());
-        index.onRecovered(firstLost);
+        index.onRecovered(
+                firstLost,
+                mend == null || mend.holes().isEmpty()
+                        ? Long.MAX_VALUE
+                        : mend.holes().get(0).first(),
+                Math.max(state.view().start(), mend == null ? 0 : mend.nextLocalStart()));
         if (mend != null) {
             archive.mending().apply(mend);
         }

@@ -105,7 +105,11 @@ final class ArchivedLookups {
             for (int i = 0; i < lookups.size(); i++) {
                 Lookup lookup = lookups.get(i);
                 Place above = counted.apply(answer.places().get(i));
-                long from = Math.max(lowest(lookup, topic), first);
+                boolean passesLosses = lookup.kind() == Lookup.Kind.OFFSET
+                        && topic.settings().outlivesLog()
+                        && cluster.view().hasFormat(5);
+                long from =
+                        Math.max(lowest(lookup, topic), passesLosses ? Math.min(first, topic.lowestFloor()) : first);
                 found.add(
                         lowest(lookup, topic) < localStart
                                 ? new Search(topic, answer, lookup, from, keptFrom, above)

@@ -119,18 +119,20 @@ public final class TopicIndex implements RootPart {
     /**
      * From a recovery's command, once the view shows what is given up.
      *
-     * @param firstLost no message below this position has been given up
+     * @param firstLost no message below this position has been given up from the brokers' disks
+     * @param firstHole nor any below this one from the object store
+     * @param start where the disks are about to begin. If that is a new position, its counts are lost
      */
-    public void onRecovered(long firstLost) {
+    public void onRecovered(long firstLost, long firstHole, long start) {
         if (plan.generation() == 0) {
             return;
         }
         GivenUp given = GivenUp.of(root.view());
-        long start = root.view().start();
         Arrays.setAll(buckets, number -> buckets[number].with(null));
         boolean lostCounts = false;
         for (Bucket bucket : buckets) {
-            if (bucket.first() != null && given.lacks(bucket.first().ref())) {
+            if (start > root.view().start()
+                    || (bucket.first() != null && given.lacks(bucket.first().ref()))) {
                 buckets[bucket.number()] = bucket.with(start, null, null);
                 lostCounts = true;
             }
@@ -138,7 +140,7 @@ public final class TopicIndex implements RootPart {
         // Offsets go on from the log's end in any case: a commit that was salvaged from a forgotten history may be as
         // high.
         long firstUnsure = Math.max(0, Math.min(root.end() - 1, lostCounts ? start : Math.max(start, firstLost)));
-        countAgain(lostCounts ? plan.skippingTo(start) : plan, firstUnsure);
+        countAgain(lostCounts ? plan.skippingTo(start) : plan, Math.min(firstUnsure, firstHole));
     }
 
     @Override
@@ -179,7 +181,7 @@ public final class TopicIndex implements RootPart {
 
     @Override
     public void onTrimmed(long from, long to) {
-        if (plan.generation() == 0) {
+        if (plan.generation() == 0 || (root.view().hasFormat(5) && to == plan.skippedTo())) {
             return;
         }
         if (!isReady() || to != plan.trimPoint()) {

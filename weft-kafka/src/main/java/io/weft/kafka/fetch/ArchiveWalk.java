@@ -152,6 +152,12 @@ final class ArchiveWalk<P extends Partition> {
     }
 
     private void fail(P partition, Throwable cause) {
+        if (cause instanceof WeftException failure
+                && failure.code() == Failure.Code.TRIMMED
+                && partition.cursor < partition.extent.start().position()) {
+            owner.onFailed(partition, Errors.OFFSET_OUT_OF_RANGE);
+            return;
+        }
         boolean passes = cause instanceof WeftException failure
                 && (failure.code() == Failure.Code.TRIMMED || new Failure(failure.code(), "").isPassing());
         if (!passes) {

@@ -183,7 +183,10 @@ final class Fetch implements ArchiveWalk.Owner<PartitionResponse> {
         return context.extents().find(principal, queries).thenCompose(extents -> {
             for (int i = 0; i < extents.size(); i++) {
                 Bookmark mark = bookmark(admitted.get(i));
-                if (mark != null && !mark.scheme().equals(extents.get(i).scheme())) {
+                if (mark != null
+                        && (!mark.scheme().equals(extents.get(i).scheme())
+                                || extents.get(i)
+                                        .hasLostFrom(admitted.get(i).request().fetchOffset()))) {
                     bookmarks.replace(Map.of());
                     return locate(needsStarts);
                 } else if (!needsStarts && needsStart(admitted.get(i), extents.get(i))) {
@@ -219,7 +222,15 @@ final class Fetch implements ArchiveWalk.Owner<PartitionResponse> {
         Bookmark mark = bookmark(wanted);
         setBounds(wanted.response(), extent, extent.latest());
         context.cache().dropBelow(extent.logStart());
-        if (extent.hasLostFrom(offset) || offset > extent.highest()) {
+        if (extent.keepsBeforeLoss(offset)) {
+            partitions.add(new PartitionResponse(
+                    principal,
+                    wanted,
+                    extent,
+                    extent.found().position(),
+                    extent.found().offset(),
+                    room));
+        } else if (extent.hasLostFrom(offset) || offset > extent.highest()) {
             refuse(wanted.response(), Errors.OFFSET_OUT_OF_RANGE);
         } else if (mark != null && mark.position() >= extent.start().position()) {
             PartitionResponse resumed =
@@ -264,9 +275,14 @@ final class Fetch implements ArchiveWalk.Owner<PartitionResponse> {
         Topic topic = partition.extent.topic();
         return partition.isBelowLog()
                 || (topic != null
-                        && topic.settings().compact()
+                        && (topic.settings().compact() || (topic.settings().outlivesLog() && mayMeetHole(partition)))
                         && !partition.isDone()
                         && (mark == null || mark.isInFiles()));
+    }
+
+    /** A recovery numbers by position what the log has lost, and a topic's own files may still have. */
+    private static boolean mayMeetHole(Partition partition) {
+        return partition.cursor < partition.extent.ofFiles().baseAt(Long.MAX_VALUE);
     }
 
     private CompletableFuture<Void> readKnown() {

@@ -125,6 +125,14 @@ public record PartitionExtent(
         return offset < start.offsetAfterLast() && !isExcused;
     }
 
+    /** Whether the offset that was looked up leads to a record from before a forced trim's loss, and passes none that is lost. */
+    public boolean keepsBeforeLoss(long offset) {
+        return found.position() != Place.BOUND
+                && found.position() < start.position()
+                && found.offsetAfterLast() <= offset
+                && offset <= found.offset();
+    }
+
     /** One past its last record, or {@link #UNKNOWN}. */
     public long latest() {
         return end.offsetAfterLast();

@@ -6,6 +6,7 @@ import io.weft.testing.archive.KeptLog;
 import io.weft.testing.archive.KeptLog.Sent;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -18,6 +19,9 @@ final class AllReaders {
     static final List<String> TOPICS = List.of("audit", "keyed", "table", "plain");
 
     private final KeptLog log;
+    /** A record of each partition, with the offset that it had at the last check. */
+    private final Map<TopicPartition, SimFetching.Seen> commits = new HashMap<>();
+
     private final List<String> topics = new ArrayList<>(TOPICS);
 
     /** Creates the topics, and so many more with one message each. */
@@ -73,26 +77,54 @@ final class AllReaders {
         }
     }
 
+    /** A group that committed at the last check still gets the record at which it stood, if that is left. */
+    void checkCommits(String what, List<Sent> left) {
+        SimFetching.Connection consumer =
+                new SimFetching(log.cluster, 1).expectGaps().connect();
+        commits.forEach((partition, next) -> {
+            if (!partition.topic().equals("table") && positions(left).contains(next.position())) {
+                assertThat(consume(consumer, partition, next.offset(), "from " + next + " " + what))
+                        .as(next + " " + what)
+                        .extracting(SimFetching.Seen::position)
+                        .contains(next.position());
+            }
+        });
+    }
+
     private List<Long> consume(SimFetching.Connection consumer, String topic, String what) {
         List<Long> got = new ArrayList<>();
         for (int number = 0; number < 3; number++) {
             TopicPartition partition = new TopicPartition(topic, number);
-            long offset = log.cluster
+            long earliest = log.cluster
                     .await(consumer.list(partition, ListOffsetsRequest.EARLIEST_TIMESTAMP))
                     .offset();
-            long latest = log.cluster
-                    .await(consumer.list(partition, ListOffsetsRequest.LATEST_TIMESTAMP))
-                    .offset();
-            for (int fetches = 0; offset < latest; fetches++) {
-                SimFetching.Fetched fetched = log.cluster
-                        .await(consumer.fetch(Map.of(partition, offset), 30_000, 100))
-                        .get(0);
-                assertThat(fetched.error()).as(fetched + " " + what).isEqualTo(Errors.NONE);
-                assertThat(fetches).as("stuck at " + fetched + " " + what).isLessThan(20);
-                fetched.records().forEach(record -> got.add(record.position()));
-                offset = fetched.next();
-            }
+            List<SimFetching.Seen> records = consume(consumer, partition, earliest, what);
+            records.forEach(record -> got.add(record.position()));
+            records.stream().skip(records.size() / 2).findFirst().ifPresent(middle -> commits.put(partition, middle));
         }
+        return got;
+    }
+
+    private List<SimFetching.Seen> consume(
+            SimFetching.Connection consumer, TopicPartition partition, long from, String what) {
+        List<SimFetching.Seen> got = new ArrayList<>();
+        long latest = log.cluster
+                .await(consumer.list(partition, ListOffsetsRequest.LATEST_TIMESTAMP))
+                .offset();
+        for (long offset = from, fetches = 0; offset < latest; fetches++) {
+            SimFetching.Fetched fetched = log.cluster
+                    .await(consumer.fetch(Map.of(partition, offset), 30_000, 100))
+                    .get(0);
+            assertThat(fetched.error()).as(fetched + " " + what).isEqualTo(Errors.NONE);
+            assertThat(fetches).as("stuck at " + fetched + " " + what).isLessThan(20);
+            got.addAll(fetched.records());
+            offset = fetched.next();
+        }
+        assertThat(got)
+                .as(partition + " " + what)
+                .extracting(SimFetching.Seen::offset)
+                .isSorted()
+                .doesNotHaveDuplicates();
         return got;
     }
 

@@ -7,6 +7,7 @@ import io.weft.protocol.wire.Failure;
 import io.weft.testing.archive.KeptLog;
 import io.weft.testing.recovery.DamagedArchive;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -61,6 +63,41 @@ class KafkaArchiveFaultsTest {
     @ExpectedToFail("journal/bugs/crash-one-node-cut-from-store-stops-kafka.md")
     void oneNodeWithoutTheStoresSettingsStopsNoConsumer() {
         assertAllAreServedWith("archive.url", "");
+    }
+
+    @Test
+    void aConsumerBelowAForcedTrimsLossGetsAllBeforeItAndIsThenTold() throws IOException {
+        SimFetching.Connection consumer = forceTrimAfterTwoFiles();
+        TopicPartition partition = new TopicPartition("audit", 0);
+        List<Long> got = new ArrayList<>();
+        SimFetching.Fetched last = null;
+
+        for (int fetches = 0; fetches < 20; fetches++) {
+            last = log.cluster
+                    .await(consumer.fetch(Map.of(partition, last == null ? 5 : last.next()), 5000, 100))
+                    .get(0);
+            last.records().forEach(record -> got.add(record.position()));
+        }
+
+        assertThat(got)
+                .isEqualTo(log.sent("audit").subList(5, 60).stream()
+                        .map(KeptLog.Sent::position)
+                        .toList());
+        assertThat(last.error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+    }
+
+    private SimFetching.Connection forceTrimAfterTwoFiles() throws IOException {
+        log = new KeptLog(KeptLog.clusterOf(1, false));
+        DamagedArchive damaged = new DamagedArchive(log);
+        log.cluster.await(log.weft.admin().topics().create("audit", 1, KeptLog.FOR_EVER));
+        damaged.archive("audit", 30);
+        damaged.archive("other", 10);
+        damaged.archive("audit", 30);
+        log.publish("audit", 10);
+        log.cluster.await(log.weft.admin().forceTrim(80));
+        damaged.archive("audit", 30);
+        assertThat(log.read("audit")).hasSize(90);
+        return new SimFetching(log.cluster, 1).expectGaps().connect();
     }
 
     private void assertAllAreServedWith(String key, String valueOnOneNode) {

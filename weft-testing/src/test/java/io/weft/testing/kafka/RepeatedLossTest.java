@@ -32,8 +32,10 @@ class RepeatedLossTest {
     private AllReaders readers;
     private Random random;
 
+    /** The later ones have each shown a fault. */
     static LongStream seeds() {
-        return LongStream.range(Long.getLong("weft.first", 0), Long.getLong("weft.seeds", 4));
+        return LongStream.concat(LongStream.range(0, Long.getLong("weft.seeds", 2)), LongStream.of(7, 14, 15, 18, 21))
+                .distinct();
     }
 
     @ParameterizedTest
@@ -127,6 +129,7 @@ class RepeatedLossTest {
     }
 
     private void check() {
+        readers.checkCommits("after " + story, left);
         readers.check("after " + story, thinned::contains, left);
         assertThat(log.cluster.status().archive().problem())
                 .as("after " + story)

@@ -44,10 +44,12 @@ class ArchiveLossTest {
         log.trimAll();
         log.world.run(ofSeconds(10));
 
-        damaged.lose(List.of(Collections.max(damaged.pages())));
+        List<Long> pages = damaged.pages();
+        damaged.lose(List.of(Collections.max(pages)));
         damaged.recover();
 
         assertThat(log.read(topics).size()).isEqualTo(260);
+        assertThat(damaged.pages()).as("those below it are freed").doesNotContainAnyElementsOf(pages);
     }
 
     @Test

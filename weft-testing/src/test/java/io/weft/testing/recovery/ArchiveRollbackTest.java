@@ -9,6 +9,8 @@ import io.weft.testing.sim.SimDisk;
 import io.weft.testing.sim.SimMachine;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The voters of a cluster with kept topics are put back to old disks, while the brokers keep theirs. */
@@ -56,8 +58,57 @@ class ArchiveRollbackTest {
         assertThat(log.read("table").size()).isEqualTo(100);
     }
 
+    @Test
+    void aRecoveryOfVotersFromAnOldLogKeepsWhatWasCompactedSince() {
+        KeptLog log = new KeptLog(cluster);
+        List<SimDisk.Backup> old = copyVotersAndCompact(log);
+        site.killAll();
+        site.disk(1).restore(old.get(0));
+        site.disk(2).wipe();
+        site.disk(3).wipe();
+        cluster.ids().forEach(cluster::start);
+        log.world.run(ofSeconds(10));
+
+        site.client().admin().recover();
+        log.world.run(ofSeconds(30));
+        new DamagedArchive(log).recover();
+
+        assertThat(log.read("table")).isEqualTo(log.sent().subList(0, 100));
+    }
+
+    @Test
+    void pagesThatWereReplacedSinceCostNoFile() {
+        KeptLog log = new KeptLog(cluster.set("accept.root.loss", "true"));
+        String[] topics = IntStream.range(0, 260).mapToObj(i -> "kept-" + i).toArray(String[]::new);
+        Stream.of(topics).forEach(topic -> log.create(topic, KeptLog.FOR_EVER));
+        Runnable archive = () -> {
+            Stream.of(topics).forEach(topic -> log.publish(topic, 1));
+            log.trimAll();
+            log.world.run(ofSeconds(20));
+        };
+        archive.run();
+        List<SimDisk.Backup> old = copyVoters();
+        archive.run();
+        restartOn(old);
+        log.world.run(ofSeconds(20));
+
+        assertThat(new DamagedArchive(log).recover().lostArchiveSegments()).isPositive();
+
+        assertThat(log.read(topics)).isEqualTo(log.sent().subList(0, 260));
+    }
+
     private KeptLog acceptRollbackOfACompaction() {
         KeptLog log = new KeptLog(cluster);
+        List<SimDisk.Backup> old = copyVotersAndCompact(log);
+
+        cluster.set("accept.root.loss", "true");
+        restartOn(old);
+        log.world.run(ofSeconds(20));
+        new DamagedArchive(log).recover();
+        return log;
+    }
+
+    private List<SimDisk.Backup> copyVotersAndCompact(KeptLog log) {
         log.create("table", Map.of("compact", "true"));
         log.publish("table", 100);
         log.trimAll();
@@ -65,12 +116,7 @@ class ArchiveRollbackTest {
         List<SimDisk.Backup> old = copyVoters();
         log.send("table", "later", 10);
         log.world.run(ofSeconds(40));
-
-        cluster.set("accept.root.loss", "true");
-        restartOn(old);
-        log.world.run(ofSeconds(20));
-        new DamagedArchive(log).recover();
-        return log;
+        return old;
     }
 
     private List<SimDisk.Backup> copyVoters() {

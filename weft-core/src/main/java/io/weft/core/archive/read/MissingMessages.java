@@ -187,9 +187,7 @@ final class MissingMessages {
         PassedFloors passed = new PassedFloors(marks);
 
         for (KeptTopic kept : listing.kept()) {
-            // Kafka's consumers could be told of a gap only by hiding all before it.
-            long givenUpTo = request.wanted().partition() == ArchiveMessages.ALL_PARTITIONS ? kept.givenUpTo() : 0;
-            if (Math.max(kept.lostTo(), givenUpTo) > Math.max(request.from(), passed.loss(kept.name()))) {
+            if (lostTo(kept, request) > Math.max(request.from(), passed.loss(kept.name()))) {
                 return completedFuture(
                         Optional.of("messages of " + kept.name() + " were given up before they were archived"));
             }
@@ -226,6 +224,14 @@ final class MissingMessages {
                 .mapToLong(Progress::position)
                 .filter(at -> request.wanted().partition() == ArchiveMessages.ALL_PARTITIONS
                         && kept.tombstonesFrom() > Math.max(at, passed.tombstones(kept.name(), at)));
+    }
+
+    /** Kafka's consumers pass what a recovery has given up. They are told of a forced trim's loss only when they leave the files before it. */
+    private long lostTo(KeptTopic kept, ReadArchive request) {
+        if (request.wanted().partition() == ArchiveMessages.ALL_PARTITIONS) {
+            return Math.max(kept.lostTo(), kept.givenUpTo());
+        }
+        return listing.files().stream().anyMatch(file -> file.info().from() <= request.from()) ? 0 : kept.lostTo();
     }
 
     /** What a reader of some slots has to look out for in the files that it reads. */

@@ -14,6 +14,7 @@ import io.weft.core.host.Steps;
 import io.weft.core.topicindex.ArchivedCounts.Sought;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.topic.Topic;
+import io.weft.protocol.topicindex.Lookup;
 import io.weft.protocol.topicindex.Place;
 import io.weft.protocol.wire.Failure;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -157,7 +158,8 @@ final class PlaceSearch {
         return bounds().thenCompose(bounds -> sources.syncTopics().thenAccept(topics -> {
             Topic now = topics.topic(topic);
             if (now == null
-                    || bounds.keptFrom() > sought.from()
+                    || (bounds.keptFrom() > sought.from()
+                            && (bounds.kept().isEmpty() || sought.lookup().kind() != Lookup.Kind.OFFSET))
                     || sought.lookup().floorIn(now) > Math.max(sought.from(), sought.floor())) {
                 throw new Steps.Stopped(OVERTAKEN);
             }

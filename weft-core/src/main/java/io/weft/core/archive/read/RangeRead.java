@@ -9,6 +9,7 @@ import io.weft.core.archive.file.ArchiveFile;
 import io.weft.core.archive.file.Footer;
 import io.weft.core.archive.file.MergedRows;
 import io.weft.core.host.Steps;
+import io.weft.protocol.archive.ArchiveMessages;
 import io.weft.protocol.archive.ArchiveMessages.Archived;
 import io.weft.protocol.archive.ArchiveMessages.ReadArchive;
 import io.weft.protocol.archive.ArchiveMessages.Wanted;
@@ -150,7 +151,8 @@ final class RangeRead {
     }
 
     private CompletableFuture<Archived> readFiles(Listing listing) {
-        long end = Math.max(from, Math.min(listing.end(), to));
+        long listedEnd = wanted.partition() == ArchiveMessages.ALL_PARTITIONS ? listing.end() : listing.unbrokenEnd();
+        long end = Math.max(from, Math.min(listedEnd, to));
         List<ArchiveFile> files = listing.files().stream()
                 .filter(file -> file.info().from() < end)
                 .toList();
