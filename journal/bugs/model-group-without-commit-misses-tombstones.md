@@ -6,6 +6,8 @@
 
 **Cause.** A group's [marks](../accepted-losses.md) say that it has read nothing, and only a commit changes them.
 
+**What was considered.** A member could tell its group before it hands over its first message. But a group that never commits, and builds its table in memory at each start, would then be told at every start. The two send the same requests, so a fix needs a way for a program to say which it is.
+
 **Remedy.** Empty the table if its group has never committed.
 
 **Test.** `LaterLossesTest.aGroupThatWasHandedValuesIsNotNewThoughItHasNotCommitted`.

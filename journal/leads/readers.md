@@ -23,6 +23,7 @@
 | A reader with an end or a key is told of others' messages, also at its open and in the archive | Real, fixed in part | [The bug](../bugs/groups-key-or-until-reader-told-falsely.md) |
 | So is a share of the keys in the archive | Real, open | [The bug](../bugs/groups-share-told-of-message-hidden-before.md) |
 | `untilEnd()` never finishes on a busy compacted topic | Real for one key, fixed | [The bug](../bugs/slow-key-reader-never-finishes.md). A reader that trims keep overtaking still follows the files, since nothing else has its keys |
+| A read from the start gets 410 if a floor rises as it opens | True, and right by the code | It passes over the floors that it finds at its open. A later one takes messages that it was to return |
 | A group's start by time is searched although it has a position | Fixed earlier | `ReaderBuilder.from(Instant)` asks the group first |
 | A program with its own position, or `weft read --from`, cannot go on | Fixed earlier | Bookmarks and `kept:`. `ResumeModelTest`, `GoingOnTest` |
 
@@ -50,6 +51,6 @@
 | One unreadable range stops the loading of all topics' keys | Not settled. It could cost time only | `KeyLoader` has one read at a time. Clients then search for themselves |
 | One user's old conditions delay others' | Not settled. It could cost time only | A node's users share `KeySearches` |
 | A body larger than `http_requests` gets 503 while a follower is open | Fixed earlier | `PublishRequest.hold` looks only at other bodies |
-| A reader is closed if its last chunk waits for 10 s | Not settled | |
+| A reader is closed if its last chunk waits for 10 s | True by the code, and not changed | `Exchange.finish` sets that deadline. The client sees a cut answer, and can go on |
 | Conflicts' payloads count towards the log's `retention.bytes` | Not settled | |
 | A too long URL gets plain text, a too large batch 400, and a POST can create `__weft_log` | True of the first and last by the code, and not changed | Nothing is lost |

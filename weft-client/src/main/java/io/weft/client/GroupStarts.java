@@ -58,11 +58,21 @@ record GroupStarts(Weft weft, ReadLoop home, Log log, Groups groups) {
     private CompletableFuture<Long> store(String group, long from, PendingReset pending, Floors own, Floors others) {
         long start = own.bounds().start();
         long position = new Bounds(start, pending.end()).check(Math.max(from, start));
-        PassedFloors gone = pending.beginsAnew(from, start) ? own.gone().newAt(start) : own.gone();
-        List<Offset> marks = pending.marks(
-                own.topics(), gone.forGroup(), others.topics(), others.gone().marks());
-        return groups.change(revision -> new ResetGroup(group, position, revision, marks, false))
-                .thenApply(done -> position);
+        return beginsAnew(pending, from, start, own).thenCompose(anew -> {
+            PassedFloors gone = anew ? own.gone().newAt(position) : own.gone();
+            List<Offset> marks = pending.marks(
+                    own.topics(),
+                    gone.forGroup(),
+                    others.topics(),
+                    others.gone().marks());
+            return groups.change(revision -> new ResetGroup(group, position, revision, marks, false))
+                    .thenApply(done -> position);
+        });
+    }
+
+    private CompletableFuture<Boolean> beginsAnew(PendingReset pending, long from, long start, Floors of) {
+        boolean surely = pending.beginsAnew(from, start);
+        return surely || pending.time() == null ? completedFuture(surely) : log.keepNothingBelow(from, of.topics());
     }
 
     /** It names a revision from before it read the group, so it overwrites no other member's work, and no later reset. */
@@ -88,9 +98,10 @@ record GroupStarts(Weft weft, ReadLoop home, Log log, Groups groups) {
             long from =
                     pending.time() == null ? found : Math.min(found, Math.min(pending.from(), state.positions()[0]));
             long position = Math.min(pending.end(), Math.max(from, start));
-            PassedFloors passed = pending.beginsAnew(from, start) ? gone.newAt(position) : gone;
-            return groups.ask(new ResetGroup(
-                    group, position, revision, passed.above(position).forGroup(), false));
+            return beginsAnew(pending, pending.beginsAnew(from, start) ? from : found, start, floors)
+                    .thenApply(anew -> anew ? gone.newAt(position) : gone)
+                    .thenCompose(passed -> groups.ask(new ResetGroup(
+                            group, position, revision, passed.above(position).forGroup(), false)));
         });
     }
 

@@ -75,6 +75,20 @@ public final class Log {
         return positionFor(time, List.of());
     }
 
+    /** For a reader that asks for whatever is kept from a time on. It is 0 if that is all that its topics keep. */
+    CompletableFuture<Long> startFor(Instant time, List<String> topics) {
+        return positionFor(time, topics)
+                .thenCompose(
+                        position -> keepNothingBelow(position, topics).thenApply(isFirst -> isFirst ? 0 : position));
+    }
+
+    /** For the position of a time. */
+    CompletableFuture<Boolean> keepNothingBelow(long position, List<String> topics) {
+        return topics.isEmpty()
+                ? CompletableFuture.completedFuture(false)
+                : positionFor(Instant.EPOCH, topics).thenApply(first -> first == position);
+    }
+
     CompletableFuture<Long> positionFor(Instant time, List<String> topics) {
         long wallMs = TimeUnit.MILLISECONDS.convert(Duration.ofSeconds(time.getEpochSecond(), time.getNano()));
         return ask(new SeekTime(wallMs))

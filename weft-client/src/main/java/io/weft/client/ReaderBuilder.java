@@ -165,7 +165,7 @@ public final class ReaderBuilder {
     public ReaderBuilder from(Instant time) {
         this.from = (log, inGroup, named, bounds) -> hasPosition(inGroup)
                 .thenCompose(
-                        has -> has ? CompletableFuture.completedFuture(bounds.start()) : log.positionFor(time, named));
+                        has -> has ? CompletableFuture.completedFuture(bounds.start()) : log.startFor(time, named));
         this.fromKept = true;
         return this;
     }

@@ -8,6 +8,7 @@ import io.weft.client.Reader;
 import io.weft.client.ReaderBuilder;
 import io.weft.protocol.batch.Routing;
 import io.weft.testing.sim.SimMachine;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -210,6 +211,28 @@ class DroppedTombstonesTest extends OnKeptLog {
 
         read(reader("t").from(read(reader("t").from(3)).told().clearPosition()))
                 .assertIs(read(reader("t")).positions());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"reset", "reset of a new group", "open"})
+    void aTimeBeforeEveryKeptMessageIsTheStart(String way) {
+        log.create("t", Map.of("compact", "true"));
+        if (way.equals("reset")) {
+            read(member("t"));
+        }
+        publish("other", 5);
+        publish("t", 2);
+        delete(1);
+        log.trimAll();
+        if (way.startsWith("reset")) {
+            await(log.weft.groups().resetToKeptAsync("g", Instant.EPOCH));
+        } else {
+            await(open(member("t").from(Instant.EPOCH)).closeAsync());
+        }
+        log.set("t", COMPACT);
+        run(60);
+
+        read(member("t")).assertIs(List.of(6L, 8L));
     }
 
     @Test
