@@ -163,6 +163,7 @@ final class ArchivedLookups {
         private final Lookup lookup;
         private final long from;
         private final long keptFrom;
+        private final long countedFrom;
 
         /** What the index has found, which looks only above the edge. */
         private final Place above;
@@ -174,6 +175,7 @@ final class ArchivedLookups {
             this.lookup = lookup;
             this.from = Math.max(from, topic.firstCreated());
             this.keptFrom = keptFrom;
+            this.countedFrom = local.countedFrom();
             this.above = above;
         }
 
@@ -203,8 +205,27 @@ final class ArchivedLookups {
                             places,
                             new Asked(topic.version(), ofFiles, lookup.partition(), null, from),
                             () -> archive.find(new Sought(topic, ofFiles, lookup, from, edge, 0))
-                                    .thenApply(place -> place.orElse(edge)));
+                                    .thenApply(place -> place.orElse(withoutAssumedLoss(edge))));
             return found.thenApply(place -> place.at(from, numbering));
+        }
+
+        /** The index assumes a message just below what it has counted. If no file has one from the position on, the last lies below that. */
+        private Place withoutAssumedLoss(Place edge) {
+            if (edge.lastEnd() != countedFrom) {
+                return edge;
+            }
+            long end = from > topic.firstCreated() ? from : topic.forgottenEnd();
+            return new Place(
+                    edge.position(),
+                    edge.offset(),
+                    edge.messages(),
+                    edge.bytes(),
+                    end,
+                    end,
+                    edge.latestMs(),
+                    edge.slotEnds(),
+                    0,
+                    edge.formerOffset());
         }
 
         /** Where the kept messages begin, the slots' last one decides whether their reader has lost any. So there a bound will not do. */

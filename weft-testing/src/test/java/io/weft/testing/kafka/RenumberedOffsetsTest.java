@@ -62,6 +62,7 @@ class RenumberedOffsetsTest {
         log.world.run(ofSeconds(15));
         cluster.await(log.weft.admin().forceTrim(10));
         long earliest = offsetAt(EARLIEST_TIMESTAMP);
+        assertThat(earliest).isZero();
         log.trimAll();
 
         assertThat(offsetAt(EARLIEST_TIMESTAMP)).isEqualTo(earliest);
