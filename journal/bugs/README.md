@@ -103,6 +103,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [clients-more-partitions-move-old-leaders](clients-more-partitions-move-old-leaders.md) | Adding partitions moves the old ones to other listeners, and running `acks=0` producers lose records |
 | [clients-read-refuses-keys-like-options](clients-read-refuses-keys-like-options.md) | `weft read` could not name a key that begins with `-h` or `-V` |
 | [connectors-rebalance-in-replay-stops-group](connectors-rebalance-in-replay-stops-group.md) | A rebalance during a replay stopped a shared group for good, for a tombstone that it did not need |
+| [connectors-reset-to-early-time-told-of-tombstones](connectors-reset-to-early-time-told-of-tombstones.md) | A group that was reset to a time before its compacted topic existed was told of dropped tombstones |
 | [connectors-steady-http-readers-are-closed](connectors-steady-http-readers-are-closed.md) | HTTP readers of large messages are closed although they never stand still |
 | [crash-rolled-back-voters-overwrite-objects](crash-rolled-back-voters-overwrite-objects.md) | A cluster that has stopped for a rollback overwrites the only copy of newer messages in its bucket |
 | [crash-slow-uplink-stops-archive-for-good](crash-slow-uplink-stops-archive-for-good.md) | An upload that takes over two minutes is thrown away, so a slow link never archives a backlog |
