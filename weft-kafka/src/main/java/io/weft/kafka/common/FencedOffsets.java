@@ -9,7 +9,9 @@ import io.weft.client.Groups;
 import io.weft.client.WeftException;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -35,9 +37,10 @@ public final class FencedOffsets {
     /** A register, and what it held when it was taken. */
     public record Taken(FencedOffsets register, Map<String, Offset> offsets) {}
 
+    private record Part(Map<String, Offset> offsets, CompletableFuture<Void> done) {}
+
     private static final class Write {
-        final Map<String, Offset> offsets = new HashMap<>();
-        final CompletableFuture<Void> done = new CompletableFuture<>();
+        final List<Part> parts = new ArrayList<>();
         int chars;
     }
 
@@ -79,12 +82,13 @@ public final class FencedOffsets {
             writes.add(new Write());
         }
         Write write = writes.getLast();
-        write.offsets.putAll(offsets);
+        Part part = new Part(new HashMap<>(offsets), new CompletableFuture<>());
+        write.parts.add(part);
         write.chars += chars;
         if (writes.size() == 1) {
             send(write);
         }
-        return write.done.copy();
+        return part.done.copy();
     }
 
     /** Deletes the group, or fails as {@code FENCED} if anyone has written to it since this register's last write began. */
@@ -93,14 +97,31 @@ public final class FencedOffsets {
     }
 
     private void send(Write write) {
+        Map<String, Offset> offsets = new HashMap<>();
+        write.parts.forEach(part -> offsets.putAll(part.offsets));
         CompletableFuture<Void> stored = (fence & LAST_WRITE) == LAST_WRITE
                 ? failedFuture(new WeftException(Failure.Code.FENCED, "the term is used up"))
-                : groups.commitOffsetsAsync(name, ++fence, write.offsets);
-        Futures.pipe(stored, write.done).thenRun(() -> {
-            writes.remove();
+                : groups.commitOffsetsAsync(name, ++fence, offsets);
+        stored.whenComplete((done, thrown) -> {
+            if (thrown != null && Futures.is(thrown, Failure.Code.FULL) && write.parts.size() > 1) {
+                split(writes.remove());
+            } else {
+                write.parts.forEach(part -> Futures.pipe(stored, part.done));
+                writes.remove();
+            }
             if (!writes.isEmpty()) {
                 send(writes.element());
             }
         });
+    }
+
+    /** Nothing of it was stored, and some parts may fit. They go next, one at a time. */
+    private void split(Write refused) {
+        for (int i = refused.parts.size() - 1; i >= 0; i--) {
+            Write single = new Write();
+            single.parts.add(refused.parts.get(i));
+            single.chars = MERGED_CHARS;
+            writes.addFirst(single);
+        }
     }
 }
