@@ -5,11 +5,12 @@
 | A closed connection with `acks=0` is dropped after 30 s of waiting for its quota or for memory | Fixed | `KafkaQuotaTest`. `Framer.isWaiting` covers both waits |
 | Many such connections are dropped for room | Fixed | `KafkaQuotaTest.soIsWhatACrowdLeavesAtOnce` |
 | An `acks=0` batch of over 65,536 records vanishes | [Fixed](../bugs/kafka-acks-0-batch-of-many-records-vanishes.md) | `UnawaitedRecordsTest` |
+| A listener's orderly stop reorders `acks=0` records of partitions that stay | Not seen since [`HangUps`](../bugs/fixes-acks-0-hang-up-reorders-records.md) | The stop makes other listeners refuse a batch and hang up. With librdkafka 1 of 4 runs showed it before, and 0 of 7 now |
 | One partition's lasting error starves the others of a fetch | [Fixed](../bugs/kafka-failing-partition-starves-others.md) | `KafkaTrimsTest` |
 | A limited user's consumer of `__weft_log` passes a trim untold, if indexers differ on the log's start | Possible by the code, and closed | `WholeLog.places` asks again at the newest start. `KafkaTrimsTest.aLimitedConsumerOfTheWholeLogSkipsNothingDuringATrim` did not stage it, and passed before too |
 | A floor or a retention overtakes a fetch from the archive untold | Already fixed | `ArchivedCountsTest.aFetchThatATrimOrAFloorOvertakesSkipsNothing` |
 | Idle wide consumers starve others at the default wait | Already fixed | `FetchHandler.makeWay` looks every 50 ms, whatever the wait |
-| Long polls keep their requests' memory, and so keep produce requests unread | Not settled | A frame is held until its answer. A poll yields only when other fetches wait |
+| Long polls keep their requests' memory, and so keep produce requests unread | Already fixed | A partition takes about 30 bytes of `kafka_requests`, and 1 KiB of the smaller `kafka_fetches`. So wide polls yield long before |
 | Searches' marks outlive a recovery | Already fixed | The keys of `SearchCache` [name the history](../bugs/kafka-wide-time-search-never-ends.md) |
 | Thousands of partitions that each pass every row of a block stall a thread | Not settled | Not measured |
 | `KafkaBoundsTest` now and then reads too much | [Fixed](../bugs/kafka-trial-read-wastes-read-ahead.md) | One run read 27 MB before, and one 12 MB after. The failure itself was not repeated |
@@ -17,7 +18,7 @@
 | A group with a large roster seems empty after a failover, and can be reset | Already fixed, but not settled for a full bucket | `StoredKafkaGroupsTest`. If not even the members' ids fit, an empty roster is still stored |
 | Offsets of partitions that are gone cannot be deleted, deleted ones keep their memory, and unheld groups are listed with no kind | Already fixed | `StoredKafkaGroupsTest`, `CommitOrder.onNewGeneration` and `GroupAdmin.asStored` |
 | `DescribeGroups` reads 10,000 groups at once, and counts 2 MiB | Not settled | True by `GroupAdmin.each`. No harm was staged |
-| One member's refused commit fails another's | Not settled | True by `FencedOffsets.write`, which merges them, in a full bucket. Both are told that nothing was stored |
+| One member's refused commit fails another's | [Fixed](../bugs/kafka-refused-commit-fails-others.md) | `MergedCommitsTest` |
 | A tool's late reset of an empty group is not caught | [Fixed for Java's client](../bugs/kafka-late-reset-undoes-commits.md), and still true of others | `KafkaLateRequestsTest` |
 | Retries of trimmed batches were never answered | Not settled on real clients | [The fix](../trimmed-retry-has-no-offset.md) still rests on the simulator and one audit |
 | Such a retry times out after trims past 8,000 other pairs | Not settled | The root keeps 65,536 notes. The outcome is then unknown, and never wrong |

@@ -12,8 +12,9 @@
 | `lost` and a trim's warning miss a limited group's deleted topic | Already fixed | They use the list that `LimitedLagTest` checks |
 | The metric of throttled time names other users | Already fixed | [Every series with a `user`](../bugs/rights-metrics-name-other-users.md) is filtered |
 | One user takes all connections through Weft's or Kafka's clients, or all publishers, names or partitions | Fixed | `ConnectionLimitTest`, `SharedLimitsTest`, `KafkaNamesRoomTest` |
-| One user takes all groups | True by the code, and not fixed | `GroupQuota` knows no user. It needs a stored owner for each group |
+| One user takes all groups | True, and [open](../bugs/rights-one-user-takes-all-groups.md) | `UsersApartTest.oneUserLeavesRoomForOthersGroups` |
 | A revoked key keeps its idle HTTP connections | Already fixed | [One watch](../bugs/rights-revoked-user-keeps-http-connections.md) serves tokens and keys |
+| A revoked user's unread `acks=0` records are still stored | True by the code, and meant | Its connections end. Only what the listener had received by then is published, within the quota, as is promised for any close |
 | A lowered quota meets a batch that has grown too large for it | True, and not fixed | [A batch under way](../bugs/rights-lowered-quota-loses-lines.md) must fit into the timeout |
 | Just after a deletion, a topic that HTTP or Kafka brings back counts for its earlier owner | True, and meant | `TopicEditor.use` keeps the owner if the node names none |
 | A user at its quota of topics fills a node's queue of creations | Not settled | `RequestLimiter` has 1,024 places for all users |

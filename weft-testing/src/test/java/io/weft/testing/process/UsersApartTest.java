@@ -3,12 +3,14 @@ package io.weft.testing.process;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.weft.cli.local.Layout;
 import io.weft.cli.local.LocalCluster;
 import io.weft.client.GroupInfo;
 import io.weft.client.KafkaGroups;
 import io.weft.client.Weft;
+import io.weft.protocol.front.Buckets;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -24,6 +26,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What one user of a real node can see of others, or take from them. */
 @Timeout(300)
@@ -92,6 +95,25 @@ class UsersApartTest {
                 .contains("menus")
                 .doesNotContain("salaries");
         assertThat(admin.run("groups describe mixed").expect(0).out()).contains("menus", "salaries");
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/rights-one-user-takes-all-groups.md", withExceptions = AssertionError.class)
+    void oneUserLeavesRoomForOthersGroups() throws IOException {
+        List<String> inOneBucket = IntStream.iterate(0, i -> i + 1)
+                .mapToObj(i -> "job-" + i)
+                .filter(name -> Buckets.ofName(name) == 0)
+                .limit(100)
+                .toList();
+        try (Weft many = connectAs("many --group job-*");
+                Weft few = connectAs("few --group job-*")) {
+            inOneBucket.stream()
+                    .skip(1)
+                    .forEach(name -> catchThrowable(() -> many.groups().commitOffsets(name, 1, Map.of())));
+
+            assertThat(catchThrowable(() -> few.groups().commitOffsets(inOneBucket.get(0), 1, Map.of())))
+                    .isNull();
+        }
     }
 
     @Test
@@ -176,6 +198,14 @@ class UsersApartTest {
         while (!watcher.page("/metrics").contains(text)) {
             Thread.sleep(100);
         }
+    }
+
+    private static Weft connectAs(String rights) throws IOException {
+        String token = admin.run("tokens create " + rights).expect(0).out().strip();
+        return Weft.builder(cluster.servers())
+                .token(cluster.folder().resolve("ca.pem"), token)
+                .threads(1)
+                .connect();
     }
 
     private static HttpUser newUser(String rights) throws IOException {
