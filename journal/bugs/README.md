@@ -21,6 +21,7 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 | [order-leader-cut-from-brokers-keeps-lead](order-leader-cut-from-brokers-keeps-lead.md) | A leader that is cut off from the brokers, but not from the voters, keeps the lead and declares all brokers dead |
 | [order-leader-losing-large-packets-keeps-lead](order-leader-losing-large-packets-keeps-lead.md) | A leader that receives no full-sized packets stops all publishing, and keeps the lead and its shards |
 | [order-sequencer-cut-from-brokers-keeps-shards](order-sequencer-cut-from-brokers-keeps-shards.md) | A sequencer that no broker can reach keeps its shards, so their publishers stall while the status says ready |
+| [rights-one-user-takes-all-groups](rights-one-user-takes-all-groups.md) | One user's groups can take all the room, and another user's first group is refused |
 | [forgotten-leader-of-replaced-voters](recovery/forgotten-leader-of-replaced-voters.md) | After a rollback with clocks behind, nodes can look for a forgotten leader for good |
 | [old-conditions-stall-after-takeover](publishing/old-conditions-stall-after-takeover.md) | After a takeover, conditions with old positions wait for seconds |
 | [restarts-outrun-slow-trims](retention/restarts-outrun-slow-trims.md) | Retention stands still while reads are slow and sequencers keep restarting |
@@ -171,6 +172,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [kafka-idle-groups-lock-out-consumers](kafka-idle-groups-lock-out-consumers.md) | Forty Kafka groups that have no members fill a listener's memory for groups, and no consumer can join for minutes |
 | [kafka-large-group-lost-at-failover](kafka-large-group-lost-at-failover.md) | A Kafka group with large subscriptions is forgotten when its coordinator stops |
 | [kafka-late-reset-undoes-commits](kafka-late-reset-undoes-commits.md) | A tool's late reset undoes what a Kafka group's members committed before they left |
+| [kafka-refused-commit-fails-others](kafka-refused-commit-fails-others.md) | A Kafka commit that finds no room fails other members' commits too |
 | [kafka-refused-commit-locks-out-consumers](kafka-refused-commit-locks-out-consumers.md) | One Kafka commit that is refused as too large keeps consumers of all other groups from joining at that listener |
 | [kafka-trial-read-wastes-read-ahead](kafka-trial-read-wastes-read-ahead.md) | A Kafka consumer of a small topic makes the brokers serve tens of megabytes of others |
 | [kafka-waiting-fetches-starve-others](kafka-waiting-fetches-starve-others.md) | Idle Kafka consumers kept any consumer of over 16 partitions from getting a record |
