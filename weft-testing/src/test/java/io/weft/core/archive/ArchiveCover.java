@@ -27,7 +27,7 @@ public final class ArchiveCover {
         return archive.kept.all().stream().collect(Collectors.toMap(KeptTopic::name, KeptTopic::end));
     }
 
-    /** Checks what needs no knowledge of messages, and returns the gaps in kept topics' series. */
+    /** Checks what needs no knowledge of messages, and returns the gaps in all series. The whole log's have an empty topic. */
     public List<Gap> check(ArchiveRegistry archive) {
         follow(archive.manifest.version(series -> true));
         Set<String> listed =
@@ -36,13 +36,11 @@ public final class ArchiveCover {
                 archive.manifest.garbage().stream().noneMatch(file -> listed.contains(file.name())),
                 "a listed file is to be deleted");
         long logStart = ArchiveBounds.logStart(archive.root.view());
+        List<Gap> gaps = new ArrayList<>();
         if (archive.hasWholeLog()) {
             require(archive.logEnd() >= archive.root.view().start(), "the brokers have trimmed what the bucket lacks");
-            require(
-                    gaps("", FileEntry.WHOLE_LOG, logStart, archive.logEnd()).isEmpty(),
-                    "the whole log's files have a gap");
+            gaps.addAll(gaps("", FileEntry.WHOLE_LOG, logStart, archive.logEnd()));
         }
-        List<Gap> gaps = new ArrayList<>();
         for (KeptTopic topic : archive.kept.all()) {
             require(topic.end() >= logStart, "the log is trimmed beyond the copy of " + topic.name());
             gaps.addAll(gaps(topic.name(), topic.series(), Math.max(topic.from(), topic.lostTo()), topic.end()));

@@ -1,6 +1,5 @@
 package io.weft.testing.product;
 
-import io.weft.testing.product.Removal.Effect;
 import io.weft.testing.product.Removal.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -74,7 +73,7 @@ final class Account {
                 throw violation("got something wrong at %d, where the log has %s", position, sent);
             }
             if (ledger.removalsOf(sent, path).stream()
-                    .anyMatch(removal -> removal.effect() != Effect.POSSIBLE && removal.atNs() < createdNs)) {
+                    .anyMatch(removal -> removal.effect().isCertain() && removal.atNs() < createdNs)) {
                 throw violation("got %s after %s", sent, ledger.removalsOf(sent, path));
             }
         });

@@ -41,6 +41,11 @@ final class Audience {
         addAny();
     }
 
+    /** Weft's groups may have lost their places. Other followers keep their own. */
+    void dismissGroups() {
+        followers.removeIf(follower -> follower instanceof WeftFollower own && own.isInGroup());
+    }
+
     /** One more reader, of a few topics. */
     void addAny() {
         followTopics(

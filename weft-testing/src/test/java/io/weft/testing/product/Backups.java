@@ -53,10 +53,13 @@ final class Backups {
         stage.world.after(stage.upTo(ofSeconds(20)), vault::resume);
     }
 
-    /** Runs until none is under way, and says whether any can be restored. */
-    boolean finish() {
+    /** Runs until none is under way. */
+    void finish() {
         stage.world.runUntil("the backup has ended", Stage.PATIENCE, () -> !isBusy());
         runs.removeIf(run -> run.outcome.isCompletedExceptionally());
+    }
+
+    boolean hasAny() {
         return !runs.isEmpty();
     }
 
@@ -72,6 +75,11 @@ final class Backups {
         stage.mandate = run.mandate;
         stage.cluster.ids().forEach(node -> site.restore(run.folder, node));
         site.restartAll();
+    }
+
+    /** They may refer to objects that are about to be lost. */
+    void forget() {
+        runs.clear();
     }
 
     private boolean isBusy() {

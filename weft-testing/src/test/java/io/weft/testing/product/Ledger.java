@@ -2,7 +2,6 @@ package io.weft.testing.product;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weft.testing.product.Removal.Effect;
 import io.weft.testing.product.Removal.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -37,6 +36,10 @@ final class Ledger {
         removals.add(removal);
     }
 
+    void withdraw(Removal removal) {
+        removals.remove(removal);
+    }
+
     void notePolicy(String topic, Policy policy) {
         everInForce.computeIfAbsent(topic, name -> new HashSet<>()).add(policy);
     }
@@ -69,7 +72,7 @@ final class Ledger {
                         removals.stream().filter(any -> any.takes().test(sent)).toList())) {
             if (removal.paths().contains(path)) {
                 found.add(removal);
-                if (removal.effect() != Effect.POSSIBLE) {
+                if (removal.effect().isCertain()) {
                     break;
                 }
             }
@@ -82,7 +85,8 @@ final class Ledger {
     }
 
     boolean isGivenUp(Sent sent, Path path) {
-        return removalsOf(sent, path).stream().anyMatch(removal -> removal.effect() == Effect.GIVEN_UP);
+        return removalsOf(sent, path).stream()
+                .anyMatch(removal -> removal.effect().isUntold());
     }
 
     boolean hasEverHad(String topic, Predicate<Policy> test) {

@@ -19,6 +19,8 @@ final class Mandate {
     final List<Predicate<Sent>> deletions = new ArrayList<>();
     long trimTo;
     long forcedTo;
+    /** A forced trim or a recovery may have left the index without counts below here, so that it tells every reader there of a loss. */
+    long uncountedTo;
 
     Mandate copy() {
         Mandate copy = new Mandate();
@@ -26,6 +28,7 @@ final class Mandate {
         copy.deletions.addAll(deletions);
         copy.trimTo = trimTo;
         copy.forcedTo = forcedTo;
+        copy.uncountedTo = uncountedTo;
         return copy;
     }
 

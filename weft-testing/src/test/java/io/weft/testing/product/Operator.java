@@ -71,6 +71,7 @@ final class Operator {
     void forceTrim() {
         long position = allowTrim();
         stage.mandate.forcedTo = Math.max(stage.mandate.forcedTo, position);
+        stage.mandate.uncountedTo = Math.max(stage.mandate.uncountedTo, position);
         book.renumberDuring(() -> {
             command("force a trim to " + position, () -> stage.admin().forceTrim(position));
             // Indexers and listeners hear of it after the operator.

@@ -60,9 +60,12 @@ public final class ProductSimulation {
         audience.gather();
         for (int round = 0; round < ROUNDS; round++) {
             playRound();
-            boolean hasBackup = backups.finish();
+            backups.finish();
+            if (stage.random.nextInt(3) == 0) {
+                loseAndRecover();
+            }
             audit();
-            if (hasBackup && stage.random.nextInt(ROUNDS - round) == 0) {
+            if (backups.hasAny() && stage.random.nextInt(ROUNDS - round) == 0) {
                 restore();
             }
         }
@@ -97,6 +100,22 @@ public final class ProductSimulation {
                 .filter(command -> stage.random.nextBoolean())
                 .forEach(commands::add);
         return commands;
+    }
+
+    private void loseAndRecover() {
+        stage.cluster.awaitHealthy();
+        Recoveries recoveries = new Recoveries(stage, operator);
+        audience.leaveDuring(() -> book.renumberDuring(() -> {
+            if (stage.hasBucket && stage.random.nextBoolean()) {
+                backups.forget();
+                recoveries.loseObjects();
+            } else {
+                recoveries.loseSegments();
+            }
+            if (recoveries.recover()) {
+                audience.dismissGroups();
+            }
+        }));
     }
 
     private void restore() {

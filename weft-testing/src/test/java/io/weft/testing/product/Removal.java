@@ -20,7 +20,17 @@ record Removal(long atNs, String cause, Effect effect, Set<Path> paths, Predicat
         CERTAIN,
         POSSIBLE,
         /** It is certain, and readers pass over them untold. */
-        GIVEN_UP
+        GIVEN_UP,
+        /** The same, but only possible. */
+        THINNED;
+
+        boolean isCertain() {
+            return this == CERTAIN || this == GIVEN_UP;
+        }
+
+        boolean isUntold() {
+            return this == GIVEN_UP || this == THINNED;
+        }
     }
 
     Removal inDoubt() {

@@ -108,9 +108,7 @@ final class RemovalCheck {
     void onGap(ArchiveCover.Gap gap) {
         long nowNs = stage.world.nowNs();
         ledger.checkLater(() -> assertThat(ledger.messages.subMap(gap.from(), gap.to()).values().stream()
-                        .filter(sent -> sent.topic().equals(gap.topic()))
-                        .filter(sent -> !ledger.mayBeGone(sent, Path.NAMED_TOPICS, nowNs)
-                                && !Compaction.mayDrop(stage, sent, nowNs))
+                        .filter(sent -> isNeeded(sent, gap.topic(), nowNs))
                         .findFirst())
                 .as("what neither a file nor a loss covered at %d ms, in %s", nowNs / 1_000_000, gap)
                 .isEmpty());
@@ -122,6 +120,15 @@ final class RemovalCheck {
         String cause = "the forced trim to " + to;
         ledger.add(new Removal(nowNs, cause, Effect.POSSIBLE, Set.of(Path.NAMED_TOPICS), within(topic, from, to)));
         ledger.add(new Removal(nowNs, cause, Effect.POSSIBLE, Set.of(Path.KAFKA), within(topic, 0, to)));
+    }
+
+    private boolean isNeeded(Sent sent, String series, long atNs) {
+        if (series.equals(Mandate.LOG)) {
+            return !ledger.mayBeGone(sent, Path.WHOLE_LOG, atNs);
+        }
+        return sent.topic().equals(series)
+                && !ledger.mayBeGone(sent, Path.NAMED_TOPICS, atNs)
+                && !Compaction.mayDrop(stage, sent, atNs);
     }
 
     private boolean isFirst(Removal removal, Sent sent, Path path) {

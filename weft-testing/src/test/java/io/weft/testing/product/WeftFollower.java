@@ -99,6 +99,10 @@ final class WeftFollower extends Follower implements GroupListener {
         account.onResumed();
     }
 
+    boolean isInGroup() {
+        return kind != Kind.BOOKMARK;
+    }
+
     private ReaderBuilder builder() {
         ReaderBuilder builder = filter.apply(weft.reader().bufferBytes(64 << 10));
         return kind == Kind.BOOKMARK ? builder : builder.listener(this);
@@ -144,7 +148,7 @@ final class WeftFollower extends Follower implements GroupListener {
 
     private void hear(TrimmedException told, long position) {
         Claim claim = kind == Kind.SHARED ? Claim.LOSS : Claim.NEW_LOSS;
-        if (position < stage.mandate.forcedTo) {
+        if (position < stage.mandate.uncountedTo) {
             claim = Claim.NOTHING;
         } else if (told.getMessage().contains("tombstones")) {
             claim = Claim.TOMBSTONES;
