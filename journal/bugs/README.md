@@ -17,6 +17,7 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 | [kafka-held-up-request-lands-late](kafka-held-up-request-lands-late.md) | Without idempotence, librdkafka's request that a failure held up is stored after later records, even with `max.in.flight=1` |
 | [kafka-short-lived-producers-use-up-names](kafka-short-lived-producers-use-up-names.md) | Thirty runs of a short job with an idempotent Kafka producer use up the names, and new producers are refused for hours |
 | [model-group-without-commit-misses-tombstones](model-group-without-commit-misses-tombstones.md) | A new group that was handed values, and never committed, misses their tombstones untold |
+| [model-recovery-hides-trim-from-kafka](model-recovery-hides-trim-from-kafka.md) | After a recovery that loses the topic index's counts, a Kafka consumer is not told of an earlier trim |
 | [order-healed-node-blocks-next-handover](order-healed-node-blocks-next-handover.md) | A slow leader keeps the lead for 10, 20 and then 40 s if another node was slow shortly before |
 | [order-leader-cut-from-brokers-keeps-lead](order-leader-cut-from-brokers-keeps-lead.md) | A leader that is cut off from the brokers, but not from the voters, keeps the lead and declares all brokers dead |
 | [order-leader-losing-large-packets-keeps-lead](order-leader-losing-large-packets-keeps-lead.md) | A leader that receives no full-sized packets stops all publishing, and keeps the lead and its shards |
@@ -181,6 +182,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [kafka-wide-time-search-never-ends](kafka-wide-time-search-never-ends.md) | A Kafka search by time over a few hundred partitions never ended |
 | [loss-of-scattered-records-after-renumbering-untold](loss-of-scattered-records-after-renumbering-untold.md) | After a forced trim or a recovery, a Kafka group was not always told that it had lost records that lay among others |
 | [model-delete-records-hides-later-records](model-delete-records-hides-later-records.md) | After a forced trim, `DeleteRecords` hides archived records beyond its offset |
+| [model-file-gets-wrong-offsets](model-file-gets-wrong-offsets.md) | With a bucket, a kept topic's file can get wrong offsets, so that Kafka's consumers skip records |
 | [model-seek-accepts-later-loss](model-seek-accepts-later-loss.md) | After `seek(e.start())`, a reader silently skips messages that are removed after the seek |
 | [operator-backup-fails-under-read-quota](operator-backup-fails-under-read-quota.md) | Under a low read quota a backup fails, and says that no broker serves a segment |
 | [operator-one-added-node-binds-cluster-to-bucket](operator-one-added-node-binds-cluster-to-bucket.md) | One added node with an archive.url binds the cluster to that bucket for good |

@@ -6,6 +6,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.ReaderBuilder;
+import io.weft.protocol.admin.RecoveryMessages.RecoveryPlan;
 import io.weft.testing.product.Removal.Path;
 import io.weft.testing.product.WeftFollower.Kind;
 import java.util.ArrayList;
@@ -41,9 +42,11 @@ final class Audience {
         addAny();
     }
 
-    /** Weft's groups may have lost their places. Other followers keep their own. */
-    void dismissGroups() {
-        followers.removeIf(follower -> follower instanceof WeftFollower own && own.isInGroup());
+    /** Weft's groups leave if they may have lost their places. Other followers keep their own. */
+    void onRecovery(RecoveryPlan plan) {
+        boolean setsBack = plan.setBackBuckets().length + plan.emptiedBuckets().length > 0;
+        followers.forEach(Follower::onRecovery);
+        followers.removeIf(follower -> setsBack && follower instanceof WeftFollower own && own.isInGroup());
     }
 
     /** One more reader, of a few topics. */

@@ -112,9 +112,7 @@ public final class ProductSimulation {
             } else {
                 recoveries.loseSegments();
             }
-            if (recoveries.recover()) {
-                audience.dismissGroups();
-            }
+            recoveries.recover(audience::onRecovery);
         }));
     }
 

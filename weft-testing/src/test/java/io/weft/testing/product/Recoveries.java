@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -54,9 +55,8 @@ final class Recoveries {
         few(all).forEach(all::remove);
     }
 
-    /** Plans until nothing is left to give up. Returns whether groups may have been set back or lost. */
-    boolean recover() {
-        boolean setsBack = false;
+    /** Plans until nothing is left to give up. */
+    void recover(Consumer<RecoveryPlan> onAccepted) {
         for (int plans = 0; plans < 10; plans++) {
             stage.world.run(ofSeconds(5));
             stage.endClients();
@@ -67,7 +67,7 @@ final class Recoveries {
             }
             RecoveryPlan plan = planned.plan();
             if (plan.givesUpNothing()) {
-                return setsBack;
+                return;
             }
             stage.note("the plan gives up %s, and %s", plan.lostPositions(), planned.archive());
             List<Removal> removals = removalsOf(
@@ -76,7 +76,7 @@ final class Recoveries {
             removals.forEach(stage.ledger::add);
             if (operator.command("accept the plan", planned::accept)) {
                 stage.mandate.uncountedTo = stage.cluster.status().localStart();
-                setsBack |= plan.setBackBuckets().length + plan.emptiedBuckets().length > 0;
+                onAccepted.accept(plan);
             } else {
                 removals.forEach(stage.ledger::withdraw);
             }

@@ -112,9 +112,11 @@ final class PlaceSearch {
         return sources.manifest().bounds(List.of(topic));
     }
 
-    /** Whether a position is in compacted files, and in the whole log's. Only those have exact counts. */
+    /** Whether the whole log's files have a position where the topic's own are compacted or hidden. Only the log's have exact counts. */
     private boolean isInBoth(Listing bounds, long position) {
-        return position >= bounds.logStart() && position < sought.edge().position() && position < compactedTo(bounds);
+        return position >= bounds.logStart()
+                && position < sought.edge().position()
+                && position < Math.max(compactedTo(bounds), sought.floor());
     }
 
     private static long compactedTo(Listing listing) {
