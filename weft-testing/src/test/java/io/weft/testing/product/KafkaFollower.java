@@ -108,7 +108,7 @@ final class KafkaFollower extends Follower {
             reset(() -> {
                 account.onTold(
                         position,
-                        isRenumbered ? Claim.NOTHING : Claim.NEW_LOSS,
+                        isRenumbered || position < stage.mandate.uncountedTo ? Claim.NOTHING : Claim.NEW_LOSS,
                         "offset " + fetched.from() + " is out of range, and the earliest is " + offset);
                 position = isRenumbered ? 0 : position;
             });
