@@ -4,7 +4,7 @@
 
 **Cause.** Only brokers that were up counted as having room, so a passing outage was taken for proof that nobody could take the excess.
 
-**Fix.** Brokers that are away count, and the minute of patience stands still while one is, or while repair holds the moves up. The bound on the excess's growth still applies, so a broker that never returns fills no disk.
+**Fix.** Brokers that are away count. The minute of patience and the rule of a quarter, below, have since [been replaced](../excess.md).
 
 **Test.** `OneBrokersLimitTest.theMovesWaitForABrokerThatIsAway`. It replaces a case of the first fix which asked for that very trim.
 

@@ -40,6 +40,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +69,7 @@ public final class Catalog implements RootPart {
     private final Copies copies;
     private final Losses losses;
     private final FreeSpace freeSpace;
+    private BooleanSupplier isRepairSettled = () -> false;
     /** Each guess at a segment's holders names other brokers. It is no part of the replicated state. */
     private int guesses;
 
@@ -270,8 +272,7 @@ public final class Catalog implements RootPart {
 
     /** For one leader's term. */
     public ExcessWatch watchExcess() {
-        return new ExcessWatch(
-                root, closed, retention, freeSpace, () -> root.view().hasBrokerDown() || underReplicatedSegments() > 0);
+        return new ExcessWatch(root, closed, retention, freeSpace, () -> isRepairSettled.getAsBoolean());
     }
 
     @Override
@@ -280,6 +281,7 @@ public final class Catalog implements RootPart {
         freeSpace.forget();
         new RetentionClock(leadership, root, retention.clockMs()).start();
         Repairs repairs = new Repairs(leadership, settings, root, closed, copies, retention);
+        isRepairSettled = repairs::isSettled;
         repairs.start(this::lossMessage);
         CopyOrders moves = new CopyOrders(leadership.loop(), settings, repairs::storeOf);
         new Rebalancer(leadership, root, closed, copies, freeSpace, moves).start(repairs::isSettled);

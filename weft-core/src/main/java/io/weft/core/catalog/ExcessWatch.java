@@ -1,48 +1,86 @@
 package io.weft.core.catalog;
 
 import io.weft.core.catalog.FreeSpace.Room;
+import io.weft.core.cluster.ReplicaPlacement;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.root.RootState;
+import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.view.Member;
-import io.weft.protocol.time.Times;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
- * The leader's judgement of which brokers are over their {@code retention.bytes} by an excess that others can take. Nothing is trimmed
- * for those while the {@link Rebalancer} moves it. That ends if the excess stops falling although all brokers are up and repair is done,
- * or grows well beyond what it was.
+ * The leader's account of how far each broker may be over its {@code retention.bytes}, while the {@link Rebalancer} gives that excess
+ * to others. Only two things are trimmed: what no other broker has room for, and what a load adds faster than the moves take it away.
+ * How long the moves take plays no part.
  */
 public final class ExcessWatch {
-    /** Room below this fraction of a limit is the usual slack of a log that is being trimmed. */
-    private static final int SLACK_SHARE = 8;
+    /** Open segments take less than this fraction of a limit, and close whatever the moves do. */
+    private static final int OPEN_SHARE = 4;
 
     private final RootState root;
     private final ClosedSegments closed;
     private final Retention retention;
     private final FreeSpace freeSpace;
-    private final BooleanSupplier movesWait;
+    private final BooleanSupplier isRepairSettled;
     private final Map<Integer, Long> limits = new HashMap<>();
     private final Map<Integer, Excess> excesses = new HashMap<>();
 
-    /** @param isSudden whether it is more than a load brings at once, and so comes from a lowered limit. Only such a one waits out a fault */
-    private record Excess(boolean isSudden, long bytes, long mostBytes, long leastBytes, long fellNs) {
-        Excess next(long nowBytes, long nowNs, BooleanSupplier movesWait) {
-            boolean isExcused = nowBytes < leastBytes
-                    || (isSudden
-                            && nowNs - fellNs > Times.HOUSEKEEPING_NS
-                            && isFalling(nowNs)
-                            && movesWait.getAsBoolean());
-            return new Excess(
-                    isSudden, nowBytes, mostBytes, Math.min(leastBytes, nowBytes), isExcused ? nowNs : fellNs);
+    private final class Excess {
+        final int node;
+        final long limit;
+
+        /** What there was when the limit was set, or this leader began. It is 0 if this leader saw a load bring all of it. */
+        final long foundBytes;
+
+        /** Brokers that may take some of it. The search ends once they have room for all excesses. */
+        final Set<Room> takers = new HashSet<>();
+
+        long bytes;
+        long ceilingBytes;
+
+        Excess(int node, long limit, long bytes, boolean isFound) {
+            this.node = node;
+            this.limit = limit;
+            this.bytes = bytes;
+            this.foundBytes = isFound ? bytes : 0;
+            this.ceilingBytes = 2 * bytes + limit / OPEN_SHARE;
         }
 
-        boolean isFalling(long nowNs) {
-            return bytes <= mostBytes && nowNs - fellNs < Times.FORGET_NS;
+        /** The ceiling falls by as much as a load passes it, so a burst costs little, and a lasting load brings the limit back. */
+        void follow(long nowBytes) {
+            long grownBytes = nowBytes - bytes;
+            bytes = nowBytes;
+            if (grownBytes > 0) {
+                ceilingBytes +=
+                        areMovesHeldUp() ? grownBytes : -Math.min(grownBytes, Math.max(0, bytes - ceilingBytes));
+            }
+        }
+
+        boolean areMovesHeldUp() {
+            return !isRepairSettled.getAsBoolean() || brokers().stream().anyMatch(each -> !each.up() && isLarger(each));
+        }
+
+        /** With equal limits a load does not wait for a broker that is away, since that one may never return. */
+        boolean waitsFor(Member broker) {
+            return broker.up() || foundBytes > 0 || isLarger(broker);
+        }
+
+        boolean isLarger(Member broker) {
+            return retention.limitOf(broker.id()) > limit;
+        }
+
+        /** What a load adds leaves half of the disks' free space to publishers. */
+        double mostBytes() {
+            double freeBytes = (double) freeSpace.spareBytes(node) + bytes - foundBytes;
+            return Math.min(ceilingBytes, foundBytes + Math.max(0, freeBytes / 2));
         }
     }
 
@@ -51,63 +89,101 @@ public final class ExcessWatch {
             ClosedSegments closed,
             Retention retention,
             FreeSpace freeSpace,
-            BooleanSupplier movesWait) {
-        this.movesWait = movesWait;
+            BooleanSupplier isRepairSettled) {
         this.root = root;
         this.closed = closed;
         this.retention = retention;
         this.freeSpace = freeSpace;
+        this.isRepairSettled = isRepairSettled;
     }
 
-    /** Notes the present excesses, and returns the brokers for which nothing should be trimmed. */
-    public Set<Integer> spared(long nowNs) {
+    /** Notes the present excesses, and returns the bytes that each of those brokers may keep beyond its limit. */
+    public Map<Integer, Long> spared() {
         limits.keySet().retainAll(root.view().members().keySet());
         excesses.keySet().retainAll(root.view().members().keySet());
-        root.view().members().keySet().forEach(node -> note(node, nowNs));
-        if (excesses.isEmpty()
-                || roomOfOthers()
-                        < excesses.values().stream().mapToLong(Excess::bytes).sum()) {
-            return Set.of();
+        root.view().members().keySet().forEach(this::note);
+        if (excesses.isEmpty()) {
+            return Map.of();
         }
-        return excesses.entrySet().stream()
-                .filter(entry -> entry.getValue().isFalling(nowNs))
-                .map(Map.Entry::getKey)
-                .collect(Collectors.toSet());
+        findTakers();
+        List<Excess> movable = excesses.values().stream()
+                .filter(excess -> !excess.takers.isEmpty())
+                .toList();
+        Set<Room> takers = new HashSet<>();
+        movable.forEach(excess -> takers.addAll(excess.takers));
+        double share = offeredBytes(takers) / bytesOf(movable);
+        Map<Integer, Long> spared = new HashMap<>();
+        for (Excess excess : movable) {
+            double roomBytes = Math.min(offeredBytes(excess.takers), Math.ceil(share * excess.bytes));
+            spared.put(excess.node, (long) Math.max(0, Math.min(roomBytes, excess.mostBytes())));
+        }
+        return spared;
     }
 
-    private void note(int node, long nowNs) {
+    private void note(int node) {
         long limit = retention.limitOf(node);
         long bytes = closed.batchBytesOn(node) - limit;
-        Long earlierLimit = limits.put(node, limit);
-        if (earlierLimit != null && earlierLimit != limit) {
-            excesses.remove(node);
-        }
+        boolean isNew = !Objects.equals(limits.put(node, limit), limit);
+        Excess known = excesses.get(node);
         if (bytes <= 0) {
             excesses.remove(node);
+        } else if (isNew || known == null) {
+            excesses.put(node, new Excess(node, limit, bytes, isNew));
         } else {
-            // Segments that are open on it still close.
-            long openBytes = 2 * (limit / SLACK_SHARE);
-            Excess first = new Excess(bytes > openBytes, bytes, 2 * bytes + openBytes, bytes, nowNs);
-            excesses.put(node, excesses.getOrDefault(node, first).next(bytes, nowNs, movesWait));
+            known.follow(bytes);
         }
     }
 
-    /** A broker that is away, or has yet to report its disks to this leader, is judged by its limit. */
-    private double roomOfOthers() {
-        boolean waits = excesses.values().stream().anyMatch(Excess::isSudden);
-        List<Member> brokers = root.view().members().values().stream()
-                .filter(member -> waits ? member.has(Role.BROKER) : member.takes(Role.BROKER))
+    private void findTakers() {
+        excesses.values().forEach(excess -> excess.takers.clear());
+        List<Room> rooms = brokers().stream()
+                .map(freeSpace::lastKnown)
+                .filter(room -> room.offeredBytes() > 0)
                 .toList();
-        if (brokers.size() <= root.faults() + 1) {
-            return 0;
+        long neededBytes = bytesOf(excesses.values());
+        Map<Integer, Excess> searching = new HashMap<>(excesses);
+        for (Holders group : closed.groups()) {
+            if (searching.isEmpty() || rooms.isEmpty()) {
+                return;
+            }
+            for (int i = 0; i < group.nodes.size(); i++) {
+                Excess excess = searching.get(group.nodes.getInt(i));
+                if (excess != null && addTakers(excess, group, rooms) && offeredBytes(excess.takers) >= neededBytes) {
+                    searching.remove(excess.node);
+                }
+            }
         }
-        Map<Member, Long> reported = freeSpace.all().stream().collect(Collectors.toMap(Room::broker, Room::bytes));
-        return brokers.stream()
-                .mapToDouble(broker -> {
-                    long limit = retention.limitOf(broker.id());
-                    long byLimit = limit - limit / SLACK_SHARE - closed.batchBytesOn(broker.id());
-                    return Math.max(0, Math.min(byLimit, reported.getOrDefault(broker, byLimit)));
-                })
-                .sum();
+    }
+
+    private boolean addTakers(Excess excess, Holders group, List<Room> rooms) {
+        Map<Integer, Member> members = root.view().members();
+        Member source = Objects.requireNonNull(members.get(excess.node));
+        List<Member> holders = group.nodes.intStream().mapToObj(members::get).toList();
+        List<Room> more = rooms.stream()
+                .filter(room -> !excess.takers.contains(room)
+                        && excess.waitsFor(room.broker())
+                        && ReplicaPlacement.mayReplace(holders, source, room.broker()))
+                .toList();
+        return !more.isEmpty() && hasBatches(group) && excess.takers.addAll(more);
+    }
+
+    private boolean hasBatches(Holders group) {
+        return IntStream.range(0, group.size())
+                .anyMatch(i -> closed.get(group.segment(i)).kind() == Kind.BATCHES);
+    }
+
+    private static double offeredBytes(Set<Room> rooms) {
+        return rooms.stream().mapToDouble(Room::offeredBytes).sum();
+    }
+
+    private static long bytesOf(Collection<Excess> some) {
+        return some.stream().mapToLong(excess -> excess.bytes).sum();
+    }
+
+    /** Those that are staying, whether they are up or not. */
+    private List<Member> brokers() {
+        return root.view().members().values().stream()
+                .filter(member -> member.has(Role.BROKER) && !member.draining())
+                .toList();
     }
 }

@@ -26,7 +26,12 @@ final class FreeSpace {
     private Int2LongOpenHashMap closedBytes = new Int2LongOpenHashMap();
 
     /** @param diskBound its disks run out before its {@code retention.bytes}, which does not count the archive's files */
-    record Room(Member broker, long bytes, long capacityBytes, boolean diskBound, boolean pressed) {}
+    record Room(Member broker, long bytes, long capacityBytes, boolean diskBound, boolean pressed) {
+        /** What it takes of another broker's excess. Less room under a limit is the usual slack of a log that is being trimmed. */
+        long offeredBytes() {
+            return bytes - (diskBound ? 0 : capacityBytes / Retention.SLACK_SHARE);
+        }
+    }
 
     FreeSpace(RootState root, ClosedSegments closed, Copies copies, Retention retention) {
         this.root = root;
@@ -71,6 +76,19 @@ final class FreeSpace {
                 .map(report -> room(Objects.requireNonNull(members.get(report.node())), report))
                 .filter(room -> room.broker.takes(Role.BROKER) && copies.counts(room.broker.id()))
                 .toList();
+    }
+
+    /** A broker that has not reported its disks to this leader is judged by its limit. */
+    Room lastKnown(Member broker) {
+        return room(broker, lastReport(broker.id()));
+    }
+
+    long spareBytes(int node) {
+        return lastReport(node).spareBytes();
+    }
+
+    private ReportRoom lastReport(int node) {
+        return reports.getOrDefault(node, new ReportRoom(node, Long.MAX_VALUE, Long.MAX_VALUE, false));
     }
 
     private Room room(Member broker, ReportRoom disks) {

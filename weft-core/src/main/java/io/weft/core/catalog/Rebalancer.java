@@ -59,6 +59,7 @@ final class Rebalancer {
         final Member member;
         final long capacityBytes;
         final boolean diskBound;
+        final long slackBytes;
 
         final RepairLoad moves = new RepairLoad();
         final List<Holders> groups = new ArrayList<>();
@@ -69,12 +70,16 @@ final class Rebalancer {
             this.diskBound = room.diskBound();
             this.capacityBytes = room.capacityBytes();
             this.roomBytes = room.bytes();
+            this.slackBytes = room.bytes() - room.offeredBytes();
         }
 
         boolean gainsFrom(Broker target, int bytes) {
             long gapBytes = Math.max(capacityBytes, target.capacityBytes) / GAP_SHARE + policy.unseenBytes();
-            return roomBytes < capacityBytes / (diskBound ? SHORT_SHARE : 2 * SHORT_SHARE)
-                    && target.roomBytes - bytes > Math.max(0, roomBytes + gapBytes)
+            boolean narrowsGap = roomBytes < capacityBytes / (diskBound ? SHORT_SHARE : 2 * SHORT_SHARE)
+                    && target.roomBytes - bytes > roomBytes + gapBytes;
+            boolean shedsExcess = !diskBound && roomBytes < 0 && target.roomBytes > target.slackBytes;
+            return (narrowsGap || shedsExcess)
+                    && target.roomBytes > bytes
                     && moves.hasRoomFor(bytes)
                     && target.moves.hasRoomFor(bytes);
         }

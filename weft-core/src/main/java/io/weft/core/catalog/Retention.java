@@ -20,7 +20,6 @@ import io.weft.protocol.wire.Tag;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayDeque;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
@@ -41,7 +40,7 @@ public final class Retention {
     static final int MAX_TRIMMED_AT_ONCE = 2048;
 
     /** A trim is urgent once a broker is over its limit by this fraction. */
-    private static final int SLACK_SHARE = 16;
+    static final int SLACK_SHARE = 16;
 
     private final RootState root;
     private final ClosedSegments closed;
@@ -79,11 +78,11 @@ public final class Retention {
 
     /** Where the log should begin. It is above the start only if a limit has been passed, or an admin has asked for that. */
     public long due() {
-        return due(Set.of());
+        return due(Map.of());
     }
 
-    /** The same without the limits of some brokers, whose excess is being moved. */
-    public long due(Set<Integer> spared) {
+    /** The same if some brokers may hold so many bytes beyond their limits, which are being moved. */
+    public long due(Map<Integer, Long> spared) {
         return Math.max(dueWithoutSize(), dueBySize(spared, limit -> 0));
     }
 
@@ -91,7 +90,7 @@ public final class Retention {
      * The part of what is {@link #due} that cannot wait. One broker's small excess can, while the others have room: it may hold none of the
      * oldest segments, so trimming for it would take far more from the others.
      */
-    public long urgent(Set<Integer> spared) {
+    public long urgent(Map<Integer, Long> spared) {
         return Math.max(
                 dueWithoutSize(),
                 Math.max(
@@ -153,14 +152,16 @@ public final class Retention {
                 .orElse(0);
     }
 
-    private long dueBySize(Set<Integer> spared, LongUnaryOperator slackBytes) {
+    private long dueBySize(Map<Integer, Long> spared, LongUnaryOperator slackBytes) {
         Map<Integer, Long> excess = new TreeMap<>();
         root.view()
                 .members()
                 .keySet()
                 .forEach(node -> excess.put(
-                        node, closed.batchBytesOn(node) - limitOf(node) - slackBytes.applyAsLong(limitOf(node))));
-        excess.keySet().removeAll(spared);
+                        node,
+                        closed.batchBytesOn(node)
+                                - limitOf(node)
+                                - Math.max(spared.getOrDefault(node, 0L), slackBytes.applyAsLong(limitOf(node)))));
         excess.values().removeIf(bytes -> bytes <= 0);
         return endOf(closed.oldestWhile(Kind.BATCHES, root.view().hasFormat(3) ? MAX_TRIMMED_AT_ONCE : 1, segment -> {
             boolean needed = !excess.isEmpty();

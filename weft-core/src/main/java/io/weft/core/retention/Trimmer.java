@@ -18,7 +18,6 @@ import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -164,7 +163,7 @@ final class Trimmer {
         if (waiting || (target == 0 && !isRequested && waitedNs() < PERIOD_NS)) {
             return;
         }
-        Set<Integer> spared = excess.spared(leadership.loop().nowNs());
+        Map<Integer, Long> spared = excess.spared();
         long due = Math.min(retention.due(spared), trims.archive.trimLimit());
         if (leadership.loop().nowNs() - notedNs >= DEFERRAL_NS) {
             notedNs = leadership.loop().nowNs();

@@ -64,14 +64,14 @@ class ClusterSettingsTest {
         assertThat(cluster.status().start()).isEqualTo(10);
     }
 
-    /** Copying is too slow to move that broker's excess to the others, which shows after a minute. */
+    /** The third broker is drained, so nobody can take the excess. */
     @Test
     void aLowerSizeTrimsAQuietLogAndCanBeGivenToOneBroker() {
-        SimCluster cluster = new SimCluster(3, 1).set("repair.rate", "1KiB").start();
+        SimCluster cluster = new SimCluster(3, 1).start();
+        cluster.await(cluster.client("operator").admin().drain(3));
         publish(cluster, 1200);
-        change(cluster, "retention.bytes.2", "512KiB");
-        cluster.world().run(ofSeconds(59));
         assertThat(cluster.status().start()).isZero();
+        change(cluster, "retention.bytes.2", "512KiB");
         cluster.world().run(ofSeconds(3));
         long start = cluster.status().start();
         assertThat(start).isBetween(1L, 900L);

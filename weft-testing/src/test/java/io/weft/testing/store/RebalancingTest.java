@@ -55,10 +55,10 @@ class RebalancingTest {
         assertThat(heldBytes(filled, 4)).isLessThanOrEqualTo(MIB);
     }
 
-    /** At the lowest rate no copy ends within a minute, so the log is trimmed after all. An excess of up to a sixteenth waits another minute. */
+    /** At the lowest rate no copy ends within a minute. */
     @ParameterizedTest
-    @CsvSource({"200MiB, 1, false", "256KiB, 15, false", "1KiB, 62, true"})
-    void otherwiseItIsWithinItAsFastAsItCopies(String rate, int seconds, boolean trimmed) throws IOException {
+    @CsvSource({"200MiB, 1", "256KiB, 15", "1KiB, 3840"})
+    void otherwiseItIsWithinItAsFastAsItCopies(String rate, int seconds) throws IOException {
         FilledCluster filled = new FilledCluster(FilledCluster.withBrokers(3).set("repair.rate", rate));
         filled.publish(1500).settle();
         assertThat(heldBytes(filled, 4)).isGreaterThan(2 * MIB);
@@ -66,12 +66,8 @@ class RebalancingTest {
         filled.cluster.await(filled.weft.admin().changeSettings(Map.of("retention.bytes.4", "1MiB")));
         filled.run(seconds);
 
-        assertThat(heldBytes(filled, 4)).isLessThanOrEqualTo(MIB * 17 / 16);
-        if (trimmed) {
-            filled.run(seconds);
-        }
         assertThat(heldBytes(filled, 4)).isLessThanOrEqualTo(MIB);
-        assertThat(filled.cluster.status().start() > 0).isEqualTo(trimmed);
+        assertThat(filled.cluster.status().start()).isZero();
     }
 
     @Test

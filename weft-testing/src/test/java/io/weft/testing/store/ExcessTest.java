@@ -1,0 +1,113 @@
+package io.weft.testing.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.weft.core.store.StoredCopies;
+import io.weft.testing.cluster.SimCluster;
+import java.io.IOException;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a broker holds beyond its limit is trimmed only as far as nobody can take it. Brokers 4 and 5 hold 6 MB each, and 6 is empty. */
+class ExcessTest {
+    private static final int MESSAGES = 1500;
+
+    @Test
+    void theMovesWaitForADrain() throws IOException {
+        FilledCluster filled = filled("32KiB");
+        filled.cluster.start(filled.cluster.addNode("broker"));
+        filled.settle().cluster.await(filled.weft.admin().drain(5));
+        filled.run(6);
+
+        limit(filled, 4, "1MiB");
+        filled.run(400);
+
+        assertThat(filled.cluster.status().start()).isZero();
+        assertThat(heldBytes(filled, 4)).isLessThan(heldBytes(filled, 6) / 3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSlightlyLoweredLimitWaitsForABrokerThatIsAway(boolean leaderChanges) throws IOException {
+        FilledCluster filled = filled("200MiB");
+        filled.cluster.stop(6);
+        filled.run(2);
+
+        limit(filled, 4, "5MiB");
+        if (leaderChanges) {
+            filled.cluster.stop(filled.cluster.status().rootLeader());
+        }
+        filled.run(100);
+        filled.cluster.start(6);
+        filled.run(20);
+
+        assertThat(filled.cluster.status().start()).isZero();
+        assertThat(heldBytes(filled, 6)).isGreaterThan(heldBytes(filled, 5) / 10);
+    }
+
+    @Test
+    void whatIsPublishedDuringARestartWaitsToo() throws IOException {
+        FilledCluster filled = filled("200MiB");
+        filled.cluster.await(filled.weft.admin().changeSettings(Map.of("repair.delay", "1m")));
+        limit(filled, 4, "1MiB");
+        filled.run(20);
+
+        filled.cluster.stop(6);
+        filled.publish(MESSAGES / 3).run(10);
+        filled.cluster.start(6);
+        filled.run(20);
+
+        assertThat(filled.cluster.status().start()).isZero();
+        assertThat(heldBytes(filled, 4)).isLessThan(heldBytes(filled, 6) / 3);
+    }
+
+    @Test
+    void onlyWhatDoesNotFitElsewhereIsTrimmed() throws IOException {
+        FilledCluster filled = filled("1MiB");
+        limit(filled, 6, "5MiB");
+
+        limit(filled, 4, "512KiB");
+        filled.run(120);
+
+        assertThat(filled.cluster.status().start()).isBetween(1L, MESSAGES / 5L);
+        assertThat(heldBytes(filled, 4)).isLessThan(heldBytes(filled, 6) / 3);
+    }
+
+    @Test
+    void aLoadThatOutrunsTheMovesBringsTheBrokerDownToItsLimit() {
+        FilledCluster filled = filled("1KiB");
+        filled.cluster.await(filled.weft
+                .admin()
+                .changeSettings(Map.of(
+                        "retention.bytes.4", "4MiB",
+                        "retention.bytes.5", "4MiB")));
+
+        for (int second = 0; second < 100; second++) {
+            filled.publish(60).run(1);
+        }
+
+        // Each segment has a copy on one of the two, and they may be a quarter over their limits.
+        long kept = filled.cluster.status().end() - filled.cluster.status().start();
+        assertThat(kept * FilledCluster.MESSAGE_BYTES).isBetween(4L << 20, 11L << 20);
+    }
+
+    private static FilledCluster filled(String repairRate) {
+        SimCluster cluster = FilledCluster.withBrokers(2).set("repair.rate", repairRate);
+        FilledCluster filled = new FilledCluster(cluster).publish(MESSAGES).settle();
+        cluster.start(cluster.addNode("broker"));
+        return filled.settle();
+    }
+
+    private static void limit(FilledCluster filled, int broker, String bytes) {
+        filled.cluster.await(filled.weft.admin().changeSettings(Map.of("retention.bytes." + broker, bytes)));
+    }
+
+    private static long heldBytes(FilledCluster filled, int broker) throws IOException {
+        return StoredCopies.on(filled.disk(broker)).values().stream()
+                .mapToLong(ByteBuf::readableBytes)
+                .sum();
+    }
+}
