@@ -23,7 +23,11 @@ class ExcessTest {
         filled.run(6);
 
         limit(filled, 4, "1MiB");
-        filled.run(400);
+        filled.run(70);
+        assertThat(filled.cluster.status().start()).isZero();
+        assertThat(filled.cluster.status().nodes().get(4).segments()).as("left to drain").isPositive();
+
+        filled.run(900);
 
         assertThat(filled.cluster.status().start()).isZero();
         assertThat(heldBytes(filled, 4)).isLessThan(heldBytes(filled, 6) / 3);
