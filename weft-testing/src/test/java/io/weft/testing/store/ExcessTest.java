@@ -1,9 +1,8 @@
 package io.weft.testing.store;
 
+import static io.weft.testing.store.RebalancingTest.heldBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.buffer.ByteBuf;
-import io.weft.core.store.StoredCopies;
 import io.weft.testing.cluster.SimCluster;
 import java.io.IOException;
 import java.util.Map;
@@ -25,7 +24,9 @@ class ExcessTest {
         limit(filled, 4, "1MiB");
         filled.run(70);
         assertThat(filled.cluster.status().start()).isZero();
-        assertThat(filled.cluster.status().nodes().get(4).segments()).as("left to drain").isPositive();
+        assertThat(filled.cluster.status().nodes().get(4).segments())
+                .as("left to drain")
+                .isPositive();
 
         filled.run(900);
 
@@ -107,11 +108,5 @@ class ExcessTest {
 
     private static void limit(FilledCluster filled, int broker, String bytes) {
         filled.cluster.await(filled.weft.admin().changeSettings(Map.of("retention.bytes." + broker, bytes)));
-    }
-
-    private static long heldBytes(FilledCluster filled, int broker) throws IOException {
-        return StoredCopies.on(filled.disk(broker)).values().stream()
-                .mapToLong(ByteBuf::readableBytes)
-                .sum();
     }
 }

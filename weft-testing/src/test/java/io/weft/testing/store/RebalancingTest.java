@@ -129,7 +129,7 @@ class RebalancingTest {
     }
 
     /** Of the copies with messages, since the limit does not count the index. */
-    private static long heldBytes(FilledCluster filled, int node) throws IOException {
+    static long heldBytes(FilledCluster filled, int node) throws IOException {
         ByteBuf message = Unpooled.wrappedBuffer(new byte[FilledCluster.MESSAGE_BYTES]);
         return StoredCopies.on(filled.disk(node)).values().stream()
                 .filter(copy -> ByteBufUtil.indexOf(message, copy) >= 0)
