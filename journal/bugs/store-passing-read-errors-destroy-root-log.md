@@ -12,4 +12,4 @@
 
 **Cost.** A voter with a bad block among its records starts 6 s later, and keeps one more file.
 
-**Limit.** Errors that last longer count as a lost disk. If another voter has an old disk too, that is more than f, and the voters may start from an older log. The kept file is then the way back, by hand.
+**What failed.** Counting every longer error as a lost disk [still lost entries](store-lasting-read-errors-count-as-lost-log.md).

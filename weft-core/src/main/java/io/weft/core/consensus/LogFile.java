@@ -10,6 +10,7 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.record.Records;
 import io.weft.protocol.wire.Wire;
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -38,11 +39,23 @@ final class LogFile {
     /**
      * What a folder held. A damaged log gives the part before the damage, if that is an image at all.
      *
-     * @param hasBadBlock whether a part of the file cannot be read, which need not be one with records
+     * @param badBlocks the part of the file that cannot be read, which need not be one with records
+     * @param isEndRead whether the file's last block was read
      * @param isUnread whether that part may have records, so that the log may go further than the image
      * @param end where its records end
      */
-    record Found(@Nullable Image image, boolean damaged, boolean hasBadBlock, boolean isUnread, long salt, int end) {}
+    record Found(
+            @Nullable Image image,
+            boolean damaged,
+            BitSet badBlocks,
+            boolean isEndRead,
+            boolean isUnread,
+            long salt,
+            int end) {
+        boolean hasBadBlock() {
+            return !badBlocks.isEmpty();
+        }
+    }
 
     /** The spare has failed, and is gone. The call can be made again, and then makes a new one. */
     static final class BadSpareException extends IOException {
@@ -156,7 +169,7 @@ final class LogFile {
     static @Nullable LogFile resume(Disk folder, LogGrowth growth, String cluster, Image image) throws IOException {
         Found found = read(folder, cluster);
         List<Change> changes =
-                found.image == null || found.damaged || found.hasBadBlock ? null : image.changesSince(found.image);
+                found.image == null || found.damaged || found.hasBadBlock() ? null : image.changesSince(found.image);
         return changes == null ? null : new LogFile(folder, growth, cluster, found, changes);
     }
 
@@ -358,12 +371,12 @@ final class LogFile {
     static Found read(Disk folder, String cluster) throws IOException {
         List<String> logs = logs(folder);
         if (logs.isEmpty()) {
-            return new Found(null, false, false, false, 0, 0);
+            return new Found(null, false, new BitSet(), true, false, 0, 0);
         }
         try (Disk.File file = folder.openExisting(last(logs))) {
             int size = Math.toIntExact(file.size());
             ByteBuf bytes = Unpooled.buffer(size);
-            return LogParser.parse(bytes, StoredRecords.readAroundBadBlocks(file, last(logs), bytes, size), cluster);
+            return LogParser.parse(bytes, StoredRecords.readAllBlocks(file, last(logs), 0, bytes, size), cluster);
         }
     }
 

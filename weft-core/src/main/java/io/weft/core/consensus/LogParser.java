@@ -11,6 +11,7 @@ import io.weft.protocol.wire.Wire;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /** Finds the records in the bytes of a {@link LogFile}, and tells its end from damage and from blocks that could not be read. */
@@ -19,9 +20,10 @@ final class LogParser {
 
     private LogParser() {}
 
-    static Found parse(ByteBuf bytes, int readable, String cluster) throws IOException {
-        boolean hasBadBlock = readable < bytes.writerIndex();
-        Found nothing = new Found(null, true, hasBadBlock, hasBadBlock, 0, 0);
+    static Found parse(ByteBuf bytes, BitSet bad, String cluster) throws IOException {
+        boolean hasBadBlock = !bad.isEmpty();
+        boolean isEndRead = !hasBadBlock || (long) bad.length() * Disk.BLOCK_BYTES < bytes.writerIndex();
+        Found nothing = new Found(null, true, bad, isEndRead, hasBadBlock, 0, 0);
         Records records = new Records();
         // At this place, a zeroed length and checksum make an intact, empty record.
         if (!isRecord(records, bytes, 0, 0) || !payload(bytes, 0).isReadable()) {
@@ -55,8 +57,10 @@ final class LogParser {
             damaged = bytes.getLong(at + Records.HEADER_BYTES) == header.salt()
                     && isRecord(records, bytes, at, header.salt());
         }
-        boolean isUnread = hasBadBlock && (damaged || readable <= endOfBadRecord(bytes, offset, header.salt()));
-        return new Found(Image.of(changes), damaged || isUnread, hasBadBlock, isUnread, header.salt(), offset);
+        boolean isUnread = hasBadBlock
+                && (damaged
+                        || bad.nextSetBit(0) * (long) Disk.BLOCK_BYTES <= endOfBadRecord(bytes, offset, header.salt()));
+        return new Found(Image.of(changes), damaged || isUnread, bad, isEndRead, isUnread, header.salt(), offset);
     }
 
     /** The log is known to end at a bad record only if all of that could be read, and so could the place of the next. */

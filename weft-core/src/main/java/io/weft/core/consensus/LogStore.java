@@ -7,7 +7,6 @@ import io.weft.core.host.NodeSettings;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
 import io.weft.protocol.time.Times;
-import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -306,12 +305,13 @@ final class LogStore {
         }
     }
 
-    /** A folder that is gone is left to the scrub, or to the next image, which makes it again. */
+    /** The spare holds nothing, so its failure is left to the next image, which makes it or its folder again. */
     private static long tryGrowing(LogFile log) throws IOException {
         log.growHeadroom();
         try {
             return log.growSpare();
-        } catch (FileNotFoundException e) {
+        } catch (IOException e) {
+            LOG.debug("The spare file of the root's log cannot grow: {}", e.toString());
             return 0;
         }
     }

@@ -20,7 +20,11 @@ final class Messages {
 
     /** The answer to {@link VoterSearch.AskVoters}, from the latest log that a node has heard of. */
     static VoterSearch.Known known(
-            int node, @Nullable Origin origin, Image.@Nullable Summary log, Function<Identity, String> address) {
+            Consensus.Voter self,
+            @Nullable Origin origin,
+            Image.@Nullable Summary log,
+            Function<Identity, String> address) {
+        int node = self.node();
         if (log == null) {
             return new VoterSearch.Known(node, null, 0, 0, List.of());
         }
@@ -32,7 +36,8 @@ final class Messages {
                 log.lastIndex(),
                 log.members().all().stream()
                         .filter(member -> witnesses.contains(member.node()))
-                        .map(member -> new VoterSearch.Contact(member.node(), address.apply(member)))
+                        .map(member -> new VoterSearch.Contact(
+                                member.node(), member.node() == node ? self.address() : address.apply(member)))
                         .toList());
     }
 

@@ -121,8 +121,7 @@ public final class RaftConsensus implements Consensus {
     }
 
     /**
-     * Gives one of a new cluster's first voters its first log. Only this and {@link NewLog} start one. Returns false, and
-     * changes nothing, if the node is not one of the seeds or already has a log.
+     * Gives one of a new cluster's first voters its first log. Only this and {@link NewLog} start one. Returns false, and changes nothing, if the node is not one of the seeds or already has a log.
      */
     public static boolean init(Disk rootDisk, Settings settings) throws IOException {
         return NewLog.create(rootDisk, settings);
@@ -225,6 +224,8 @@ public final class RaftConsensus implements Consensus {
         }
         if (!isLeader() && survey.node() != self.node() && !claims.claim(survey.node(), survey.address())) {
             reply.fail(Failure.Code.FENCED, "node " + survey.node() + " has just asked from another address");
+        } else if (restart != null && restart.awaitsItsDisk() && survey.consentNs() == 0) {
+            reply.fail(Failure.Code.UNAVAILABLE, "node " + self.node() + " cannot read its log");
         } else if (restart != null) {
             consent.adopt(survey.consentNs());
             reply.send(restart.standing());
@@ -242,7 +243,7 @@ public final class RaftConsensus implements Consensus {
     private VoterSearch.Known knownVoters() {
         return restart != null
                 ? restart.knownVoters()
-                : Messages.known(self.node(), origins.origin(), runningLog(), context.links()::address);
+                : Messages.known(self, origins.origin(), runningLog(), context.links()::address);
     }
 
     private void onDeclare(NewLog.Declare declare, Reply<Done> reply) {
@@ -475,7 +476,7 @@ public final class RaftConsensus implements Consensus {
 
         @Override
         public void onUnwanted(Replica unwanted) {
-            await(new Holdings(stop(unwanted), false, null));
+            await(new Holdings(stop(unwanted), false, false, null));
         }
 
         /** The voter keeps its identity, term and vote, since it has forgotten nothing. */

@@ -65,6 +65,7 @@ final class Restart {
     private final Consent consent;
     private final OriginCheck origins;
     private final long boot;
+    private final boolean isLogUnknown;
     private final BiConsumer<Image, Identity> onDone;
     private final Sessions sessions;
     private final Contacts contacts;
@@ -108,6 +109,7 @@ final class Restart {
         this.onDone = onDone;
         this.image = own.image();
         this.roster = own.roster();
+        this.isLogUnknown = own.isUnknown();
         this.lost = own.lost() || isRetired();
         this.naps = new Backoff(TIMEOUT_TICKS * context.tickNs(), SPARE_TICKS * context.tickNs());
         this.boot = (loop.random().nextLong() ^ loop.wallMs()) | 2;
@@ -118,12 +120,16 @@ final class Restart {
         if (latest != null) {
             contacts.learn(latest);
         }
-
         loop.execute(this::nextRound);
     }
 
     Standing standing() {
         return new Standing(self.node(), boot, shown(), lost, null, false, consent.leftNs());
+    }
+
+    /** Whether it counts as missing in a cold start, and so answers no survey. */
+    boolean awaitsItsDisk() {
+        return isLogUnknown && consent.leftNs() == 0;
     }
 
     private @Nullable Summary shown() {
@@ -142,11 +148,7 @@ final class Restart {
     }
 
     VoterSearch.Known knownVoters() {
-        return Messages.known(
-                self.node(),
-                origins.origin(),
-                latest,
-                seat -> seat.node() == self.node() ? self.address() : contacts.of(seat));
+        return Messages.known(self, origins.origin(), latest, contacts::of);
     }
 
     @Nullable
@@ -485,7 +487,9 @@ final class Restart {
                 List<Integer> witnesses =
                         latest == null ? List.of() : latest.members().witnesses();
                 doubled.removeIf(node -> node != self.node() && !witnesses.contains(node));
-                if (doubled.isEmpty()) {
+                if (awaitsItsDisk()) {
+                    waitFor("the disk of root voter " + self.node() + " to give its log. Mend or replace that disk");
+                } else if (doubled.isEmpty()) {
                     considerColdStart(before, heard);
                 } else {
                     waitFor("one of the two processes that run as node " + doubled.first() + " to stop. Check node.id");

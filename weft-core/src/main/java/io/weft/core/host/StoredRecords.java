@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.weft.protocol.record.Records;
 import java.io.IOException;
+import java.util.BitSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,20 +26,26 @@ public final class StoredRecords {
 
     /** The same from the start of any block. */
     public static int readAroundBadBlocks(Disk.Reader file, String name, long start, ByteBuf into, int size) {
-        int readable = size;
+        BitSet bad = readAllBlocks(file, name, start, into, size);
+        return bad.isEmpty() ? size : bad.nextSetBit(0) * Disk.BLOCK_BYTES;
+    }
+
+    /** The same, but it returns the numbers of the blocks that could not be read. */
+    public static BitSet readAllBlocks(Disk.Reader file, String name, long start, ByteBuf into, int size) {
+        BitSet bad = new BitSet();
         for (int at = 0; at < size; at += Disk.BLOCK_BYTES) {
             int length = Math.min(Disk.BLOCK_BYTES, size - at);
             try {
                 file.read(start + at, into, length);
             } catch (IOException e) {
-                if (readable == size) {
+                if (bad.isEmpty()) {
                     LOG.warn("Cannot read {} at offset {}: {}", name, start + at, e.toString());
-                    readable = at;
                 }
+                bad.set(at / Disk.BLOCK_BYTES);
             }
             into.writeZero(at + length - into.writerIndex());
         }
-        return readable;
+        return bad;
     }
 
     /**

@@ -3,12 +3,14 @@ package io.weft.testing.consensus;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.core.consensus.Consensus;
 import io.weft.testing.sim.SimDisk;
 import io.weft.testing.sim.SimDisk.Operation;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads of a voter's log fail as it starts, from some block on. No byte is harmed. */
 class UnreadableLogTest {
@@ -28,13 +30,14 @@ class UnreadableLogTest {
         group.awaitHealth();
     }
 
-    @Test
-    void errorsThatPassSoonDoNotCountBesideAnOldDisk() {
+    @ParameterizedTest
+    @CsvSource({"4, 2", "0, 40", "4, 40"})
+    void errorsThatPassDoNotCountBesideAnOldDisk(int readableBlocks, int seconds) {
         SimDisk.Backup old = loser.machine.disk().backUp();
         commitWithoutTheLaggardAndStop();
         loser.machine.disk().restore(old);
 
-        startWithReadErrors(4, 2);
+        startWithReadErrors(readableBlocks, seconds);
 
         group.awaitHealth();
     }
@@ -42,9 +45,41 @@ class UnreadableLogTest {
     @Test
     void aLogThatIsReplacedUnreadIsKept() {
         commitWithoutTheLaggardAndStop();
+        SimDisk disk = reader.machine.disk();
+        disk.paths().stream().filter(path -> path.contains("/log-")).forEach(path -> disk.spoilBlock(path, 4 * 4096));
 
-        startWithReadErrors(4, 20);
+        group.nodes.forEach(Group.Node::start);
+        group.world.run(ofSeconds(20));
 
+        assertItVotesAndKeepsTheFile();
+    }
+
+    @Test
+    void aLeaderReplacesALogThatGivesNoAnswer() {
+        group.awaitProgress();
+        reader.machine.kill();
+
+        startWithReadErrors(0, 20);
+
+        assertItVotesAndKeepsTheFile();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aColdStartWaitsForSuchALogUntilAVoterIsToldToRecover(int told) {
+        commitWithoutTheLaggardAndStop();
+        startWithReadErrors(4);
+        group.world.run(ofSeconds(20));
+        assertThat(reader.consensus().waitingFor()).contains("disk of root voter 1");
+        assertThat(loser.consensus().waitingFor()).contains("[1]");
+
+        group.nodes.get(told).tell(Consensus::recover);
+        group.world.run(ofSeconds(5));
+
+        assertItVotesAndKeepsTheFile();
+    }
+
+    private void assertItVotesAndKeepsTheFile() {
         assertThat(reader.votes()).isTrue();
         assertThat(reader.machine.disk().paths()).contains("root/raft/unread");
     }
@@ -59,6 +94,12 @@ class UnreadableLogTest {
     }
 
     private void startWithReadErrors(int readableBlocks, int seconds) {
+        startWithReadErrors(readableBlocks);
+        group.world.run(ofSeconds(seconds));
+        reader.machine.disk().failWhere((operation, path) -> false);
+    }
+
+    private void startWithReadErrors(int readableBlocks) {
         SimDisk disk = reader.machine.disk();
         List<String> files = disk.paths();
         int[] reads = {0};
@@ -66,8 +107,6 @@ class UnreadableLogTest {
             reads[0] = operation == Operation.READ ? reads[0] + 1 : 0;
             return files.contains(path) && reads[0] > readableBlocks;
         });
-        group.nodes.forEach(Group.Node::start);
-        group.world.run(ofSeconds(seconds));
-        disk.failWhere((operation, path) -> false);
+        group.nodes.stream().filter(node -> !node.machine.isRunning()).forEach(Group.Node::start);
     }
 }
