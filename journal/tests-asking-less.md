@@ -186,9 +186,9 @@ These too were checked by a reader who had not made the change. No other test of
 | The bounds are exact among very many partitions | `KafkaTrimsTest.amongTensOfThousandsOfPartitionsTheEarliestOffsetIsExact`. It checks one of 36,864 partitions where the old test checked all, and `TrimTest` checks all of 520 |
 | A retention time or size that is lowered far leaves no doubt | `TrimTest.aLimitThatIsLoweredFarIsMetAtOnce`. It checks once at the end, where the old test of the size checked every 100 ms |
 | So does retention on full disks | `TrimTest.fullDisksAreTrimmedAndNothingIsForgotten` |
-| Confirmed bytes outlive a cut at every step, and another in the replay | `DiskStoreTest.confirmedBytesOutliveKillsAndGarblingCutsAtAnyStep` for today's log, and `DiskStoreTest.whatAnEarlierReleaseConfirmedOutlivesACutAtEveryStepOfItsReplay` for the files of 0.3 |
-| A start syncs what a killed process was writing before it deletes the tail file | Had no test, though the first start after 0.3 still needs it. Restored as `DiskStoreTest.aStartSyncsWhatAnEarlierReleaseWasWritingBeforeItDeletesTheTailFile` |
-| Damage in a tail file is not replayed into a mended copy (three tests) | `DiskStoreTest.anOldTailFileIsNotReplayedOverIntactRecords` plants the state that all three led to |
+| Confirmed bytes outlive a cut at every step, and another in the replay | `DiskStoreTest.confirmedBytesOutliveKillsAndGarblingCutsAtAnyStep` for today's log, and `JournalReplayTest.whatAnEarlierReleaseConfirmedOutlivesACutAtEveryStepOfItsReplay` for the files of 0.3 |
+| A start syncs what a killed process was writing before it deletes the tail file | Had no test, though the first start after 0.3 still needs it. Restored as `JournalReplayTest.aStartSyncsWhatAnEarlierReleaseWasWritingBeforeItDeletesTheTailFile` |
+| Damage in a tail file is not replayed into a mended copy (three tests) | `JournalReplayTest.anOldTailFileIsNotReplayedOverIntactRecords` plants the state that all three led to |
 | A tail file that is deleted or unreadable is replaced | Nothing writes tail files any more |
 
 ## Release 0.5

@@ -12,4 +12,4 @@
 
 **Cost.** The new inventory closes the broker's open segments.
 
-**Limit.** A recovery's plan that is made while the errors last does not name the unread files. A journal of 0.3 is read again only at the next start.
+**Limit.** A recovery's plan that is made while the errors last does not name the unread files. A journal of 0.3 that cannot be read is tried again only at the next start.

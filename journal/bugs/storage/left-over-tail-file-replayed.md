@@ -11,6 +11,6 @@
 A file that cannot be opened, or can be neither emptied nor deleted, outlasts that too. So where a tail file differs from its copy, the replay first checks the copy's records
 from its start, and writes only beyond those that are intact. A segment's bytes never change, so intact records need nothing from a tail file.
 
-**Test.** `DiskStoreTest.anOldTailFileIsNotReplayedOverIntactRecords`.
+**Test.** `JournalReplayTest.anOldTailFileIsNotReplayedOverIntactRecords`.
 
 **Cost.** One sync at a start for each tail file that has an entry, and one reading of its copy if they differ.

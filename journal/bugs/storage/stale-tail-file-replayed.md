@@ -11,6 +11,6 @@ If the sync fails the file is deleted, and repair's sync of the folder makes tha
 
 A sync after every truncation fixes it too, but `BackgroundWorkTest.theRepairOfAWholeBroker` then fails on one seed, with 30.9 against a limit of 26.8.
 
-**Test.** `DiskStoreTest.anOldTailFileIsNotReplayedOverIntactRecords`.
+**Test.** `JournalReplayTest.anOldTailFileIsNotReplayedOverIntactRecords`.
 
 **Cost.** One more file of up to 8 KiB, and a sync when the copy that was last truncated is discarded.

@@ -3,8 +3,10 @@ package io.weft.core.store;
 import io.micrometer.core.instrument.Timer;
 import io.netty.buffer.Unpooled;
 import io.weft.core.host.Disk;
+import io.weft.core.store.SegmentStore.Use;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.time.Times;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -13,8 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The one judge of a disk. It tells a disk that has failed from one that is full or has a bad file, by syncing a file of its own. Any
- * loop may ask, and only {@link #test} blocks. Time is counted in ticks, so a pause of the process is not held against the disk.
+ * The one judge of a disk. It tells a disk that has failed from one that is full or has a bad file, by syncing a file of its own, which
+ * it reads back after an error. Any loop may ask, and only {@link #test} blocks. Time is counted in ticks, so a pause of the process is not held against the disk.
  */
 final class DiskHealth {
     private static final Logger LOG = LoggerFactory.getLogger(DiskHealth.class);
@@ -39,15 +41,15 @@ final class DiskHealth {
     private final Disk folder;
     private final DiskSpace space;
     private final MarkKeeper mark;
-    private final AtomicLong begun = new AtomicLong();
-    private final AtomicLong ended = new AtomicLong();
+    private final Writes all = new Writes();
+
+    /** Counted apart too, so that other writes do not hide their stall. */
+    private final Writes batches = new Writes();
+
     private volatile State state = State.UNTESTED;
     private volatile @Nullable String fault;
     private volatile boolean doubted;
     private volatile boolean hasFile;
-
-    /** How many writes had ended when a stall was last found. */
-    private volatile long stalledAt = -1;
 
     DiskHealth(String name, Disk folder, DiskSpace space, MarkKeeper mark) {
         this.space = space;
@@ -71,15 +73,21 @@ final class DiskHealth {
     @Nullable
     String obstacle() {
         String cause = fault;
-        return cause == null && ended.get() == stalledAt ? "no write has ended for seconds" : cause;
+        return cause == null && (all.areStalled() || batches.areStalled()) ? "no write has ended for seconds" : cause;
     }
 
-    void onWriteBegun() {
-        begun.incrementAndGet();
+    void onWriteBegun(Use use) {
+        all.begun.incrementAndGet();
+        if (use == Use.BATCHES) {
+            batches.begun.incrementAndGet();
+        }
     }
 
-    void onWriteEnded() {
-        ended.incrementAndGet();
+    void onWriteEnded(Use use) {
+        all.ended.incrementAndGet();
+        if (use == Use.BATCHES) {
+            batches.ended.incrementAndGet();
+        }
     }
 
     /** Notes that something has failed which the whole disk may be to blame for. The next test that passes clears it. */
@@ -93,6 +101,30 @@ final class DiskHealth {
 
     /** Throws unless the disk works. */
     void test() throws IOException {
+        test(true);
+    }
+
+    private void test(boolean reads) throws IOException {
+        try {
+            write();
+            if (reads) {
+                read();
+            }
+        } catch (IOException e) {
+            doubted = true;
+            // The fault may be a bad block under that one file, so the next test takes a new one.
+            forgetFile();
+            throw e;
+        }
+        if (doubted || space.takesNoFiles()) {
+            space.setTakesNoFiles(!takesANewFile());
+        }
+        space.measure();
+        doubted = false;
+        mark.keep();
+    }
+
+    private void write() throws IOException {
         boolean mayTakeSpace = !hasFile;
         try (Disk.File file = folder.open(FILE)) {
             hasFile = true;
@@ -101,18 +133,18 @@ final class DiskHealth {
             file.sync();
         } catch (IOException e) {
             if (!mayTakeSpace || folder.freeBytes() >= LEAST_FREE_BYTES) {
-                doubted = true;
-                // The fault may be a bad block under that one file, so the next test takes a new one.
-                forgetFile();
                 throw e;
             }
         }
-        if (doubted || space.takesNoFiles()) {
-            space.setTakesNoFiles(!takesANewFile());
+    }
+
+    private void read() throws IOException {
+        try (Disk.Reader medium = folder.openUncached(FILE)) {
+            medium.read(0, Unpooled.buffer(1), 1);
+        } catch (FileNotFoundException e) {
+            // A full disk may have had no room for it, or somebody has just deleted it.
+            hasFile = false;
         }
-        space.measure();
-        doubted = false;
-        mark.keep();
     }
 
     /** Overwriting takes neither an inode nor anything of a user's quota. */
@@ -142,6 +174,31 @@ final class DiskHealth {
         }
     }
 
+    private static final class Writes {
+        final AtomicLong begun = new AtomicLong();
+        final AtomicLong ended = new AtomicLong();
+
+        /** How many had ended when a stall was last found. */
+        private volatile long stalledAt = -1;
+
+        private long endedAtLastTick;
+        private int ticksWithoutAnEnd;
+
+        boolean areStalled() {
+            return ended.get() == stalledAt;
+        }
+
+        void lookForStall() {
+            long waited = begun.get();
+            long now = ended.get();
+            ticksWithoutAnEnd = waited > now && now == endedAtLastTick ? ticksWithoutAnEnd + 1 : 0;
+            endedAtLastTick = now;
+            if (ticksWithoutAnEnd >= TICKS_FOR_A_STALL) {
+                stalledAt = now;
+            }
+        }
+    }
+
     private final class Watch implements DiskLoops.Job {
         private final Loop loop;
         private final DiskLoops tester;
@@ -151,8 +208,6 @@ final class DiskHealth {
         private long testBeganNs;
         private int ticksSinceTestBegan;
         private int failures;
-        private long endedAtLastTick;
-        private int ticksWithoutAnEnd;
 
         Watch(Loop loop, DiskLoops tester, Timer testTime, Runnable onChange) {
             this.loop = loop;
@@ -162,7 +217,8 @@ final class DiskHealth {
         }
 
         void tick() {
-            lookForStall();
+            all.lookForStall();
+            batches.lookForStall();
             ticksSinceTestBegan++;
             if (testing && ticksSinceTestBegan >= TICKS_FOR_A_HANG) {
                 become(
@@ -177,18 +233,18 @@ final class DiskHealth {
             testing = true;
             testBeganNs = loop.nowNs();
             ticksSinceTestBegan = 0;
-            onWriteBegun();
+            all.begun.incrementAndGet();
             tester.submit(this);
         }
 
         @Override
         public void run() throws IOException {
-            test();
+            test(doubted);
         }
 
         @Override
         public void onDone(@Nullable IOException failure) {
-            onWriteEnded();
+            all.ended.incrementAndGet();
             testing = false;
             testTime.record(loop.nowNs() - testBeganNs, TimeUnit.NANOSECONDS);
             failures = failure == null ? 0 : failures + 1;
@@ -196,16 +252,6 @@ final class DiskHealth {
                 become(State.WORKING, null);
             } else if (failures >= MOST_FAILURES) {
                 become(State.FAILED, failure.toString());
-            }
-        }
-
-        private void lookForStall() {
-            long waited = begun.get();
-            long now = ended.get();
-            ticksWithoutAnEnd = waited > now && now == endedAtLastTick ? ticksWithoutAnEnd + 1 : 0;
-            endedAtLastTick = now;
-            if (ticksWithoutAnEnd >= TICKS_FOR_A_STALL) {
-                stalledAt = now;
             }
         }
 

@@ -64,8 +64,8 @@ public final class DiskStore implements SegmentStore {
         this.health = new DiskHealth(name, folder, space, mark);
         this.table = new CopyTable(pool::give);
         this.files = new CopyFiles(folder, table, mark, deletions);
-        this.lastFileNumber =
-                new AtomicLong(Stream.concat(names.stream(), JournalReplay.owners(folder, names).keySet().stream())
+        this.lastFileNumber = new AtomicLong(
+                Stream.concat(names.stream(), JournalReplay.owners(folder, names).byName().keySet().stream())
                         .filter(SegmentFiles::isOpenName)
                         .mapToLong(SegmentFiles::number)
                         .max()
@@ -77,7 +77,7 @@ public final class DiskStore implements SegmentStore {
 
     /** Completes the copies that an earlier release was writing. After a failure it may be called again, on the keeper's disk loop. */
     public void replayOldJournals() throws IOException {
-        JournalReplay.run(folder, table);
+        JournalReplay.run(folder, table, scan.hasAllOpenFiles());
     }
 
     /** Begins to recycle and evacuate extents, once the folder is known to be this cluster's. Call it on the loop that owns {@code keeper}. */
@@ -116,7 +116,12 @@ public final class DiskStore implements SegmentStore {
 
     private boolean retry() throws IOException {
         deletions.retry();
-        return scan.retry();
+        boolean lackedOpenFiles = !scan.hasAllOpenFiles();
+        boolean hasFound = scan.retry();
+        if (hasFound && lackedOpenFiles) {
+            replayOldJournals();
+        }
+        return hasFound;
     }
 
     /** Sets who hears, on the loop of {@link #start}, that a file has been read which the start could not read. */

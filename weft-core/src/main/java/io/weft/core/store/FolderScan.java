@@ -40,6 +40,9 @@ final class FolderScan {
 
     private final Map<String, Unread> unread = new ConcurrentSkipListMap<>();
 
+    /** A file has no header, and the journal that may have it could not be read. Both are left to the next start. */
+    private volatile boolean hasUnownedFile;
+
     /** Where reading a file failed, and the extent that has what could be read of it, if any. */
     private record Unread(int offset, @Nullable Extent extent) {}
 
@@ -53,6 +56,11 @@ final class FolderScan {
             addCopy(SegmentFiles.number(name), name).sealed = true;
         }
         scan(names, JournalReplay.owners(folder, names));
+    }
+
+    /** Whether every file that an earlier release was writing is in the table. */
+    boolean hasAllOpenFiles() {
+        return !hasUnownedFile && unread.keySet().stream().noneMatch(SegmentFiles::isOpenName);
     }
 
     boolean hasUnread() {
@@ -79,7 +87,7 @@ final class FolderScan {
         }
     }
 
-    private void scan(List<String> names, Map<String, Long> owners) throws IOException {
+    private void scan(List<String> names, JournalReplay.Owners owners) throws IOException {
         for (String name : names) {
             try {
                 if (SegmentFiles.isOpenName(name)) {
@@ -103,13 +111,18 @@ final class FolderScan {
         unsynced.clear();
     }
 
-    private void addOpenFile(String name, Map<String, Long> owners) throws IOException {
+    private void addOpenFile(String name, JournalReplay.Owners owners) throws IOException {
         long segment;
         try (Disk.File file = folder.openExisting(name)) {
             segment = SegmentFiles.readHeader(file);
         }
         // Under an earlier release, a power cut may have garbled the header with the rest of its block.
-        addFile(segment == SegmentFiles.NO_SEGMENT ? owners.getOrDefault(name, segment) : segment, name);
+        segment = segment == SegmentFiles.NO_SEGMENT ? owners.byName().getOrDefault(name, segment) : segment;
+        if (segment != SegmentFiles.NO_SEGMENT || owners.hasReadAll()) {
+            addFile(segment, name);
+        } else {
+            hasUnownedFile = true;
+        }
         unread.remove(name);
     }
 

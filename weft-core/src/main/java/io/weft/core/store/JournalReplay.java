@@ -36,13 +36,17 @@ final class JournalReplay {
     /**
      * Makes all that those files hold durable in the segments' own files, and then deletes them. If a file fails, it does what it
      * can for the others, keeps the journal that has the rest, and throws.
+     *
+     * @param hasAllCopies otherwise the table may lack a file that a journal completes, so none is deleted
      */
-    static void run(Disk folder, CopyTable table) throws IOException {
+    static void run(Disk folder, CopyTable table, boolean hasAllCopies) throws IOException {
         List<IOException> failures = new ArrayList<>();
         for (String name : folder.list()) {
             if (JournalFiles.isName(name)) {
                 try {
-                    replay(folder, name, table);
+                    if (replay(folder, name, table) && hasAllCopies) {
+                        StoreFiles.delete(folder, name);
+                    }
                 } catch (IOException e) {
                     failures.add(e);
                 }
@@ -54,25 +58,31 @@ final class JournalReplay {
     }
 
     /** The segments that open files were taken for, by their names, as far as a replay could put their headers back. */
-    static Map<String, Long> owners(Disk folder, List<String> names) {
+    record Owners(Map<String, Long> byName, boolean hasReadAll) {}
+
+    static Owners owners(Disk folder, List<String> names) {
+        JournalFiles journals = new JournalFiles();
+        boolean hasFailed = false;
         Map<String, Long> owners = new HashMap<>();
         for (String name : names) {
             if (JournalFiles.isName(name)) {
                 try (Disk.File file = folder.openExisting(name)) {
-                    for (Piece piece : new JournalFiles().read(file, name)) {
+                    for (Piece piece : journals.read(file, name)) {
                         if (piece.fileName() != null && piece.fileOffset() == 0) {
                             owners.put(piece.fileName(), piece.segment());
                         }
                     }
                 } catch (IOException e) {
+                    hasFailed = true;
                     LOG.debug("Cannot read {}, which its replay will report: {}", name, e.toString());
                 }
             }
         }
-        return owners;
+        return new Owners(owners, !hasFailed && journals.hasReadAll());
     }
 
-    private static void replay(Disk folder, String name, CopyTable table) throws IOException {
+    /** Returns whether it could read all of the journal. */
+    private static boolean replay(Disk folder, String name, CopyTable table) throws IOException {
         JournalFiles journal = new JournalFiles();
         try (Disk.File file = folder.openExisting(name)) {
             List<Piece> pieces = journal.read(file, name);
@@ -88,9 +98,7 @@ final class JournalReplay {
                 throw failures.get(0);
             }
         }
-        if (journal.hasReadAll()) {
-            StoreFiles.delete(folder, name);
-        }
+        return journal.hasReadAll();
     }
 
     /** Joins the pieces that follow each other, so that each run takes one read. */

@@ -81,6 +81,9 @@ final class LogHead implements SegmentStore.Lane {
     @Override
     public SegmentStore.Appender begin(long segment, Use segmentUse, SegmentStore.Listener listener)
             throws IOException {
+        if (health.state() == DiskHealth.State.FAILED) {
+            throw new IOException("it fails its tests");
+        }
         Copy copy = new Copy(segment, true);
         if (!table.add(copy)) {
             throw new IOException("segment " + segment + " has been written before");
@@ -119,10 +122,10 @@ final class LogHead implements SegmentStore.Lane {
             return;
         }
         awaitsExtent = true;
-        health.onWriteBegun();
+        health.onWriteBegun(use);
         pool.refill(failure -> loop.execute(() -> {
             awaitsExtent = false;
-            health.onWriteEnded();
+            health.onWriteEnded(use);
             if (failure != null) {
                 List.copyOf(due).forEach(appender -> appender.fail(space.blame(failure, use)));
             }
@@ -231,7 +234,7 @@ final class LogHead implements SegmentStore.Lane {
             cache.advance(bytes);
             into.onCommit(bytes, newBytes);
             inFlight.add(this);
-            health.onWriteBegun();
+            health.onWriteBegun(use);
             try {
                 space.claim(Math.max(0, into.position - into.extent.fileBytes), use);
             } catch (IOException e) {
@@ -264,7 +267,7 @@ final class LogHead implements SegmentStore.Lane {
 
         @Override
         public void onDone(@Nullable IOException cause) {
-            health.onWriteEnded();
+            health.onWriteEnded(use);
             done = true;
             failure = cause;
             while (!inFlight.isEmpty() && inFlight.getFirst().done) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.protocol.front.Status;
 import io.weft.testing.cluster.SimCluster;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -100,6 +102,25 @@ class RepairRoomTest {
 
         assertThat(filled.disk(4).usedBytes()).isLessThan(usedBefore + (100 << 10));
         filled.publish(100).readAll();
+    }
+
+    @Test
+    void repairThatLacksRoomIsShownAndGoesOnAsRoomComes() {
+        FilledCluster filled = even("unlimited");
+        long fullBytes = Math.max(filled.disk(4).usedBytes(), filled.disk(5).usedBytes()) + RESERVE;
+        filled.destroy(6);
+
+        List<Long> lacking = new ArrayList<>();
+        for (long kibibytes : List.of(100, 300, 600)) {
+            BROKERS.forEach(node -> filled.disk(node).setCapacity(fullBytes + (kibibytes << 10)));
+            filled.run(30);
+            lacking.add(filled.cluster.status().underReplicatedSegments());
+        }
+
+        assertThat(lacking)
+                .isSortedAccordingTo(Comparator.reverseOrder())
+                .doesNotHaveDuplicates()
+                .endsWith(0L);
     }
 
     /** The scrub is too slow to tell a broker that another has taken its copy. An idle cluster writes nothing. */
