@@ -1,6 +1,6 @@
 # A disk that took writes but failed every read was never named, and kept getting copies
 
-**Fixed.** An independent test of disk faults suspected it. In the simulator, losing another broker half a minute later lost messages that had been published since.
+**Fixed.** An independent test of disk faults suspected it. In the simulator such a disk got a copy of two thirds of the new messages.
 
 **Cause.** The disk's test only wrote. And a broker's only disk took appends even after it had failed its tests.
 

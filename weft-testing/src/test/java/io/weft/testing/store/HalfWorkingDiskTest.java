@@ -3,6 +3,7 @@ package io.weft.testing.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.testing.sim.SimDisk.Operation;
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,13 +28,16 @@ class HalfWorkingDiskTest {
     }
 
     @Test
-    void oneThatGivesNothingBackGetsNoNewCopies() {
+    void oneThatGivesNothingBackGetsNoNewCopies() throws IOException {
+        long before = RebalancingTest.heldBytes(filled, 4);
         filled.disk(4).failWhere((operation, path) -> operation == Operation.READ);
         filled.run(30);
 
-        filled.publish(200).destroy(5);
+        filled.publish(200).readAll();
 
-        filled.readAll();
+        filled.cluster.machine(4).kill();
+        filled.disk(4).failWhere((operation, path) -> false);
+        assertThat(RebalancingTest.heldBytes(filled, 4)).isLessThanOrEqualTo(before);
     }
 
     @Test
