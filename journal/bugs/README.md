@@ -18,11 +18,13 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 | [kafka-short-lived-producers-use-up-names](kafka-short-lived-producers-use-up-names.md) | Thirty runs of a short job with an idempotent Kafka producer use up the names, and new producers are refused for hours |
 | [model-group-without-commit-misses-tombstones](model-group-without-commit-misses-tombstones.md) | A new group that was handed values, and never committed, misses their tombstones untold |
 | [model-recovery-hides-trim-from-kafka](model-recovery-hides-trim-from-kafka.md) | After a recovery that loses the topic index's counts, a Kafka consumer is not told of an earlier trim |
+| [name-with-lost-count-repeats-messages](name-with-lost-count-repeats-messages.md) | After a recovery that loses a name's records, its publisher resumes too early and repeats messages |
 | [order-healed-node-blocks-next-handover](order-healed-node-blocks-next-handover.md) | A slow leader keeps the lead for 10, 20 and then 40 s if another node was slow shortly before |
 | [order-leader-cut-from-brokers-keeps-lead](order-leader-cut-from-brokers-keeps-lead.md) | A leader that is cut off from the brokers, but not from the voters, keeps the lead and declares all brokers dead |
 | [order-leader-losing-large-packets-keeps-lead](order-leader-losing-large-packets-keeps-lead.md) | A leader that receives no full-sized packets stops all publishing, and keeps the lead and its shards |
 | [order-sequencer-cut-from-brokers-keeps-shards](order-sequencer-cut-from-brokers-keeps-shards.md) | A sequencer that no broker can reach keeps its shards, so their publishers stall while the status says ready |
 | [rights-one-user-takes-all-groups](rights-one-user-takes-all-groups.md) | One user's groups can take all the room, and another user's first group is refused |
+| [salvage-missing-object-discards-later-ones](salvage-missing-object-discards-later-ones.md) | One missing object makes a recovery give up later batches that the bucket has |
 | [forgotten-leader-of-replaced-voters](recovery/forgotten-leader-of-replaced-voters.md) | After a rollback with clocks behind, nodes can look for a forgotten leader for good |
 | [old-conditions-stall-after-takeover](publishing/old-conditions-stall-after-takeover.md) | After a takeover, conditions with old positions wait for seconds |
 | [restarts-outrun-slow-trims](retention/restarts-outrun-slow-trims.md) | Retention stands still while reads are slow and sequencers keep restarting |
@@ -56,7 +58,10 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 
 | Bug | What happened |
 | --- | --- |
+| [admin-drain-beside-lowered-limit-trims-log](admin-drain-beside-lowered-limit-trims-log.md) | A limit for one broker deleted most of the log if another was being drained |
+| [admin-nearly-enough-room-trims-log](admin-nearly-enough-room-trims-log.md) | If the others had room for nearly all of a broker's excess, none of it was moved |
 | [admin-restore-does-withdrawn-trim](admin-restore-does-withdrawn-trim.md) | A restored cluster carries out a trim that the original withdrew and refused |
+| [admin-slightly-lowered-limit-trims-in-restart](admin-slightly-lowered-limit-trims-in-restart.md) | A slightly lowered limit trimmed the log at once if the broker with room was restarting |
 | [archive-clock-step-drops-tombstones-early](archive-clock-step-drops-tombstones-early.md) | A forward step of the clock drops tombstones, and records under `min.compaction.lag.ms`, early |
 | [archive-compaction-switched-on-never-runs](archive-compaction-switched-on-never-runs.md) | A quiet topic is never compacted if its files were rewritten before `compact=true` was set |
 | [archive-deleted-keys-return-after-more-partitions](archive-deleted-keys-return-after-more-partitions.md) | Deleted keys return after a compacted topic is given more partitions |
@@ -223,7 +228,11 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [rights-throttled-archive-read-fails](rights-throttled-archive-read-fails.md) | A read of the archive failed when it had to wait for its quota |
 | [rights-waiting-consumers-pass-the-quota](rights-waiting-consumers-pass-the-quota.md) | Kafka consumers that wait at the end passed their user's `read.rate` many times over |
 | [rights-wide-groups-hide-everyones-lag](rights-wide-groups-hide-everyones-lag.md) | One user's groups over many topics take every group's lag out of the metrics |
-| [rollback-after-trim-loses-kept-topics](rollback-after-trim-loses-kept-topics.md) | After a rollback, kept topics lose what was trimmed since, though their files have it |
+| [salvage-first-batches-put-commit-out-of-range](salvage-first-batches-put-commit-out-of-range.md) | A recovery of the log's first batches puts a Kafka commit out of range that has lost nothing |
+| [salvage-lost-newest-objects-cannot-be-recovered](salvage-lost-newest-objects-cannot-be-recovered.md) | If the bucket has lost its newest objects, `recover` says that there is nothing to recover |
+| [salvage-name-resumes-past-lost-object](salvage-name-resumes-past-lost-object.md) | A named publisher resumes past messages that a recovery gave up with a lost object |
+| [salvage-rollback-after-trim-drops-archived-messages](salvage-rollback-after-trim-drops-archived-messages.md) | After a rollback, kept topics lose what was trimmed since, though their files have it |
+| [salvage-second-loss-is-not-named](salvage-second-loss-is-not-named.md) | A plan says that the log has a lost file's messages, though an earlier recovery gave them up |
 | [slow-key-reader-never-finishes](slow-key-reader-never-finishes.md) | A slow reader of one busy key of a compacted topic never reached its end |
 | [small-answers-cut-reader-off](small-answers-cut-reader-off.md) | Several small answers from the disk cut a healthy reader off |
 | [starved-broker-raises-p99](starved-broker-raises-p99.md) | A broker with a fifth of its processor can raise publishers' p99 by more than half |
@@ -231,18 +240,23 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [starved-reader-downloads-twice](starved-reader-downloads-twice.md) | A reader on a starved link threw away pushed records, and fetched them again |
 | [starved-relay-hidden-by-small-delays](starved-relay-hidden-by-small-delays.md) | A reader stayed for over a second with a relay that was short of processors |
 | [store-damaged-old-copy-hides-repaired-one](store-damaged-old-copy-hides-repaired-one.md) | A damaged copy on a disk that returned hid the repaired copy on the broker's other disk |
+| [store-disk-test-hides-hung-append](store-disk-test-hides-hung-append.md) | A broker whose appends hung said that it had room after each test of its disk |
 | [store-failed-disk-listing-ends-node](store-failed-disk-listing-ends-node.md) | A broker exited when one of its disks failed so that the folder could not be listed |
 | [store-hung-disk-blocks-start](store-hung-disk-blocks-start.md) | A broker with several disks never started while one of them hung, and did not say why |
 | [store-hung-read-stops-repair-unseen](store-hung-read-stops-repair-unseen.md) | One file whose reads hung stopped all repair onto its broker, which still counted as fit |
+| [store-lasting-read-errors-count-as-lost-log](store-lasting-read-errors-count-as-lost-log.md) | Read errors of over 6 s on the only whole root log let the voters start from an old one |
 | [store-passing-read-errors-destroy-root-log](store-passing-read-errors-destroy-root-log.md) | Read errors that passed made a starting voter cut its intact root log, and delete the original |
+| [store-read-error-at-start-deletes-old-journal](store-read-error-at-start-deletes-old-journal.md) | A read error in the first start after a power cut under 0.3 destroyed confirmed bytes of a copy |
 | [store-read-errors-at-start-never-retried](store-read-errors-at-start-never-retried.md) | Read errors during a start stopped the log after they had passed |
 | [store-ready-while-disks-lack-inodes](store-ready-while-disks-lack-inodes.md) | Status and `/ready` said ready while disks without free inodes let no publish through |
 | [store-recovered-disk-never-freed](store-recovered-disk-never-freed.md) | A disk that failed for a while kept all its old copies, and no trim freed them |
 | [store-repair-keeps-choosing-disk-without-inodes](store-repair-keeps-choosing-disk-without-inodes.md) | Repair never ended if the emptier of a broker's disks could make no new file |
 | [store-scrub-stops-at-failed-disk](store-scrub-stops-at-failed-disk.md) | One failed disk stopped the scrub of a broker's other disks |
 | [store-short-copy-stops-repair-for-good](store-short-copy-stops-repair-for-good.md) | A copy that was too short gave repair none of its last records, so the log stopped for good |
+| [store-spare-file-error-stops-voter](store-spare-file-error-stops-voter.md) | A voter stopped after one error in lengthening its spare file |
 | [store-stalled-disks-destroy-both-copies](store-stalled-disks-destroy-both-copies.md) | Disks that stalled for over 20 s made brokers destroy both copies of a segment |
 | [store-start-deletes-repaired-copy](store-start-deletes-repaired-copy.md) | A start deleted a repaired copy, and kept the bad file that it replaced |
+| [store-unreadable-disk-keeps-taking-copies](store-unreadable-disk-keeps-taking-copies.md) | A disk that took writes but failed every read was never named, and kept getting copies |
 | [store-voter-returns-to-failed-root-disk](store-voter-returns-to-failed-root-disk.md) | A voter whose root disk took no writes stopped at every start, and never moved to its other disk |
 | [stress-compressed-batch-crashes-http-node](stress-compressed-batch-crashes-http-node.md) | One large compressed batch ran a node with 40 HTTP readers out of memory |
 | [stress-compressible-messages-crash-archivers](stress-compressible-messages-crash-archivers.md) | Very compressible messages in many kept topics ran one archiver after another out of memory |

@@ -284,7 +284,7 @@ public final class ArchiveRegistry implements RootPart {
     List<String> samples() {
         boolean isNeeded = logEnd > ArchiveBounds.logStart(root.view())
                 || kept.all().stream().anyMatch(topic -> topic.bytes() > 0);
-        return isNeeded ? manifest.samples() : List.of();
+        return isNeeded ? mending.withoutLostPages(manifest.samples()) : List.of();
     }
 
     boolean hasWholeLog() {
@@ -478,6 +478,10 @@ public final class ArchiveRegistry implements RootPart {
 
     void changeBounds(UnaryOperator<ArchiveBounds> change) {
         root.change(ViewChange.FactSet.of(change.apply(ArchiveBounds.in(root.view()))));
+    }
+
+    boolean isStoreEmptied() {
+        return planner != null && planner.allMissTheStore();
     }
 
     long[] stuckSeries() {

@@ -2,6 +2,7 @@ package io.weft.core.archive;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.weft.core.catalog.SurvivingCopies;
 import io.weft.core.host.Host;
@@ -13,6 +14,7 @@ import io.weft.protocol.admin.RecoveryMessages.ArchivePlan;
 import io.weft.protocol.admin.RecoveryMessages.Fate;
 import io.weft.protocol.admin.RecoveryMessages.PositionRange;
 import io.weft.protocol.admin.RecoveryMessages.TopicRange;
+import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -94,9 +96,9 @@ public final class ArchiveSalvage {
                 new Inventory(surviving.cluster(), manifest, surviving.lacking(), localStart, surviving::requireOpen);
     }
 
-    /** An object store that is away has lost nothing. The plan goes on without it, unless the brokers' loss bears on the archive. */
+    /** An object store that is away has lost nothing. The plan goes on without it, if the brokers have lost only what has no bearing on the archive. */
     public CompletableFuture<Void> study() {
-        return manifest.verifyStore(root.samples)
+        return verifyStore()
                 .thenCompose(verified -> inventory.take(root.manifest))
                 .thenCompose(done -> inventory.lost.isEmpty()
                                 && inventory.lostPages.isEmpty()
@@ -122,6 +124,11 @@ public final class ArchiveSalvage {
     /** The positions below this one are not given up, whatever the brokers have lost. */
     public long keptBelow() {
         return hasWholeLog ? localStart : root.view.start();
+    }
+
+    /** The first position that the object store gives up, or the largest long. */
+    public long firstHole() {
+        return hasWholeLog && !newHoles.isEmpty() ? newHoles.get(0).first() : Long.MAX_VALUE;
     }
 
     public ArchivePlan plan() {
@@ -159,9 +166,18 @@ public final class ArchiveSalvage {
         return inventory.lostPages.stream().filter(page -> isChecked).map(Inventory.LostPage::link);
     }
 
+    /** One that has lost its newest objects is still the cluster's if it has any other. */
+    private CompletableFuture<Done> verifyStore() {
+        return manifest.verifyStore(root.samples)
+                .exceptionallyCompose(thrown -> manifest.objectStore()
+                        .thenCompose(store -> store.list(FileNames.folderOf(root.samples.get(0)), ""))
+                        .thenCompose(names -> names.isEmpty() ? failedFuture(thrown) : completedFuture(new Done())));
+    }
+
     private boolean isNeeded() {
         long copiedEnd = root.topics.stream().mapToLong(KeptTopic::end).reduce(root.logEnd, Math::max);
-        return lostInLog.stream().anyMatch(range -> range.first() < copiedEnd || UncheckedArchive.isIn(root.view))
+        return surviving.cuts().isEmpty()
+                || lostInLog.stream().anyMatch(range -> range.first() < copiedEnd || UncheckedArchive.isIn(root.view))
                 || Arrays.stream(root.segments)
                         .anyMatch(segment -> surviving.lacking().lacks(segment, Integer.MAX_VALUE));
     }

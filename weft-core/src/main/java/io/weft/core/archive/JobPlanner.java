@@ -124,6 +124,11 @@ final class JobPlanner {
         leadership.submit(announcement);
     }
 
+    /** Whether every archiver has lately found none of the cluster's objects, so that no one node's settings are to blame. */
+    boolean allMissTheStore() {
+        return !archivers().isEmpty() && otherStoreNs.keySet().containsAll(archivers());
+    }
+
     void pause() {
         resumeNs = loop.nowNs() + PATIENCE_NS / 2;
     }
@@ -282,11 +287,13 @@ final class JobPlanner {
         ManifestHead manifest = archive.manifest;
         boolean hasRoom =
                 manifest.garbage().size() < MOST_GARBAGE && (kind == Task.Kind.FOLD || manifest.edits() < MOST_EDITS);
-        if (archive.mending.isUnchecked() && archive.mending.lostPages().isEmpty()) {
+        boolean mustFold = !archive.mending.lostPages().isEmpty()
+                || (archive.mending.isUnchecked() && manifest.lostSegments().length > 0);
+        if (archive.mending.isUnchecked() && !mustFold) {
             return when(kind == Task.Kind.CHECK && archive.mending.isCheckDue(), Task.of(kind));
         } else if (!surveyed && archive.root.view().hasFormat(5)) {
             return when(kind == Task.Kind.SURVEY, archive.ownership.survey());
-        } else if (!archive.mending.lostPages().isEmpty()) {
+        } else if (mustFold) {
             return when(kind == Task.Kind.FOLD, Task.of(kind));
         } else if ((!hasRoom && kind != Task.Kind.SWEEP) || (kind.stores() && isChoosingStore())) {
             return Stream.empty();

@@ -112,7 +112,7 @@ public final class Mending implements RootPart {
                         .mapToLong(segment -> segment.id())
                         .toArray(),
                 archive.ownership.folders(),
-                archive.samples(),
+                archive.isStoreEmptied() ? List.of() : archive.samples(),
                 holes());
     }
 
@@ -197,6 +197,10 @@ public final class Mending implements RootPart {
 
     List<String> lostPages() {
         return List.copyOf(lostPages);
+    }
+
+    List<String> withoutLostPages(List<String> names) {
+        return names.stream().filter(name -> !lostPages.contains(name)).toList();
     }
 
     void onFolded() {

@@ -236,12 +236,13 @@ public final class Recovery implements RootPart {
     }
 
     private Done giveUp(GiveUp command, @Nullable CountsSetBack counts, long firstLost, Mending.@Nullable Mend mend) {
+        boolean bearsOnArchive = counts != null
+                || (mend != null && !mend.isEmpty())
+                || command.cuts.stream().anyMatch(cut -> catalog.isOfArchive(cut.segment()));
         refuseUnless(command.ending.equals(historyIn(state.view()))
                 && command.cuts.stream().noneMatch(cut -> catalog.losses().isHeld(cut.segment()))
                 && log.canMend(command.epochs)
-                && (mend == null
-                        || (mend.isEmpty() && counts == null)
-                        || archive.mending().isCurrent(mend))
+                && (mend == null || !bearsOnArchive || archive.mending().isCurrent(mend))
                 && checkpoints.canReplace(command.buckets));
         state.change(ViewChange.FactSet.of(command.unconfirmed));
         if (mend == null) {

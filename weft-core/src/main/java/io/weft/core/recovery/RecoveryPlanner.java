@@ -44,6 +44,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -97,14 +98,16 @@ final class RecoveryPlanner {
     CompletableFuture<RecoveryPlan> plan() {
         return surviving.measure().thenCompose(measured -> {
             BucketSalvage buckets = new BucketSalvage(surviving, tenant, root.checkpoints);
-            CompletableFuture<?> studied = surviving.cuts().isEmpty()
-                    ? studyArchive()
-                    : epochs.mend()
-                            .thenCompose(mended -> epochs.walk(0, earlier, new LostPositions(buckets)))
-                            .thenCompose(walked -> studyArchive())
-                            .thenCompose(keptBelow ->
-                                    buckets.rebuild(epochs, lostMessages > 0, keptBelow, root.nextEpoch, root.end));
-            return studied.thenApply(done -> describe(buckets));
+            boolean hasCuts = !surviving.cuts().isEmpty();
+            Supplier<CompletableFuture<Void>> walk =
+                    () -> epochs.mend().thenCompose(mended -> epochs.walk(0, earlier, new LostPositions(buckets)));
+            return (hasCuts ? walk.get() : completedFuture(null))
+                    .thenCompose(walked -> studyArchive())
+                    .thenCompose(keptBelow -> (!hasCuts && losesMessages() ? walk.get() : completedFuture(null))
+                            .thenCompose(walked -> hasCuts || losesMessages()
+                                    ? buckets.rebuild(epochs, losesMessages(), keptBelow, root.nextEpoch, root.end)
+                                    : completedFuture(null)))
+                    .thenApply(done -> describe(buckets));
         });
     }
 
@@ -123,7 +126,7 @@ final class RecoveryPlanner {
             ranges.clear();
             lostMessages = 0;
             left.forEach(range -> lose(range.first(), range.end()));
-            return archive.keptBelow();
+            return Math.min(archive.keptBelow(), archive.firstHole());
         });
     }
 
@@ -163,6 +166,10 @@ final class RecoveryPlanner {
                                 archivePlan.lostObjects(),
                                 archivePlan.localStart(),
                                 archivePlan.ranges().stream().limit(MOST_NAMES).toList()));
+    }
+
+    private boolean losesMessages() {
+        return lostMessages > 0 || (mend != null && !mend.holes().isEmpty());
     }
 
     private long firstLost() {

@@ -62,6 +62,8 @@ final class NameSalvage implements EpochSalvage.Visitor {
         this.unapplied = CountsSetBack.in(view);
         this.start = start;
         for (int number = 0; number < Buckets.COUNT; number++) {
+            // The object store may have lost messages whose slices are trimmed.
+            onUnknown(number, start, view.start(), true);
             Bucket bucket = buckets.get(number);
             bucket.lastingNames().forEach(name -> byFirstIdentity.put(name.firstId(), new Tally(bucket, name)));
         }

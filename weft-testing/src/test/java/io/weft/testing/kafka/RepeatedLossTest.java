@@ -108,12 +108,17 @@ class RepeatedLossTest {
         log.cluster.machines().forEach(SimMachine::kill);
         VOTERS.forEach(node -> log.cluster.machine(node).disk().restore(old.get(node - 1)));
         log.cluster.ids().forEach(log.cluster::start);
+        List<Sent> table = KeptLog.live(
+                left.stream().filter(sent -> sent.topic().equals("table")).toList());
+        List<Sent> stored = then.stream()
+                .filter(sent -> sent.topic().equals("table")
+                        ? table.contains(sent)
+                        : !sent.topic().equals("plain"))
+                .toList();
         left.clear();
         left.addAll(then);
         recover("rollback");
-        assertThat(then.stream().filter(sent -> !sent.topic().equals("plain")).toList())
-                .as("kept topics lose nothing in " + story)
-                .isSubsetOf(left);
+        assertThat(stored).as("kept topics lose nothing in " + story).isSubsetOf(left);
     }
 
     private void recover(String cause) {

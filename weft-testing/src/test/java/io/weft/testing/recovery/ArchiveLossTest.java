@@ -4,7 +4,9 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weft.client.Publisher;
 import io.weft.protocol.admin.RecoveryMessages.PositionRange;
+import io.weft.protocol.wire.Failure;
 import io.weft.testing.archive.KeptLog;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -14,6 +16,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A recovery gives up only what is lost from both the log and the archive, and all readers agree on that. */
 class ArchiveLossTest {
@@ -142,6 +145,90 @@ class ArchiveLossTest {
                 .containsExactly(log.sent().get(0));
         log.trimAll();
         assertThat(log.read("audit")).containsExactly(log.sent().get(0));
+    }
+
+    @Test
+    void nothingThatAStoreMayHaveIsGivenUpWhileItIsAway() throws IOException {
+        start(true);
+        log.publish("plain", 1);
+        log.awaitArchive("it is archived", archive -> archive.end() == 1);
+        damaged.lose(damaged.batchesOf(log.sent().get(0)));
+        log.world.objectStore().refuse(new Failure(Failure.Code.UNAVAILABLE, "it is away"));
+
+        assertThatThrownBy(damaged::plan).hasMessageContaining("cannot tell what the object store has");
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/name-with-lost-count-repeats-messages.md")
+    void aNameWhoseCountIsLostDoesNotResumeFromAGuess() throws IOException {
+        start(true);
+        Publisher loader = log.cluster.await(log.weft.publisher().name("loader").openAsync());
+        log.cluster.await(loader.publish("plain", new byte[1], new byte[1]));
+        log.awaitArchive("it is archived", archive -> archive.end() == 1);
+        log.world.run(ofSeconds(60));
+        damaged.lose(damaged.segments());
+        damaged.recover();
+
+        Long count = log.cluster.await(log.weft
+                .publisher()
+                .name("loader")
+                .openAsync()
+                .handle((again, refused) -> refused == null ? again.orderedBefore() : -1L));
+
+        assertThat(count).as("the count, or -1 for a refusal").isIn(1L, -1L);
+    }
+
+    @Test
+    void whatTheBrokersHaveIsCopiedAgainIntoAnEmptiedStore() throws IOException {
+        start(true);
+        log.publish("plain", 10);
+        log.awaitArchive("it is archived", archive -> archive.end() == 10);
+        log.world.objectStore().files().clear();
+        damaged.restartWithout(List.of());
+        log.publish("plain", 1);
+        log.awaitArchive("it is stuck", archive -> !archive.problem().isEmpty());
+
+        damaged.recover();
+
+        log.publish("filler", 8000);
+        log.awaitArchive("the disks are trimmed", archive -> archive.localStart() > 11);
+        assertThat(log.read("plain")).isEqualTo(log.sent("plain"));
+    }
+
+    @Test
+    void noNameResumesPastALostObject() throws IOException {
+        start(true);
+        Publisher loader = log.cluster.await(log.weft.publisher().name("loader").openAsync());
+        log.cluster.await(loader.publish("plain", new byte[1], new byte[1]));
+        log.awaitArchive("it is archived", archive -> archive.end() == 1);
+        String first = log.world.objectStore().files().firstKey();
+        log.publish("filler", 8000);
+        log.awaitArchive("the disks are trimmed", archive -> archive.localStart() > 0 && archive.end() == 8001);
+        log.world.objectStore().files().remove(first);
+
+        damaged.recover();
+
+        assertThat(log.cluster
+                        .await(log.weft.publisher().name("loader").openAsync())
+                        .orderedBefore())
+                .isZero();
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/salvage-missing-object-discards-later-ones.md")
+    void aLostObjectAndLaterLostBatchesMakeUpForEachOther() throws IOException {
+        start(true);
+        for (int sent : List.of(1, 2)) {
+            log.publish("plain", 1);
+            log.awaitArchive("it is archived", archive -> archive.end() == sent);
+            damaged.restartWithout(List.of());
+        }
+        log.world.objectStore().files().remove(log.world.objectStore().files().firstKey());
+        damaged.lose(damaged.batchesOf(log.sent().get(1)));
+
+        damaged.recover();
+
+        assertThat(log.read("plain")).isEqualTo(log.sent());
     }
 
     private void loseFromTheLog(String topic) throws IOException {

@@ -7,6 +7,7 @@ import io.weft.testing.archive.KeptLog;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimDisk;
 import io.weft.testing.sim.SimMachine;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -95,6 +96,13 @@ class ArchiveRollbackTest {
         assertThat(new DamagedArchive(log).recover().lostArchiveSegments()).isPositive();
 
         assertThat(log.read(topics)).isEqualTo(log.sent().subList(0, 260));
+    }
+
+    @Test
+    void forgottenSegmentsGoOnceTheArchiveIsMended() throws IOException {
+        KeptLog log = acceptRollbackOfACompaction();
+
+        assertThat(new DamagedArchive(log).files()).hasSize(1);
     }
 
     private KeptLog acceptRollbackOfACompaction() {

@@ -2,7 +2,7 @@
 
 **Fixed.** The recovery lists the files that the root has forgotten, and readers of those topics get them.
 
-Found by a seeded test of repeated recoveries. The voters went back to before a trim, and topics with no limit lost every message between the two starts of the log.
+Found by a seeded test of repeated recoveries, and by an independent test of the archive's recovery. The voters went back to before a trim, and topics with no limit lost every message between the two starts of the log.
 
 **Cause.** The old root's log lacks the trimmed segments, and the recovery gave those positions up for all topics. With an object store, readers of several topics and Kafka's consumers also read only the whole log's files there.
 
