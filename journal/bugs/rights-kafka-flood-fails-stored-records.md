@@ -7,7 +7,7 @@
 **Cause.** A flooded producer always sends its oldest batches, which are about to expire. The listener throttles by leaving requests unread, so they expire in flight, and are stored afterwards.
 
 **Fix.** A connection that the quota has held back for long pays ahead. `Prepayment` keeps places in its user's line for five requests, and `throttle_time_ms` covers the wait for those.
-The requests are then read at once. In the same flood, 224 of 13,118 stored records were reported as failed.
+The requests are then read at once. In two runs of the same flood, 224 of 13,118 and 384 of 13,475 stored records were reported as failed.
 
 | Option, on paper | Why not |
 | --- | --- |
