@@ -66,13 +66,13 @@ And none was stored during a replay, so each next replay was longer. Release 0.3
 The two parts of the choice were not measured apart. The stride follows the log's length, so it needs no setting and serves both kinds of retention.
 It is left alone until the first trim, so a log without retention pays nothing. A sample and a trim may now each hold a step's samples in memory at once.
 
-**It still falls behind** if the leader, which is a sequencer, also restarts after each second of load: 27,800 of 30,000 were kept. An indexer then lives for three to six
+**It still fell behind** if the leader, which is a sequencer, also restarts after each second of load: 27,800 of 30,000 were kept. An indexer then lives for three to six
 seconds, since it begins anew whenever its node's buckets change. It needs a round trip each for blocks, rows and samples before it has stored anything.
 
-[A quicker start](alternatives/indexer-quick-start.patch) reads 32 blocks ahead, loads the newest samples at once, and takes a sample at the trim point when it passes that.
+A quicker start reads 32 blocks ahead, loads the newest samples at once, and takes a sample at the trim point when it passes that.
 Over 30 restarts in six seeds, the log then peaked at 10,000 to 36,000 of 60,000 messages, and came down again in five. That misses 12,000, and makes counting wait for the store at a trim point, so it was left out.
 Two guesses were wrong. Reading ahead by position skips the blocks without messages, which a scan still reads one by one: the peaks were 17,000 to 55,000. And one variant passed the test's own seed, with 11,800, which says little at that spread.
-The next thing to try is an indexer that keeps its counts when its node gains or loses other buckets.
+It [went in later](bugs/retention/restarts-outrun-slow-trims.md), with two more changes.
 
 ## What could not be deleted
 

@@ -23,11 +23,11 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 | [order-leader-cut-from-brokers-keeps-lead](order-leader-cut-from-brokers-keeps-lead.md) | A leader that is cut off from the brokers, but not from the voters, keeps the lead and declares all brokers dead |
 | [order-leader-losing-large-packets-keeps-lead](order-leader-losing-large-packets-keeps-lead.md) | A leader that receives no full-sized packets stops all publishing, and keeps the lead and its shards |
 | [order-sequencer-cut-from-brokers-keeps-shards](order-sequencer-cut-from-brokers-keeps-shards.md) | A sequencer that no broker can reach keeps its shards, so their publishers stall while the status says ready |
+| [retention-lags-through-constant-restarts](retention-lags-through-constant-restarts.md) | Retention lags by several seconds while reads are slow and the leader restarts every second |
 | [rights-one-user-takes-all-groups](rights-one-user-takes-all-groups.md) | One user's groups can take all the room, and another user's first group is refused |
 | [salvage-missing-object-discards-later-ones](salvage-missing-object-discards-later-ones.md) | One missing object makes a recovery give up later batches that the bucket has |
 | [forgotten-leader-of-replaced-voters](recovery/forgotten-leader-of-replaced-voters.md) | After a rollback with clocks behind, nodes can look for a forgotten leader for good |
 | [old-conditions-stall-after-takeover](publishing/old-conditions-stall-after-takeover.md) | After a takeover, conditions with old positions wait for seconds |
-| [restarts-outrun-slow-trims](retention/restarts-outrun-slow-trims.md) | Retention stands still while reads are slow and sequencers keep restarting |
 
 ## Limits, and other programs' behaviour
 
@@ -582,6 +582,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [trim-of-stopped-log-refused](retention/trim-of-stopped-log-refused.md) | A trim of a log whose brokers were all down was refused |
 | [trim-outwaits-full-disks-and-admins](retention/trim-outwaits-full-disks-and-admins.md) | A trim kept full disks waiting for two minutes, and a slow one failed as "accepted" |
 | [young-messages-lost-in-outage](retention/young-messages-lost-in-outage.md) | In an outage, messages were given up as little as 0.1 s into their 30 s |
+| [restarts-outrun-slow-trims](retention/restarts-outrun-slow-trims.md) | Retention stands still while reads are slow and sequencers keep restarting |
 
 ### Rights, keys and hostile requests
 

@@ -10,6 +10,6 @@
 
 **What failed.** Sharing only the followers' records left 227 MB live at 92,000 topics, and one node of three still ended.
 
-**Tests.** `TopicTableMemoryTest` and `FullTopicTableTest`.
+**Tests.** `TopicTableMemoryTest` and `FullTopicTableTest`. The crash itself depends on timing, so the live heap of three real nodes was measured too: 105 to 115 MB with a full table, of long names or of 75 characters.
 
 **Cost.** 100,000 topics fit only if their names average up to 47 characters, and 62,000 of the longest do. A table that 0.4 let grow further stays whole. A follower encodes each record twice, to compare it.

@@ -43,3 +43,4 @@ Suspicions from independent tests of topics' settings, sizes and deletion, and w
 | A commit after a restore is checked against the count that gave a false truncation | Already fixed | `Offsets.commit` asks the same `offsetsAt`, which takes the upper bound |
 | A group's `lost` rests on a compacted file's counts | Already fixed | `Bookmark.backlog` calls it exact only if no count is a bound |
 | `DeleteRecords` takes its floor from those counts | Already fixed | `ArchivedCountsTest.recordsAreDeletedBelowAnOffsetThatCompactionHasDropped` |
+| The audit's sized topic kept too little for yet another cause | Not seen again | `audit/features --seed 70134` passes in its cluster with f = 1, which had failed. That is one run on real processes, which a seed does not repeat exactly |

@@ -112,6 +112,7 @@ final class Epochs {
     /** As {@link #find}, but gives a bounded run of epochs whose wanted slices can all be {@link #open}ed. */
     EpochLookup read(Key key, long value, Predicate<Granted> wanted) {
         EpochLookup lookup = find(key, value);
+        readAhead(key, value);
         if (!(lookup instanceof EpochLookup.Found found)) {
             return lookup;
         }
@@ -149,6 +150,14 @@ final class Epochs {
     /** For how many runs of {@link #read} to fetch at the same time. */
     long runsAtOnce() {
         return Math.max(1, Math.min(8, cacheBytes / STEP_BYTES / 2));
+    }
+
+    /** For whoever will read on from an epoch, so that it does not wait for each block of the archive in turn. */
+    private void readAhead(Key key, long value) {
+        List<Epoch> recent = window.epochs();
+        if (!recent.isEmpty() && !key.rulesOutEarlier(recent.get(0), value)) {
+            archive.readAhead(directory.spans(), key, value);
+        }
     }
 
     /** The epochs from the one that holds a position, with all slices that have messages. */

@@ -8,12 +8,14 @@ import io.weft.core.retention.Trims.PrepareTrim;
 import io.weft.core.retention.Trims.TrimLog;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.RootState;
+import io.weft.core.topicindex.Indexers;
 import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.RequestedTrim;
 import io.weft.core.view.Shortage;
 import io.weft.protocol.admin.AdminMessages.Trimmed;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.time.Times;
+import io.weft.protocol.topicindex.AskIndexers.Owners;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import java.util.LinkedHashMap;
@@ -30,6 +32,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>If only a trim can get the log going again, because the disks are full or segments are lost, the indexers may be unable to
  * prepare it. Then it is forced after a while.
+ *
+ * <p>Indexers that keep being replaced may never last for the reads that an old position takes. Then the log's end is prepared instead,
+ * and trimmed once it is due.
  */
 final class Trimmer {
     private static final Logger LOG = LoggerFactory.getLogger(Trimmer.class);
@@ -91,6 +96,12 @@ final class Trimmer {
     private long roomCheckedNs;
     private boolean waiting;
 
+    /** When buckets of a growing log last changed their indexers, or this leader began. */
+    private long indexersMovedNs;
+
+    private long indexersMovedAt;
+    private @Nullable Owners indexers;
+
     Trimmer(Leadership leadership, Trims trims) {
         this.leadership = leadership;
         this.trims = trims;
@@ -99,6 +110,7 @@ final class Trimmer {
         this.excess = trims.catalog.watchExcess();
         this.begunNs = leadership.loop().nowNs() - PERIOD_NS;
         this.caughtUpNs = begunNs;
+        this.indexersMovedNs = begunNs - PATIENCE_NS;
         this.requestMovedNs = begunNs;
         this.notedNs = begunNs - DEFERRAL_NS;
         this.roomCheckedNs = notedNs;
@@ -106,6 +118,8 @@ final class Trimmer {
     }
 
     void start() {
+        noteIndexers();
+        leadership.onViewChange(this::noteIndexers);
         leadership.every(TICK_NS, this::tick);
         leadership.onEnd(() -> {
             dropTarget();
@@ -151,6 +165,15 @@ final class Trimmer {
                 || (archive != null && !archive.problem().isEmpty());
     }
 
+    private void noteIndexers() {
+        Owners now = Indexers.ownersIn(root.view());
+        if (!now.equals(indexers) && root.end() > indexersMovedAt) {
+            indexersMovedNs = leadership.loop().nowNs();
+            indexersMovedAt = root.end();
+        }
+        indexers = now;
+    }
+
     private void tick() {
         if (leadership.loop().nowNs() - loggedNs >= LOG_PERIOD_NS) {
             log();
@@ -170,8 +193,17 @@ final class Trimmer {
             overdue = notedDue;
             notedDue = due;
         }
+        boolean mayPrepareAhead = leadership.loop().nowNs() - indexersMovedNs < PATIENCE_NS
+                && !isRequested
+                && !Shortage.isIn(root.view())
+                && trims.catalog.lostSegments() == 0;
         if (trims.forcedEnd() > start) {
             trim(retention.reach(trims.forcedEnd()), true);
+        } else if (mayPrepareAhead && trims.index.isTrimPointOutrun(due)) {
+            dropTarget();
+            submit(new PrepareTrim(0, true), done -> {});
+        } else if (mayPrepareAhead && trims.index.isTrimPointAhead(due)) {
+            begunNs = leadership.loop().nowNs();
         } else if (target > start && target <= due) {
             pursue(isRequested ? LATE_NS : PATIENCE_NS);
         } else {
@@ -204,7 +236,7 @@ final class Trimmer {
         if (trims.isPrepared(target) && !wouldBeUntold) {
             trimOnceSurveyed();
         } else if (hasIndex && trims.index.wantedTrimPoint() != target) {
-            submit(new PrepareTrim(target), done -> {});
+            submit(new PrepareTrim(target, false), done -> {});
         } else if (waitedNs() > patienceNs) {
             forceIfStopped(target);
         } else if (!hasIndex) {

@@ -21,9 +21,11 @@ import io.weft.protocol.admin.AdminMessages.Trimmed;
 import io.weft.protocol.front.AskRetention;
 import io.weft.protocol.front.AskRetention.RetentionState;
 import io.weft.protocol.net.Reply;
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Since;
 import io.weft.protocol.wire.Sized;
 import io.weft.protocol.wire.Tag;
 import io.weft.protocol.wire.Wire;
@@ -57,9 +59,9 @@ public final class Trims implements RootPart {
         Request<Trimmed> commandFor(long position, boolean forced);
     }
 
-    /** Has the indexers store their counts at a position. */
+    /** Has the indexers store their counts at a position, or else at the log's end. */
     @Tag(0x3E6A19C7)
-    record PrepareTrim(long position) implements Request<Done>, Upgrade.Format4 {}
+    record PrepareTrim(long position, @Added @Since(5) boolean atEnd) implements Request<Done>, Upgrade.Format4 {}
 
     /** Moves the log's start, if that is due and either prepared or forced. */
     @Tag(0x58D2B74F)
@@ -204,7 +206,9 @@ public final class Trims implements RootPart {
     }
 
     private Done prepare(PrepareTrim command) {
-        if (command.position > root.view().start() && command.position <= root.end()) {
+        if (command.atEnd) {
+            index.wantTrimPointAhead();
+        } else if (command.position > root.view().start() && command.position <= root.end()) {
             index.wantTrimPoint(command.position);
         }
         return new Done();

@@ -3,6 +3,7 @@ package io.weft.core.topicindex;
 import io.weft.core.view.ClusterView;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topicindex.Numbering;
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Sized;
 import io.weft.protocol.wire.Tag;
 import java.util.Objects;
@@ -16,12 +17,21 @@ import java.util.Objects;
  * @param numbering that of every topic, besides its base. Its last range is open until an upgrade's older messages are counted
  * @param trimPoint the position whose counts a trim waits for, if it is above the log's start
  * @param trimNumber rises with each new trim point
+ * @param askedAt the log's end when the trim point was named, or 0 before format 5
+ * @param isAhead whether it was named before it was due, at an empty epoch where the indexers take a sample
  */
 @Sized
 @Tag(0x4A7C19E2)
 public record IndexPlan(
-        long generation, long countedFrom, long skippedTo, Numbering numbering, long trimPoint, long trimNumber) {
-    static final IndexPlan NONE = new IndexPlan(0, 0, 0, Numbering.DENSE, 0, 0);
+        long generation,
+        long countedFrom,
+        long skippedTo,
+        Numbering numbering,
+        long trimPoint,
+        long trimNumber,
+        @Added long askedAt,
+        @Added boolean isAhead) {
+    static final IndexPlan NONE = new IndexPlan(0, 0, 0, Numbering.DENSE, 0, 0, 0, false);
 
     public static IndexPlan in(ClusterView view) {
         return Objects.requireNonNullElse(view.fact(IndexPlan.class), NONE);
@@ -32,20 +42,21 @@ public record IndexPlan(
         return generation > 0 && !numbering.isByPosition(Long.MAX_VALUE - 1);
     }
 
-    IndexPlan withTrimPoint(long position) {
-        return new IndexPlan(generation, countedFrom, skippedTo, numbering, position, trimNumber + 1);
+    IndexPlan withTrimPoint(long position, long end, boolean ahead) {
+        return new IndexPlan(generation, countedFrom, skippedTo, numbering, position, trimNumber + 1, end, ahead);
     }
 
     IndexPlan withNumbering(Numbering next) {
-        return new IndexPlan(generation, countedFrom, skippedTo, next, trimPoint, trimNumber);
+        return new IndexPlan(generation, countedFrom, skippedTo, next, trimPoint, trimNumber, askedAt, isAhead);
     }
 
     IndexPlan skippingTo(long position) {
-        return new IndexPlan(generation, position, position, numbering, trimPoint, trimNumber);
+        return new IndexPlan(generation, position, position, numbering, trimPoint, trimNumber, askedAt, isAhead);
     }
 
     IndexPlan inNextGeneration() {
-        return new IndexPlan(generation + 1, countedFrom, skippedTo, numbering, trimPoint, trimNumber);
+        return new IndexPlan(
+                generation + 1, countedFrom, skippedTo, numbering, trimPoint, trimNumber, askedAt, isAhead);
     }
 
     Numbering numberingOf(Topic topic) {

@@ -71,6 +71,7 @@ final class Indexer {
     private @Nullable Delta ended;
     private Runnable onProgress = () -> {};
     private long preparedTrim = -1;
+    private long standsSinceNs = Long.MAX_VALUE;
 
     /** Versions of the table of topics: the one by which the tail counts, and the last whose deletions have been looked into. */
     private long countedVersion;
@@ -107,6 +108,7 @@ final class Indexer {
         this.archived = new ArchivedLookups(cluster, archive, memoryBytes / 8);
         this.lookups = new Lookups(state, samples, replays, tail, memoryBytes / 8);
         this.feed = feeds.open(from, state.owned()::get, this::needsRows, this::pull);
+        samples.prefetch(state.owned().stream().mapToObj(state::bucket).toList());
     }
 
     /** The task runs whenever {@link #position} may have risen. */
@@ -173,11 +175,13 @@ final class Indexer {
             return;
         }
         if (state.plan().trimPoint() > 0) {
-            grid.fitTo(feed.position() - state.start());
+            grid.fitTo(state.plan().trimPoint(), feed.position() - state.start());
         }
         for (Digest next = feed.peek(); next != null && deltaBytes() <= mostDeltaBytes; next = feed.peek()) {
             if (next.isMarker() && next.epoch() >= root.nextEpoch()) {
                 root.refresh();
+                break;
+            } else if (next.isBatch() && awaitsStore(next)) {
                 break;
             } else if (next.isBatch()) {
                 count(next);
@@ -192,6 +196,13 @@ final class Indexer {
         }
         onProgress.run();
         store();
+    }
+
+    /** A sample at the trim point saves a replay, so the feed waits there for the one before it, but not for long. */
+    private boolean awaitsStore(Digest batch) {
+        boolean isThere = ended != null && grid.isTrimDueAt(batch.endPosition() - 1);
+        standsSinceNs = isThere ? Math.min(standsSinceNs, loop.nowNs()) : Long.MAX_VALUE;
+        return isThere && loop.nowNs() - standsSinceNs < PATIENCE_NS / 2;
     }
 
     private boolean needsRows(Digest batch) {

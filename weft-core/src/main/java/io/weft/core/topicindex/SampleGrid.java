@@ -23,6 +23,7 @@ final class SampleGrid {
     private long mostStride = Long.MAX_VALUE;
     private long stride;
     private long passed;
+    private long trimPoint;
     private long takenNs;
     private long takenBytes;
     private boolean isBusy;
@@ -39,14 +40,20 @@ final class SampleGrid {
         return isBusy ? stride : 1;
     }
 
-    /** The last of its positions up to this one, or -1 if that has been passed. */
+    /** Whether a trim waits for a sample up to this position that can still be taken. */
+    boolean isTrimDueAt(long position) {
+        return passed < trimPoint && trimPoint <= position;
+    }
+
+    /** The trim point or else the last of its positions up to this one, or -1 if that has been passed. */
     long dueAt(long position) {
-        long last = position & -stride;
+        long last = isTrimDueAt(position) ? trimPoint : position & -stride;
         return last > passed ? last : -1;
     }
 
-    /** Keeps the samples close enough that a log of this length can be trimmed at them. */
-    void fitTo(long keptPositions) {
+    /** Adds a trim's position, and keeps the samples close enough that a log of this length can be trimmed at them. */
+    void fitTo(long trimPoint, long keptPositions) {
+        this.trimPoint = trimPoint;
         mostStride = Math.max(SHORT_REPLAY, Long.highestOneBit(keptPositions / SAMPLES_IN_LOG));
         stride = Math.min(stride, mostStride);
     }

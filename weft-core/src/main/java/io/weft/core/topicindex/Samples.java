@@ -11,9 +11,11 @@ import io.weft.protocol.segment.Fetcher;
 import io.weft.protocol.segment.RecordRef;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -71,6 +73,19 @@ final class Samples {
         });
         fetchQueued();
         return loaded;
+    }
+
+    /** Begins to load what a new indexer needs for its first sample and trim, up to half of the cache. */
+    void prefetch(List<Bucket> buckets) {
+        long bytes = 0;
+        for (Bucket bucket : buckets) {
+            for (Link link : Arrays.asList(bucket.last(), bucket.first())) {
+                bytes += link == null ? 0 : link.ref().length();
+                if (bytes * EXPANSION <= mostBytes / 2) {
+                    load(link);
+                }
+            }
+        }
     }
 
     void put(RecordRef ref, Sample sample) {

@@ -78,8 +78,26 @@ public final class TopicIndex implements RootPart {
     public void wantTrimPoint(long position) {
         if (plan.generation() > 0 && position != plan.trimPoint()) {
             forgetTrimPoint();
-            set(plan.withTrimPoint(position));
+            set(plan.withTrimPoint(position, root.view().hasFormat(5) ? root.end() : 0, false));
         }
+    }
+
+    /** From a command: the same for the log's end. No indexer has passed that, so none needs to read anything again. */
+    public void wantTrimPointAhead() {
+        forgetTrimPoint();
+        set(plan.withTrimPoint(root.end(), root.end(), true));
+        root.markEpoch();
+    }
+
+    /** Whether the wanted trim point is still not stored, though all that the log had when it was named is due. Each retry gets longer. */
+    public boolean isTrimPointOutrun(long due) {
+        long length = plan.trimPoint() - root.view().start();
+        return length > 0 && plan.askedAt() > 0 && !isReady() && due > plan.askedAt() + (plan.isAhead() ? length : 0);
+    }
+
+    /** Whether the wanted trim point was named ahead, and is not due yet. */
+    public boolean isTrimPointAhead(long due) {
+        return plan.isAhead() && plan.trimPoint() > Math.max(due, root.view().start());
     }
 
     /** For the leader: the nearest position up to this one at which all indexers probably have samples, so that a trim needs no replay. */
@@ -174,7 +192,7 @@ public final class TopicIndex implements RootPart {
     public void onFormatRaised(int format) {
         if (format == 4) {
             Numbering open = Numbering.DENSE.plus(0, root.end() == 0 ? 0 : Long.MAX_VALUE);
-            set(new IndexPlan(1, root.view().start(), 0, open, 0, 0));
+            set(new IndexPlan(1, root.view().start(), 0, open, 0, 0, 0, false));
             release();
         }
     }

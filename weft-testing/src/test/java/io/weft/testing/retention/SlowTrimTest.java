@@ -171,7 +171,6 @@ class SlowTrimTest {
     }
 
     @Test
-    @ExpectedToFail("retention/restarts-outrun-slow-trims")
     void retentionGetsOnThoughFetchesAreSlowAndSequencersRestart() {
         rig.start().set("retention.time", "20s");
         load(300, 100);
@@ -184,6 +183,25 @@ class SlowTrimTest {
         }
 
         assertThat(cluster.status().start()).as("of 90,000").isGreaterThan(35_000);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/retention-lags-through-constant-restarts.md",
+            withExceptions = AssertionError.class)
+    void itKeepsPaceThoughTheLeaderRestartsAfterEachSecond() {
+        for (int seed = 1; seed <= 12; seed++) {
+            TrimRig each = new TrimRig(seed).start();
+            each.set("retention.bytes", "256KiB");
+            delayFetches(each.cluster, 1_000);
+            for (int second = 0; second < 15; second++) {
+                load(each, 10, 200);
+                Status.Report report = each.cluster.status();
+                assertThat(report.end() - report.start()).as("of 30,000").isLessThan(12_000);
+                each.cluster.stop(report.rootLeader());
+                each.cluster.start(report.rootLeader());
+            }
+        }
     }
 
     /** Returns the first buckets of the shards that are asked from now on. */
@@ -207,6 +225,10 @@ class SlowTrimTest {
     }
 
     private void load(int tenthsOfSeconds, int messagesInEach) {
+        load(rig, tenthsOfSeconds, messagesInEach);
+    }
+
+    private static void load(TrimRig rig, int tenthsOfSeconds, int messagesInEach) {
         for (int round = 0; round < tenthsOfSeconds; round++) {
             rig.send(messagesInEach, 200);
             rig.run(100);
@@ -214,6 +236,10 @@ class SlowTrimTest {
     }
 
     private void delayFetches(int ms) {
+        delayFetches(cluster, ms);
+    }
+
+    private static void delayFetches(SimCluster cluster, int ms) {
         cluster.world()
                 .network()
                 .intercept(frame -> frame.type() == FrameType.FETCH ? Verdict.delay(ofMillis(ms)) : Verdict.DELIVER);
