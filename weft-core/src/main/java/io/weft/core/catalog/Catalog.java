@@ -40,7 +40,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +68,7 @@ public final class Catalog implements RootPart {
     private final Copies copies;
     private final Losses losses;
     private final FreeSpace freeSpace;
-    private BooleanSupplier isRepairSettled = () -> false;
+    private final ExcessWatch excess;
     /** Each guess at a segment's holders names other brokers. It is no part of the replicated state. */
     private int guesses;
 
@@ -83,6 +82,7 @@ public final class Catalog implements RootPart {
         this.uncounted = new UncountedCopies(root, closed, retention);
         this.copies = new Copies(root, closed, unclosed, retention, uncounted);
         this.freeSpace = new FreeSpace(root, closed, copies, retention);
+        this.excess = new ExcessWatch(root, closed, retention, freeSpace);
         this.losses = new Losses(root, closed, unclosed, copies);
     }
 
@@ -270,9 +270,8 @@ public final class Catalog implements RootPart {
         return Shortage.in(root.view()).waitingFor();
     }
 
-    /** For one leader's term. */
-    public ExcessWatch watchExcess() {
-        return new ExcessWatch(root, closed, retention, freeSpace, () -> isRepairSettled.getAsBoolean());
+    public ExcessWatch excess() {
+        return excess;
     }
 
     @Override
@@ -281,10 +280,10 @@ public final class Catalog implements RootPart {
         freeSpace.forget();
         new RetentionClock(leadership, root, retention.clockMs()).start();
         Repairs repairs = new Repairs(leadership, settings, root, closed, copies, retention);
-        isRepairSettled = repairs::isSettled;
+        excess.beginTerm(repairs::isSettled);
         repairs.start(this::lossMessage);
         CopyOrders moves = new CopyOrders(leadership.loop(), settings, repairs::storeOf);
-        new Rebalancer(leadership, root, closed, copies, freeSpace, moves).start(repairs::isSettled);
+        new Rebalancer(leadership, root, closed, copies, freeSpace, excess, moves).start(repairs::isSettled);
     }
 
     @Override

@@ -29,7 +29,7 @@ public final class ExcessWatch {
     private final ClosedSegments closed;
     private final Retention retention;
     private final FreeSpace freeSpace;
-    private final BooleanSupplier isRepairSettled;
+    private BooleanSupplier isRepairSettled = () -> false;
     private final Map<Integer, Long> limits = new HashMap<>();
     private final Map<Integer, Excess> excesses = new HashMap<>();
 
@@ -84,17 +84,23 @@ public final class ExcessWatch {
         }
     }
 
-    ExcessWatch(
-            RootState root,
-            ClosedSegments closed,
-            Retention retention,
-            FreeSpace freeSpace,
-            BooleanSupplier isRepairSettled) {
+    ExcessWatch(RootState root, ClosedSegments closed, Retention retention, FreeSpace freeSpace) {
         this.root = root;
         this.closed = closed;
         this.retention = retention;
         this.freeSpace = freeSpace;
-        this.isRepairSettled = isRepairSettled;
+    }
+
+    /** None of this is replicated, so each leader starts afresh. */
+    void beginTerm(BooleanSupplier isSettled) {
+        isRepairSettled = isSettled;
+        limits.clear();
+        excesses.clear();
+    }
+
+    /** Where the log is to begin whatever the moves do. */
+    long due() {
+        return retention.due(spared());
     }
 
     /** Notes the present excesses, and returns the bytes that each of those brokers may keep beyond its limit. */

@@ -50,6 +50,7 @@ final class Rebalancer {
     private final ClosedSegments closed;
     private final Copies copies;
     private final FreeSpace freeSpace;
+    private final ExcessWatch excess;
     private final CopyOrders orders;
     private final FullestPolicy policy;
     private boolean declaring;
@@ -96,6 +97,7 @@ final class Rebalancer {
             ClosedSegments closed,
             Copies copies,
             FreeSpace freeSpace,
+            ExcessWatch excess,
             CopyOrders orders) {
         this.leadership = leadership;
         this.root = root;
@@ -103,6 +105,7 @@ final class Rebalancer {
         this.copies = copies;
         this.freeSpace = freeSpace;
         this.policy = new FullestPolicy(root.faults() + 1);
+        this.excess = excess;
         this.orders = orders;
     }
 
@@ -146,7 +149,9 @@ final class Rebalancer {
         Set<Long> moving = orders.underWay.stream()
                 .map(order -> order.segment().id())
                 .collect(Collectors.toCollection(HashSet::new));
-        sources.forEach(source -> relieve(source, candidates(byRoom), moving));
+        // If a broker gave away what is due, the trim would have to go further to bring it within its limit.
+        long due = excess.due();
+        sources.forEach(source -> relieve(source, candidates(byRoom), moving, source.diskBound ? 0 : due));
     }
 
     /** Those that can take part in one more move. */
@@ -180,23 +185,23 @@ final class Rebalancer {
      * Copies are picked at random, so that every broker holds its share of each age, and none forces a long trim. A disk gives up its newest too,
      * which lie together in its log and so free whole extents.
      */
-    private void relieve(Broker source, List<Broker> candidates, Set<Long> moving) {
+    private void relieve(Broker source, List<Broker> candidates, Set<Long> moving, long due) {
         source.groups.stream()
                 .filter(group -> source.diskBound)
                 .max(Comparator.comparingLong(group -> group.segment(group.size() - 1)))
-                .ifPresent(newest -> move(source, newest, newest.size() - 1, candidates, moving));
+                .ifPresent(newest -> move(source, newest, newest.size() - 1, candidates, moving, due));
         int held = source.groups.stream().mapToInt(Holders::size).sum();
         int index = leadership.loop().random().nextInt(Math.max(1, held));
         for (Holders group : source.groups) {
             if (index < group.size()) {
-                move(source, group, index, candidates, moving);
+                move(source, group, index, candidates, moving, due);
                 return;
             }
             index -= group.size();
         }
     }
 
-    private void move(Broker source, Holders group, int last, List<Broker> candidates, Set<Long> moving) {
+    private void move(Broker source, Holders group, int last, List<Broker> candidates, Set<Long> moving, long due) {
         List<Member> holders = copies.counting(group.nodes);
         if (!copies.placement().isEnough(holders)) {
             return;
@@ -210,7 +215,8 @@ final class Rebalancer {
                 .thenComparingLong(target -> target.roomBytes);
         for (int i = last; i >= 0 && !fit.isEmpty(); i--) {
             Closed segment = closed.get(group.segment(i));
-            boolean frees = segment.kind() == Kind.BATCHES || (segment.kind() == Kind.ARCHIVE && source.diskBound);
+            boolean frees = (segment.kind() == Kind.BATCHES && segment.mark() >= due)
+                    || (segment.kind() == Kind.ARCHIVE && source.diskBound);
             if (frees && !moving.contains(segment.id())) {
                 Broker target = fit.stream()
                         .filter(each -> source.gainsFrom(each, segment.length()))

@@ -107,7 +107,7 @@ final class Trimmer {
         this.trims = trims;
         this.root = trims.root;
         this.retention = trims.catalog.retention();
-        this.excess = trims.catalog.watchExcess();
+        this.excess = trims.catalog.excess();
         this.begunNs = leadership.loop().nowNs() - PERIOD_NS;
         this.caughtUpNs = begunNs;
         this.indexersMovedNs = begunNs - PATIENCE_NS;

@@ -69,9 +69,10 @@ class ExcessTest {
         assertThat(heldBytes(filled, 4)).isLessThan(heldBytes(filled, 6) / 3);
     }
 
-    @Test
-    void onlyWhatDoesNotFitElsewhereIsTrimmed() throws IOException {
-        FilledCluster filled = filled("1MiB");
+    @ParameterizedTest
+    @ValueSource(strings = {"1MiB", "200MiB"})
+    void onlyWhatDoesNotFitElsewhereIsTrimmed(String repairRate) throws IOException {
+        FilledCluster filled = filled(repairRate);
         limit(filled, 6, "5MiB");
 
         limit(filled, 4, "512KiB");
