@@ -19,7 +19,7 @@ Only the chosen one was built.
 `ExcessWatch` takes the least of three amounts: the room of the brokers that may take its copies, a ceiling on what a load adds, and half of its free disk space. It reads no clock.
 It and the `Rebalancer` share one meaning of room, `Room.offeredBytes`, so what is spared does get moved. [The manual](../docs/internals/disk-space.md#even-disks) has the rules.
 
-At first the moves took the oldest copies too, before the trim had begun, and a real run still lost 18% of the log. Now copies that are due stay where they are.
+At first the moves took the oldest copies too, before the trim had begun, and a real run still lost 18% of the log. Now copies that are due stay where they are, and that run loses one segment, or 3%.
 
 Where limits are equal, what a load adds does not wait for a broker that is away. `RepairRoomTest` asks that such a log shrinks to the limits of those that are left.
 
