@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.core.archive.RelayedReads.ReadObject;
 import io.weft.core.archive.file.ArchiveFile;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.host.FileStore;
@@ -13,6 +14,7 @@ import io.weft.core.segment.StoreSettings;
 import io.weft.core.view.ArchiveBounds;
 import io.weft.protocol.admin.RecoveryMessages.PositionRange;
 import io.weft.protocol.memory.BoundedMap;
+import io.weft.protocol.net.Routes;
 import io.weft.protocol.record.Records;
 import io.weft.protocol.segment.Fetcher;
 import io.weft.protocol.wire.Added;
@@ -26,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One loop's way to the archive's files. It asks the root for the manifest's present version, and caches pages, which never change. */
@@ -47,6 +50,7 @@ public final class Manifest {
     private final Map<String, CompletableFuture<ManifestTree.Page>> pages = new BoundedMap<>(CACHED_PAGES);
     private @Nullable FileStore objectStore;
     private boolean isVerified;
+    private Function<ReadObject, CompletableFuture<ByteBuf>> objects = this::readOwn;
 
     /** Asks for the records of some topics, and the edits of their series and the whole log's. */
     @Tag(0x41C4B002)
@@ -234,10 +238,20 @@ public final class Manifest {
         }
     }
 
+    /** From now on it reads objects for other nodes, and through them. */
+    public void relayReads(Routes routes) {
+        RelayedReads relayed = new RelayedReads(cluster, this::readOwn);
+        relayed.serve(routes);
+        objects = relayed::get;
+    }
+
+    private CompletableFuture<ByteBuf> readOwn(ReadObject read) {
+        return objectStore().thenCompose(store -> store.get(read.name(), read.offset(), read.length()));
+    }
+
     private ArchiveFile.Source source(StoredFile stored) {
         return stored.runs().isEmpty()
-                ? (offset, length) ->
-                        objectStore().thenCompose(store -> silence.watch(store.get(stored.name(), offset, length)))
+                ? (offset, length) -> silence.watch(objects.apply(new ReadObject(stored.name(), offset, length)))
                 : new SegmentSource(cluster.loop(), fetcher, stored.runs());
     }
 }

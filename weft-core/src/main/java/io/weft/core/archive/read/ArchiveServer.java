@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.micrometer.core.instrument.Counter;
 import io.weft.core.archive.Listing;
 import io.weft.core.archive.Manifest;
+import io.weft.core.archive.RelayedReads;
 import io.weft.core.archive.file.OrderTimes;
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.Cluster;
@@ -41,7 +42,6 @@ import io.weft.protocol.topic.TopicFollower;
 import io.weft.protocol.topicindex.Place;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Wire;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -96,8 +96,7 @@ public final class ArchiveServer implements ArchivedCounts {
     }
 
     public static boolean runsWith(Set<NodeSettings.Role> roles) {
-        return !Collections.disjoint(
-                roles, Set.of(NodeSettings.Role.BROKER, NodeSettings.Role.RELAY, NodeSettings.Role.SEQUENCER));
+        return RelayedReads.isServedBy(roles);
     }
 
     @Override
@@ -158,6 +157,7 @@ public final class ArchiveServer implements ArchivedCounts {
                 .onRequest(
                         ReadArchive.class,
                         (ReadArchive read, Reply<Archived> reply) -> onRead(sources, items, quotas, read, reply));
+        sources.manifest().relayReads(routes);
         host.serve(Service.ARCHIVE, List.of(new Host.Lane(sources.loop(), routes)));
         sources.loop().every(Times.HOUSEKEEPING_NS, () -> {
             lastReaders = readers.size();
