@@ -12,6 +12,7 @@ import io.weft.core.topicindex.TrimNotes.Subject;
 import io.weft.core.view.ArchiveBounds;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.PassedFloors;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topicindex.AskPlaces;
 import io.weft.protocol.topicindex.AskPlaces.Answer;
@@ -51,6 +52,7 @@ final class BacklogCounter {
     private final Map<Bookmark, Backlog> backlogs = new LinkedHashMap<>();
 
     private boolean isForTrim;
+    private long patienceNs;
     private long marked;
     private long start;
 
@@ -58,6 +60,12 @@ final class BacklogCounter {
     BacklogCounter(LagSources sources, long below) {
         this.sources = sources;
         this.below = below;
+    }
+
+    /** It gives bounds where the archive's files cannot be read in time, and so can only be shown to people. */
+    BacklogCounter impatient() {
+        patienceNs = LagSources.TIMEOUT_NS - Times.CALL_NS;
+        return this;
     }
 
     /** Counts what a trim at a position would cost, and so leaves out the topics whose readers go on in the archive. */
@@ -276,7 +284,8 @@ final class BacklogCounter {
                         same.get(0).topic(),
                         same.stream()
                                 .flatMap(mark -> mark.lookups(below).stream())
-                                .toList()))
+                                .toList(),
+                        patienceNs))
                 .toList();
         Consumer<List<Answer>> take = answers -> {
             for (int i = 0; i < answers.size(); i++) {
@@ -334,7 +343,7 @@ final class BacklogCounter {
                 Found places = found.get(mark);
                 Backlog backlog = places == null
                         ? inWholeLog(mark.at(), noted)
-                        : mark.backlog(places, before.getOrDefault(mark, mark.countBefore(places)));
+                        : mark.backlog(places, before.getOrDefault(mark, mark.countBefore(places)), below);
                 backlogs.put(mark, places != null && isBelowHole(mark, places) ? backlog.withDoubtfulLoss() : backlog);
             }
             then.run();

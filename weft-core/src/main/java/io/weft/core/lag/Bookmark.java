@@ -94,12 +94,16 @@ record Bookmark(String topic, int partition, Slots slots, long at, Kind kind, lo
     }
 
     /** {@code before} is {@link #countBefore}, as it was while the index knew it, or -1. */
-    Backlog backlog(Found found, long before) {
+    Backlog backlog(Found found, long before, long below) {
         if (kind == Kind.HIDDEN || kind == Kind.PASSED) {
             return hidden(found);
         }
         long read = isBound(found.reader) && before >= 0 ? before : found.reader.messages();
-        long unread = Math.max(0, found.end.messages() - Math.max(read, trimmed(found)));
+        long unread = Math.max(
+                0,
+                isUnknown(found.end)
+                        ? mostBelow(found.end, below) - at
+                        : found.end.messages() - Math.max(read, trimmed(found)));
         boolean isExact = !isBound(found.end)
                 && (mayHaveLost(found) ? !isBound(found.firstKept) : before >= 0 || !isBound(found.reader));
         if (!mayHaveLost(found)) {
@@ -115,7 +119,9 @@ record Bookmark(String topic, int partition, Slots slots, long at, Kind kind, lo
 
     /** What to add to the backlog in the whole topic. */
     private Backlog hidden(Found found) {
-        long hidden = trimmed(found) - found.reader.messages();
+        long hidden = slots.equals(Slots.ALL) && isUnknown(found.firstKept)
+                ? floor - at
+                : trimmed(found) - found.reader.messages();
         long notUnread = Math.max(0, Math.min(hidden, found.end.messages() - found.reader.messages()));
         boolean isExact = !isBound(found.firstKept) && !isBound(found.reader);
         if (kind == Kind.PASSED) {
@@ -130,8 +136,17 @@ record Bookmark(String topic, int partition, Slots slots, long at, Kind kind, lo
 
     private long endOfLoss(Found found) {
         Place first = found.firstKept;
-        long counted = kind == Kind.OFFSET ? first.offsetAfterLast() : first.lastEnd();
+        long offset = isUnknown(first) ? first.mostOffset() : first.offsetAfterLast();
+        long counted = kind == Kind.OFFSET ? offset : first.lastEnd();
         return Math.max(found.uncountedEnd, first.messages() == 0 && !isBound(first) ? 0 : counted);
+    }
+
+    private long mostBelow(Place end, long position) {
+        return kind == Kind.OFFSET ? end.mostOffset() : Math.min(position, end.lastEnd());
+    }
+
+    private static boolean isUnknown(Place place) {
+        return place.position() == Place.BOUND;
     }
 
     private static boolean isBound(Place place) {

@@ -127,8 +127,8 @@ public final class LagService {
                             .toList()));
         };
         BacklogCounter counter = request.below() == Long.MAX_VALUE
-                ? new BacklogCounter(sources(), Long.MAX_VALUE)
-                : BacklogCounter.ofTrim(sources(), request.below());
+                ? new BacklogCounter(sources(), Long.MAX_VALUE).impatient()
+                : BacklogCounter.ofTrim(sources(), request.below()).impatient();
         new GroupCounter(sources(), counter, names, request.byMember(), answer, reply::fail).start();
     }
 

@@ -42,6 +42,7 @@ final class ArchivedLookups {
     private final Map<Asked, CompletableFuture<Place>> places;
 
     private final Map<Asked, CompletableFuture<Long>> starts;
+    private final OverdueSearches overdue;
     private Object facts = List.of();
     private ArchiveBounds bounds = ArchiveBounds.in(ClusterView.EMPTY);
 
@@ -56,7 +57,8 @@ final class ArchivedLookups {
         this.cluster = cluster;
         this.archive = archive;
         this.places = new BoundedMap<>(memoryBytes / 2 / REMEMBERED_BYTES);
-        this.starts = new BoundedMap<>(memoryBytes / 2 / REMEMBERED_BYTES);
+        this.starts = new BoundedMap<>(memoryBytes / 4 / REMEMBERED_BYTES);
+        this.overdue = new OverdueSearches(cluster.loop(), memoryBytes / 4 / REMEMBERED_BYTES);
     }
 
     /** {@code index} answers as of this call, when the brokers' disks begin at {@code localStart}. */
@@ -113,7 +115,7 @@ final class ArchivedLookups {
                 found.add(
                         lowest(lookup, topic) < localStart
                                 ? new Search(topic, answer, lookup, from, keptFrom, above)
-                                        .run(counted.apply(edges.next()), edges.next())
+                                        .runFor(question.patienceNs(), counted.apply(edges.next()), edges.next())
                                 : completedFuture(above));
             }
             return Steps.all(found).thenApply(each -> answer.with(logStart, first, each));
@@ -179,7 +181,20 @@ final class ArchivedLookups {
             this.above = above;
         }
 
-        CompletableFuture<Place> run(Place edge, Place other) {
+        CompletableFuture<Place> runFor(long patienceNs, Place edge, Place other) {
+            if (patienceNs <= 0) {
+                return run(edge, other);
+            }
+            long mostEnd = from > topic.firstCreated() ? Math.min(from, edge.lastEnd()) : 0;
+            Place unknown = Place.unknown(mostEnd, Math.min(mostEnd, edge.offsetAfterLast()));
+            return overdue.await(
+                    new OverdueSearches.Key(topic.version(), ofFiles, lookup, patienceNs),
+                    from,
+                    lookup.slots() == null ? unknown : inSlots(unknown, edge.messages(), other),
+                    () -> run(edge, other));
+        }
+
+        private CompletableFuture<Place> run(Place edge, Place other) {
             if (from >= edge.position()) {
                 return completedFuture(above);
             } else if (lookup.slots() != null) {

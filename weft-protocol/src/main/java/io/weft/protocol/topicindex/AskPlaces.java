@@ -23,9 +23,18 @@ public record AskPlaces(long atLeast, List<Question> questions) implements Reque
     /** The most questions in one request. */
     public static final int MAX_QUESTIONS = 1024;
 
-    /** Lookups in one topic, which are answered as of one moment. */
+    /**
+     * Lookups in one topic, which are answered as of one moment.
+     *
+     * @param patienceNs unless it is 0, a lookup gives {@link Place#unknown} if the archive's files fail it, or take longer than this
+     */
     @Sized
-    public record Question(String topic, List<Lookup> lookups) {}
+    public record Question(
+            String topic, List<Lookup> lookups, @Added long patienceNs) {
+        public Question(String topic, List<Lookup> lookups) {
+            this(topic, lookups, 0);
+        }
+    }
 
     /**
      * What one topic holds.

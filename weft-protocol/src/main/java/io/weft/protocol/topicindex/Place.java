@@ -137,6 +137,11 @@ public record Place(
                 offsetBefore == 0 ? FORMERLY_0 : offsetBefore);
     }
 
+    /** One that only files could tell. Its counts are 0, and its {@code lastEnd} and {@link #mostOffset} are upper bounds. */
+    public static Place unknown(long mostEnd, long mostOffset) {
+        return new Place(BOUND, 0, 0, 0, mostEnd, 0, Long.MAX_VALUE, List.of(), mostOffset);
+    }
+
     public static Place ofOffset(long position, long offset) {
         return new Place(position, offset, 0, 0, 0, 0, Long.MIN_VALUE);
     }
