@@ -43,7 +43,8 @@ record ArchiveQueries(ArchiveRegistry archive) {
                         .limit(SWEPT_AT_ONCE)
                         .toList(),
                 archive.ownership.folders(),
-                kind == Task.Kind.EXPIRE ? List.of() : archive.samples());
+                kind == Task.Kind.EXPIRE ? List.of() : archive.samples(),
+                archive.ownership.marks());
     }
 
     private Damage damage() {

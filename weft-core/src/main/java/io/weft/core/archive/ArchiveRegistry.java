@@ -130,7 +130,8 @@ public final class ArchiveRegistry implements RootPart {
         if (!hasWholeLog() || (hasHolds ? holds.find(run).isPresent() : manifest.isBackupAnnounced())) {
             return true;
         }
-        tellPlanner(told -> told.announceBackup(hasHolds ? new BeginBackup(run, true) : new AnnounceBackup()));
+        tellPlanner(told ->
+                told.announceBackup(hasHolds ? new BeginBackup(run, true, holds.nextNumber()) : new AnnounceBackup()));
         return false;
     }
 
@@ -178,6 +179,11 @@ public final class ArchiveRegistry implements RootPart {
         if (format == 5) {
             manifest.handOverHold();
         }
+    }
+
+    @Override
+    public void forgetBackups() {
+        manifest.forgetBackup();
     }
 
     @Override
@@ -384,11 +390,10 @@ public final class ArchiveRegistry implements RootPart {
         } else if (result instanceof Swept swept) {
             end(lease, List.of());
             swept.garbage().forEach(manifest.garbage()::remove);
+            swept.garbage().forEach(ownership::onDeleted);
         } else if (result instanceof Surveyed surveyed) {
             end(lease, List.of());
-            if (surveyed.foundOthers()) {
-                ownership.shareBelow(lease.generation());
-            }
+            ownership.onSurveyed(lease, surveyed);
         } else if (result instanceof JobMessages.Checked) {
             end(lease, List.of());
             mending.onChecked();

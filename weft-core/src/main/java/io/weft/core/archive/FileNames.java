@@ -9,7 +9,19 @@ import java.util.HexFormat;
  * write the same name, even if a root has been copied or rolled back. A {@link FileLabel} follows, unless it is a page.
  */
 final class FileNames {
+    /** The folder of marks, with which a cluster tells others that it lists a history's objects. They are of generation 0, so any hold keeps them. */
+    static final String MARKS = "shared/";
+
     private FileNames() {}
+
+    /** How the names of the marks for a history's folder begin. */
+    static String marksOf(String folder) {
+        return start(MARKS, 0) + folder.replace('/', '-');
+    }
+
+    static String mark(String folder, String prefixOfJob) {
+        return marksOf(folder) + prefixOfJob.replace('/', '-') + "mark";
+    }
 
     static String prefix(History history, long generation, long salt) {
         return start(HexFormat.of().formatHex(Wire.toBytes(History.class, history)) + "/", generation)

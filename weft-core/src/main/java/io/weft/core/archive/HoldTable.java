@@ -104,9 +104,8 @@ final class HoldTable implements RootPart {
         });
     }
 
-    /** They were the original's. */
     @Override
-    public void onRestored() {
+    public void forgetBackups() {
         those(hold -> true).forEach(this::end);
     }
 
@@ -143,6 +142,10 @@ final class HoldTable implements RootPart {
         endedSeries.addAll(saved.endedSeries);
         lastNumber = saved.lastNumber;
         hour = saved.hour;
+    }
+
+    long nextNumber() {
+        return lastNumber + 1;
     }
 
     Optional<Hold> find(long id) {
@@ -186,7 +189,9 @@ final class HoldTable implements RootPart {
 
     private BackupLease begin(BeginBackup command) {
         if (find(command.run()).isEmpty()) {
-            if (byNumber.size() >= MOST) {
+            if (command.number() != nextNumber()) {
+                return new BackupLease(0, nextNumber());
+            } else if (byNumber.size() >= MOST) {
                 throw new Refusal(
                         Failure.Code.INVALID,
                         "the object store is held for " + MOST

@@ -57,6 +57,7 @@ final class JobMessages {
      * @param prefix begins the names of its files
      * @param ownFolders those of the histories whose objects it may delete, besides its own
      * @param samples a few objects that the manifest lists. A store that has none of them is not the cluster's
+     * @param knownMarks those of the {@link Ownership}
      */
     record JobInput(
             Task task,
@@ -68,10 +69,13 @@ final class JobMessages {
             Damage damage,
             List<Unlisted> garbage,
             @Added List<String> ownFolders,
-            @Added List<String> samples) {
+            @Added List<String> samples,
+            @Added List<String> knownMarks) {
         boolean owns(String name) {
             String folder = FileNames.folderOf(name);
-            return prefix.startsWith(folder) || ownFolders.contains(folder);
+            return prefix.startsWith(folder)
+                    || ownFolders.contains(folder)
+                    || ownFolders.stream().map(FileNames::marksOf).anyMatch(name::startsWith);
         }
     }
 
@@ -139,10 +143,11 @@ final class JobMessages {
     @Tag(0x41C4B024)
     record Swept(List<Unlisted> garbage) implements JobResult {}
 
+    /** A sweep that finds new marks ends with this too, and deletes nothing. */
     @Sized
     @Since(5)
     @Tag(0xBAC4B025)
-    record Surveyed(boolean foundOthers) implements JobResult {}
+    record Surveyed(boolean foundOthers, @Added List<String> newMarks) implements JobResult {}
 
     @Sized
     @Since(5)

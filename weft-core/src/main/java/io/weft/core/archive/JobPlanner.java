@@ -70,6 +70,9 @@ final class JobPlanner {
     /** When archivers have lately shown that they have another store. */
     private final Map<Integer, Long> otherStoreNs = new HashMap<>();
 
+    /** When archivers have lately failed at work that has been in trouble for a while. Others may reach the store. */
+    private final Map<Integer, Long> failingNs = new HashMap<>();
+
     private boolean surveyed;
     private long tidiedSeries;
     private long staffedNs;
@@ -164,6 +167,9 @@ final class JobPlanner {
         Task task = lease.task();
         mayMend |= task.kind() == Task.Kind.EXPIRE && !cause.isPassing();
         Trouble last = troubles.get(task.track());
+        if (last != null && loop.nowNs() - last.sinceNs > PATIENCE_NS && lease.usesObjectStore() && cause.isPassing()) {
+            failingNs.put(lease.assignment().node(), loop.nowNs());
+        }
         Backoff backoff = last == null ? new Backoff(Times.FAST_TICK_NS, PATIENCE_NS) : last.backoff;
         Failure named = new Failure(
                 cause.code(), "the archiver on node " + lease.assignment().node() + " has failed: " + cause.message());
@@ -187,6 +193,7 @@ final class JobPlanner {
     }
 
     private void review() {
+        failingNs.values().removeIf(failedNs -> loop.nowNs() - failedNs > Times.WARNING_PAUSE_NS);
         otherStoreNs.values().removeIf(shownNs -> loop.nowNs() - shownNs > Times.WARNING_PAUSE_NS);
         cutters.keySet().removeIf(track -> archive.copiedEnd(track) == Long.MAX_VALUE);
         if (archive.trimLimit() >= dueTrim) {
@@ -291,7 +298,8 @@ final class JobPlanner {
                 || (archive.mending.isUnchecked() && manifest.lostSegments().length > 0);
         if (archive.mending.isUnchecked() && !mustFold) {
             return when(kind == Task.Kind.CHECK && archive.mending.isCheckDue(), Task.of(kind));
-        } else if (!surveyed && archive.root.view().hasFormat(5)) {
+        } else if ((!surveyed || archive.ownership.owesMark())
+                && archive.root.view().hasFormat(5)) {
             return when(kind == Task.Kind.SURVEY, archive.ownership.survey());
         } else if (mustFold) {
             return when(kind == Task.Kind.FOLD, Task.of(kind));
@@ -389,7 +397,10 @@ final class JobPlanner {
     }
 
     private int rank(Enlist archiver) {
-        return otherStoreNs.containsKey(archiver.node()) ? 0 : archiver.hasRole() ? 2 : 1;
+        int byRole = archiver.hasRole() ? 2 : 1;
+        return otherStoreNs.containsKey(archiver.node())
+                ? 0
+                : byRole + (failingNs.containsKey(archiver.node()) ? 0 : 2);
     }
 
     private Optional<Assignment> freeSlot(Task.Kind kind, List<Integer> nodes) {

@@ -160,6 +160,10 @@ final class ManifestHead {
         hold = new Hold(root.wallMs(), lastGeneration);
     }
 
+    void forgetBackup() {
+        hold = new Hold(0, 0);
+    }
+
     boolean isBackupAnnounced() {
         return root.wallMs() - hold.wallMs < BACKUP_MS;
     }
@@ -171,6 +175,8 @@ final class ManifestHead {
     void handOverHold() {
         if (hold.wallMs > 0) {
             holds.inherit(hold.generation, hold.wallMs);
+        } else if (lastHeld > 0) {
+            holds.endedSeries().add(FileEntry.HELD);
         }
     }
 

@@ -25,7 +25,7 @@ record Task(Kind kind, long series, long from, long to) {
         FOLD(5, 6),
         /** Deletes from the object store what nothing refers to. */
         SWEEP(5, 6),
-        /** Looks for objects of jobs that this root has not leased, from the generation {@code from} on. */
+        /** Looks for objects of jobs that this root has not leased, from the generation {@code from} on. If {@code to} is 1, it leaves a mark. */
         @Since(5)
         SURVEY(5, 6),
         /** Copies objects of the cluster that this one was restored from. */

@@ -1,11 +1,14 @@
 package io.weft.core.archive;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.netty.buffer.Unpooled;
 import io.weft.core.archive.JobMessages.Expired;
 import io.weft.core.archive.JobMessages.Folded;
 import io.weft.core.archive.JobMessages.JobInput;
 import io.weft.core.archive.JobMessages.JobResult;
+import io.weft.core.archive.JobMessages.Surveyed;
 import io.weft.core.archive.JobMessages.Swept;
 import io.weft.core.archive.JobMessages.Unlisted;
 import io.weft.core.catalog.GivenUp;
@@ -125,21 +128,50 @@ record UpkeepJobs(Job job, JobInput input) {
         return job.worker
                 .manifest()
                 .objectStore()
-                .thenCompose(store ->
-                        store.list(folder, FileNames.start(folder, input.task().from())))
-                .thenApply(names -> new JobMessages.Surveyed(!names.isEmpty()));
+                .thenCompose(store -> leaveMark(store)
+                        .thenCompose(done -> store.list(
+                                folder, FileNames.start(folder, input.task().from())))
+                        .thenCompose(
+                                later -> newMarks(store).thenApply(marks -> new Surveyed(!later.isEmpty(), marks))));
     }
 
-    /** The files of a cluster that this one was restored from stay. */
+    /** It is for the oldest history, which every copy has too. */
+    private CompletableFuture<?> leaveMark(FileStore store) {
+        return input.task().to() == 0
+                ? completedFuture(null)
+                : job.upload(
+                        store,
+                        FileNames.mark(input.ownFolders().get(0), input.prefix()),
+                        Unpooled.copiedBuffer("A cluster lists files of this history. See `weft status`.\n", UTF_8));
+    }
+
+    private CompletableFuture<List<String>> newMarks(FileStore store) {
+        List<String> all = new ArrayList<>();
+        return Steps.repeat(
+                        job.loop,
+                        () -> store.list(FileNames.MARKS, all.isEmpty() ? "" : all.get(all.size() - 1))
+                                .thenApply(all::addAll))
+                .thenApply(done -> all.stream()
+                        .filter(mark -> input.owns(mark) && !input.knownMarks().contains(mark))
+                        .toList());
+    }
+
     CompletableFuture<JobResult> sweep() {
-        Iterator<Unlisted> own =
-                input.garbage().stream().filter(file -> input.owns(file.name())).iterator();
         return job.worker
                 .manifest()
                 .objectStore()
-                .thenCompose(store -> CompletableFuture.allOf(IntStream.range(0, DELETED_AT_ONCE)
+                .thenCompose(store -> newMarks(store)
+                        .thenCompose(marks ->
+                                marks.isEmpty() ? deleteGarbage(store) : completedFuture(new Surveyed(false, marks))));
+    }
+
+    /** The files of a cluster that this one was restored from stay. */
+    private CompletableFuture<JobResult> deleteGarbage(FileStore store) {
+        Iterator<Unlisted> own =
+                input.garbage().stream().filter(file -> input.owns(file.name())).iterator();
+        return CompletableFuture.allOf(IntStream.range(0, DELETED_AT_ONCE)
                         .mapToObj(lane -> Steps.<Unlisted>forEach(job.loop, () -> own, file -> delete(store, file)))
-                        .toArray(CompletableFuture<?>[]::new)))
+                        .toArray(CompletableFuture<?>[]::new))
                 .thenApply(done -> new Swept(input.garbage()));
     }
 

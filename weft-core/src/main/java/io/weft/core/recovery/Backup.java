@@ -112,10 +112,15 @@ public final class Backup {
 
     /** A cluster whose upgrade has not ended gives no lease. */
     private CompletableFuture<Optional<BackupLease>> begin() {
-        return ask(new BeginBackup(run, false))
+        return beginAs(0)
                 .thenApply(Optional::of)
                 .exceptionallyCompose(
                         thrown -> Steps.cause(thrown).equals(Request.TOO_NEW) ? withoutLease() : failedFuture(thrown));
+    }
+
+    private CompletableFuture<BackupLease> beginAs(long number) {
+        return ask(new BeginBackup(run, false, number))
+                .thenCompose(lease -> lease.run() == run ? completedFuture(lease) : beginAs(lease.number()));
     }
 
     /** A segment that goes makes the backup fail. An object would go unnoticed, afterwards. */

@@ -11,8 +11,10 @@ import io.weft.core.view.Upgrade;
 import io.weft.core.view.ViewChange;
 import io.weft.protocol.net.History;
 import io.weft.protocol.time.Times;
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Since;
 import io.weft.protocol.wire.Tag;
 import java.util.Objects;
 
@@ -50,9 +52,10 @@ final class Histories implements RootPart {
     @Tag(0x0D93B6E7)
     record BeginRecoveredHistory(int era, long log) implements Request<Done> {}
 
-    /** In the first entry of a restored log, whatever the backup's format, since one release restores all voters. */
+    /** In the first entry of a restored log, whatever the backup's format, since one release restores all voters. Up to release 0.4 it forgot no backups. */
     @Tag(0x6F24D8A2)
-    record SetOrigin(Origin origin) implements Request<Done>, Upgrade.Format3 {}
+    record SetOrigin(Origin origin, @Added @Since(5) boolean forgetsBackups)
+            implements Request<Done>, Upgrade.Format3 {}
 
     private static final int BRANCHES = 999_999_999;
 
@@ -82,6 +85,9 @@ final class Histories implements RootPart {
         requests.command(SetOrigin.class, command -> {
             machine.change(ViewChange.FactSet.of(command.origin));
             machine.parts().forEach(RootPart::onRestored);
+            if (command.forgetsBackups) {
+                machine.parts().forEach(RootPart::forgetBackups);
+            }
             return new Done();
         });
         requests.command(AcceptRollback.class, this::accept);

@@ -148,7 +148,8 @@ public final class Root implements Requests, LocalRoot {
     /** The entry that makes a backup's state that of a cluster with this id and origin. */
     public static byte[] restoredEntry(String clusterId, Origin origin) {
         List<Entry.Command> commands = List.of(
-                Entry.Command.of(new Members.Restored(clusterId)), Entry.Command.of(new Histories.SetOrigin(origin)));
+                Entry.Command.of(new Members.Restored(clusterId)),
+                Entry.Command.of(new Histories.SetOrigin(origin, true)));
         return Entry.encode(1, 0, 0, Unpooled.EMPTY_BUFFER, 0, commands);
     }
 

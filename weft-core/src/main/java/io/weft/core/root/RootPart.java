@@ -81,6 +81,9 @@ public interface RootPart {
     /** Runs in the first entry of a log that has been restored from a backup. */
     default void onRestored() {}
 
+    /** Runs after that, since the backups that the state knows of are the original's. */
+    default void forgetBackups() {}
+
     /** From a command: a history is about to begin from a log that may lack committed entries. */
     default void onWentBack() {}
 

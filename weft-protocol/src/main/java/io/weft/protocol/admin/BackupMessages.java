@@ -8,16 +8,22 @@ import io.weft.protocol.wire.Tag;
 
 /**
  * How a backup has the cluster hold what it needs. A <em>run</em> is a random number that names one backup. All need the admin right.
- * A late copy can only make the cluster keep more for a while.
+ * A late copy changes nothing.
  */
 public final class BackupMessages {
     private static final int FIRST_RELEASE = 5;
 
     private BackupMessages() {}
 
-    /** Comes before the snapshot. From now on nothing is deleted that the snapshot may list. A command of release 0.4 needs {@code onlyObjects}. */
+    /**
+     * Comes before the snapshot. From now on nothing is deleted that the snapshot may list.
+     *
+     * @param onlyObjects for a command of release 0.4
+     * @param number it is void unless this is the next hold's. The answer then has that number, and 0 for a run
+     */
     @Tag(0xBAC4B001)
-    public record BeginBackup(long run, @Added boolean onlyObjects) implements Request<BackupLease> {
+    public record BeginBackup(
+            long run, @Added boolean onlyObjects, @Added long number) implements Request<BackupLease> {
         @Override
         public int release() {
             return FIRST_RELEASE;

@@ -21,7 +21,6 @@ import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An object store that is slow or away, or that is not the same for all nodes. */
 class StoreFaultsTest {
@@ -90,6 +89,32 @@ class StoreFaultsTest {
     }
 
     @Test
+    void aNodeWithAnotherEndpointTellsNoReaderThatFilesAreMissing() {
+        KeptLog log = new KeptLog(cluster);
+        List<String> topics = IntStream.range(0, 6).mapToObj(i -> "t" + i).toList();
+        topics.forEach(topic -> log.publish(topic, 10));
+        pushOut(log);
+
+        restartWith(3, "archive.endpoint", OTHER);
+        log.reconnect();
+
+        topics.forEach(topic -> assertThat(log.read(topic)).isEqualTo(log.sent(topic)));
+    }
+
+    @Test
+    void sequencersStandInForAnArchiverThatCannotReachTheStore() {
+        cluster.ids().forEach(node -> cluster.set(node, "roles", "root,broker,sequencer"));
+        cluster.set(cluster.addNode("archiver"), "archive.endpoint", OTHER);
+        KeptLog log = new KeptLog(cluster);
+        log.world.objectStore(OTHER).refuse(AWAY);
+
+        log.publish("plain", 10);
+        log.world.run(ofSeconds(40));
+
+        assertThat(log.archive().end()).isEqualTo(10);
+    }
+
+    @Test
     void readersOfWhatTheBrokersHaveNeedNoPageOfTheManifest() {
         KeptLog log = new KeptLog(cluster);
         List<String> topics = IntStream.range(0, 280).mapToObj(i -> "t" + i).toList();
@@ -120,7 +145,6 @@ class StoreFaultsTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/bucket-away-hides-every-groups-lag.md")
     void aGroupInAStoreThatIsAwayDoesNotHideTheLagOfOthers() {
         KeptLog log = new KeptLog(cluster);
         log.publish("old", 100);

@@ -3,16 +3,20 @@ package io.weft.testing.formats;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.Publisher;
+import io.weft.protocol.front.Status;
+import io.weft.testing.archive.KeptLog;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.formats.StoredArchive.Kind;
 import io.weft.testing.sim.SimMachine;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -51,6 +55,21 @@ class StoredArchiveTest {
     void theBackupRestoresWhole(String release, Kind kind) throws IOException {
         StoredArchive stored = new StoredArchive(release, kind);
         assertWhole(kind, StoredArchive.startAndRead(stored.restore()), stored.lines("backup.txt"));
+    }
+
+    @Test
+    void theHoldOfAnEarlierReleaseStaysWithTheOriginal() throws IOException {
+        StoredArchive stored = new StoredArchive("e084fb6b", Kind.BUCKET);
+
+        assertThat(holdsOf(stored.load())).hasSize(1);
+        assertThat(holdsOf(stored.restore())).isEmpty();
+    }
+
+    private static List<Status.Hold> holdsOf(SimCluster cluster) {
+        KeptLog log = new KeptLog(cluster);
+        log.world.run(Duration.ofSeconds(20));
+        return log.awaitArchive("it has its own files", archive -> !archive.adopting())
+                .holds();
     }
 
     /** After a forced trim or a recovery, release 0.4 hid messages that it still had, so more may be found there. */

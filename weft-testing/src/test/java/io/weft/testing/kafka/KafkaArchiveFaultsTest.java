@@ -17,7 +17,6 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Kafka's consumers get all that a fault of the archive has left within reach. */
 class KafkaArchiveFaultsTest {
@@ -42,7 +41,6 @@ class KafkaArchiveFaultsTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/bucket-away-stalls-kafkas-other-partitions.md")
     void aPartitionOnTheBrokersIsServedBesideOneInAStoreThatIsAway() {
         fillBucket();
         log.create("new", Map.of());
@@ -54,13 +52,11 @@ class KafkaArchiveFaultsTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/crash-one-node-cut-from-store-stops-kafka.md")
     void oneNodeThatCannotReachTheStoreStopsNoConsumer() {
         assertAllAreServedWith("archive.endpoint", CUT_OFF);
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/crash-one-node-cut-from-store-stops-kafka.md")
     void oneNodeWithoutTheStoresSettingsStopsNoConsumer() {
         assertAllAreServedWith("archive.url", "");
     }

@@ -11,6 +11,7 @@ import io.weft.testing.sim.SimDisk;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two roots with one past use the same bucket: old copies of the disks run for a while, and then the latest come back. */
 class SharedBucketTest {
@@ -42,6 +43,56 @@ class SharedBucketTest {
 
         assertThat(log.read()).isEqualTo(sent);
         assertThat(log.read("table")).isEqualTo(sent.subList(0, 200));
+    }
+
+    @Test
+    void theClusterThatIsAheadKeepsWhatACopyLists() {
+        KeptLog log = new KeptLog(cluster);
+        publishAndArchive(log, "plain", 8000);
+        List<KeptLog.Sent> shared = log.sent();
+        List<SimDisk.Backup> copy = runACopyThatIsBehind(log);
+
+        log.trimAll();
+        log.world.run(ofSeconds(10));
+
+        switchTo(log, copy);
+        assertThat(log.read()).isEqualTo(shared);
+    }
+
+    @Test
+    void aCopyThatHasBeenThrownAwayLeavesNothingOnceItIsReleased() {
+        KeptLog log = new KeptLog(cluster);
+        publishAndArchive(log, "plain", 10);
+        runACopyThatIsBehind(log);
+        log.trimAll();
+
+        log.awaitArchive("it holds", archive -> !archive.holds().isEmpty())
+                .holds()
+                .forEach(hold -> cluster.await(log.weft.admin().releaseHold(hold.id())));
+        log.world.run(ofSeconds(10));
+
+        assertThat(log.world.objectStore().files()).isEmpty();
+        assertThat(log.awaitArchive("it is there", archive -> true).holds()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/bucket-unnoticed-copy-deletes-objects.md")
+    void aCopyLeavesTheObjectsOfAJobThatWasRunningWhenItWasTaken() {
+        KeptLog log = new KeptLog(cluster);
+        publishAndArchive(log, "plain", 10);
+        double written = cluster.metric("weft.archive.written.bytes");
+        log.world.objectStore().setUploadTime(ofSeconds(2));
+        log.publish("plain", 10);
+        log.world.runUntil("it uploads", ofSeconds(30), () -> cluster.metric("weft.archive.written.bytes") > written);
+        List<SimDisk.Backup> old = copyVoters();
+        log.awaitArchive("all is archived", archive -> archive.end() == 20);
+        log.world.run(ofSeconds(10));
+        List<String> listed = List.copyOf(log.world.objectStore().files().keySet());
+
+        switchTo(log, old);
+        log.world.run(ofSeconds(130));
+
+        assertThat(log.world.objectStore().files().keySet()).containsAll(listed);
     }
 
     @Test
@@ -95,6 +146,21 @@ class SharedBucketTest {
         log.world.run(ofSeconds(5));
 
         assertThat(log.world.objectStore().files()).isEmpty();
+    }
+
+    /** Returns its disks, and leaves the original running. */
+    private List<SimDisk.Backup> runACopyThatIsBehind(KeptLog log) {
+        List<SimDisk.Backup> old = copyVoters();
+        publishAndArchive(log, "plain", 10);
+        return switchTo(log, switchTo(log, old));
+    }
+
+    private List<SimDisk.Backup> switchTo(KeptLog log, List<SimDisk.Backup> disks) {
+        List<SimDisk.Backup> had = startVotersOn(disks);
+        cluster.awaitHealthy();
+        log.reconnect();
+        log.world.run(ofSeconds(5));
+        return had;
     }
 
     private static void publishAndArchive(KeptLog log, String topic, int keys) {

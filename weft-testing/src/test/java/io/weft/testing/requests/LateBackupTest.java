@@ -32,7 +32,7 @@ class LateBackupTest {
         List<Status.Hold> later = holds();
         assertThat(later).hasSize(1);
 
-        tape.replay(() -> assertThat(holds()).containsAll(later));
+        tape.replay(() -> assertThat(holds()).isEqualTo(later));
     }
 
     private void backUp() {
