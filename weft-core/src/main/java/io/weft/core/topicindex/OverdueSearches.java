@@ -2,19 +2,23 @@ package io.weft.core.topicindex;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.weft.core.host.Steps;
 import io.weft.protocol.memory.BoundedMap;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.topicindex.Lookup;
 import io.weft.protocol.topicindex.Numbering;
 import io.weft.protocol.topicindex.Place;
+import io.weft.protocol.wire.Failure;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.slf4j.LoggerFactory;
 
 /** Searches in files that their askers have stopped waiting for. They go on, so that a slow store still answers whoever asks again. */
 final class OverdueSearches {
     private final Loop loop;
     private final Map<Key, CompletableFuture<Place>> overdue;
+    private String reported = "";
 
     record Key(long topicVersion, Numbering ofFiles, Lookup lookup, long patienceNs) {}
 
@@ -36,7 +40,10 @@ final class OverdueSearches {
                 return earlier;
             }
         }
-        CompletableFuture<Place> found = search.get().exceptionally(thrown -> unknown);
+        CompletableFuture<Place> found = search.get().exceptionally(thrown -> {
+            report(Steps.cause(thrown));
+            return unknown;
+        });
         CompletableFuture<Place> answer = found.copy();
         if (!found.isDone()) {
             Loop.Timer timer = loop.schedule(Math.min(key.patienceNs, Indexer.PATIENCE_NS), () -> {
@@ -46,5 +53,12 @@ final class OverdueSearches {
             found.thenRun(timer::cancel);
         }
         return answer;
+    }
+
+    private void report(Failure failure) {
+        if (!failure.isPassing() && !failure.message().equals(reported)) {
+            reported = failure.message();
+            LoggerFactory.getLogger(OverdueSearches.class).warn("Cannot count in the archive: {}", reported);
+        }
     }
 }

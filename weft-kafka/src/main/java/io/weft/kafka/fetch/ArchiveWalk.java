@@ -50,6 +50,8 @@ final class ArchiveWalk<P extends Partition> {
     private final ArrayDeque<P> waiting = new ArrayDeque<>();
     private final CompletableFuture<Set<P>> ended = new CompletableFuture<>();
     private int reads;
+    private boolean hasBeenAnswered;
+    private boolean hasTimedOut;
 
     /** The request for which it reads. */
     interface Owner<P> {
@@ -71,14 +73,28 @@ final class ArchiveWalk<P extends Partition> {
 
     /** Gives the partitions that have not left the files. */
     CompletableFuture<Set<P>> start(List<P> partitions) {
+        return start(partitions, MOST_TICKS);
+    }
+
+    boolean hasBeenAnswered() {
+        return hasBeenAnswered;
+    }
+
+    /** Whether it has waited for as long as it may, and its owner has nothing. */
+    boolean hasTimedOut() {
+        return hasTimedOut;
+    }
+
+    CompletableFuture<Set<P>> start(List<P> partitions, int mostTicks) {
         if (partitions.isEmpty()) {
             return completedFuture(inFiles);
         }
         inFiles.addAll(partitions);
         waiting.addAll(partitions);
-        long endNs = context.loop().nowNs() + MOST_TICKS * TICK_NS;
+        long endNs = context.loop().nowNs() + mostTicks * TICK_NS;
         Loop.Timer ticks = context.loop().every(TICK_NS, () -> {
             if (owner.hasSome() || context.loop().nowNs() - endNs >= 0) {
+                hasTimedOut = !owner.hasSome();
                 ended.complete(inFiles);
             }
         });
@@ -98,6 +114,7 @@ final class ArchiveWalk<P extends Partition> {
                     fail(partition, Futures.cause(thrown));
                 }
                 reads--;
+                hasBeenAnswered = true;
                 readMore();
             });
         }

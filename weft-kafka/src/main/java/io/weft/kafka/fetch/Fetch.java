@@ -62,6 +62,7 @@ final class Fetch implements ArchiveWalk.Owner<PartitionResponse> {
     private final Principal principal;
     private final FetchRequestData request;
     private final Bookmarks bookmarks;
+    private final ArchivePatience patience;
     private final PartitionResponse.Room room;
     private final long startNs;
     private final List<Wanted> admitted = new ArrayList<>();
@@ -73,6 +74,12 @@ final class Fetch implements ArchiveWalk.Owner<PartitionResponse> {
 
     private @Nullable Walk walk;
     private Set<PartitionResponse> inFiles = Set.of();
+    /** It is short if a partition is still being sought, for the next fetch. */
+    private int mostWaitMs = MAX_WAIT_MS;
+
+    /** Whether only the archive can locate any of its partitions, so that it may as well wait. */
+    private boolean hasNothingElse;
+
     private boolean hasErrors;
     private boolean isCutShort;
     private boolean makesWay;
@@ -83,11 +90,13 @@ final class Fetch implements ArchiveWalk.Owner<PartitionResponse> {
             FetchRequestData request,
             int leaderEpoch,
             Bookmarks bookmarks,
+            ArchivePatience patience,
             int quickBytes) {
         this.context = context;
         this.principal = caller.principal();
         this.request = request;
         this.bookmarks = bookmarks;
+        this.patience = patience;
         this.startNs = context.loop().nowNs();
         this.room = new PartitionResponse.Room(
                 context.loop().allocator(),
@@ -117,7 +126,7 @@ final class Fetch implements ArchiveWalk.Owner<PartitionResponse> {
     CompletableFuture<Void> run() {
         return locate(false)
                 .thenCompose(located -> readArchived())
-                .thenCompose(read -> readKnown())
+                .thenCompose(read -> readKnown(partitions))
                 .thenCompose(read -> awaitNew())
                 .thenCompose(waited -> awaitRoom())
                 .thenRun(this::finish)
@@ -172,13 +181,14 @@ final class Fetch implements ArchiveWalk.Owner<PartitionResponse> {
     private CompletableFuture<Void> locate(boolean needsStarts) {
         List<Query> queries = admitted.stream()
                 .map(wanted -> bookmark(wanted) != null
-                        ? new Query(wanted.name(), null, needsStarts)
+                        ? new Query(wanted.name(), null, needsStarts, hasNothingElse)
                         : new Query(
                                 wanted.name(),
                                 Lookup.atOffset(
                                         wanted.name().partition(),
                                         wanted.request().fetchOffset()),
-                                needsStarts))
+                                needsStarts,
+                                hasNothingElse))
                 .toList();
         return context.extents().find(principal, queries).thenCompose(extents -> {
             for (int i = 0; i < extents.size(); i++) {
@@ -193,11 +203,31 @@ final class Fetch implements ArchiveWalk.Owner<PartitionResponse> {
                     return locate(true);
                 }
             }
+            if (!hasNothingElse
+                    && !hasErrors
+                    && IntStream.range(0, extents.size()).noneMatch(i -> isLocated(admitted.get(i), extents.get(i)))) {
+                hasNothingElse = true;
+                return locate(needsStarts);
+            }
             for (int i = 0; i < extents.size() && !isCutShort; i++) {
-                begin(admitted.get(i), extents.get(i));
+                if (isLocated(admitted.get(i), extents.get(i))) {
+                    begin(admitted.get(i), extents.get(i));
+                } else {
+                    setBounds(
+                            admitted.get(i).response(),
+                            extents.get(i),
+                            extents.get(i).latest());
+                    mostWaitMs = LEAST_READ_MS;
+                }
             }
             return completedFuture(null);
         });
+    }
+
+    /** Otherwise the archive has not answered yet, and the partition gets nothing this time. */
+    private boolean isLocated(Wanted wanted, PartitionExtent extent) {
+        return (bookmark(wanted) != null || extent.found().position() != Place.BOUND)
+                && (extent.start().position() != Place.BOUND || !needsStart(wanted, extent));
     }
 
     /** Whether its offset may have been trimmed, for all that the extent says. */
@@ -249,7 +279,7 @@ final class Fetch implements ArchiveWalk.Owner<PartitionResponse> {
                 partitions.stream().filter(this::mayBeInFiles).toList();
         List<PartitionResponse> emptied =
                 partitions.stream().filter(Fetch::hasOnlyDroppedAhead).toList();
-        return new ArchiveWalk<>(context, principal, this).start(archived).thenAccept(left -> {
+        return readLogBefore(archived).thenCompose(read -> walkFiles(archived)).thenAccept(left -> {
             inFiles = left;
             for (PartitionResponse partition :
                     Stream.concat(archived.stream(), emptied.stream()).toList()) {
@@ -260,6 +290,19 @@ final class Fetch implements ArchiveWalk.Owner<PartitionResponse> {
                 }
             }
         });
+    }
+
+    /** Room goes to partitions in the request's order, which clients rotate so that none starves. */
+    private CompletableFuture<Void> readLogBefore(List<PartitionResponse> archived) {
+        int first = archived.isEmpty() ? 0 : partitions.indexOf(archived.get(0));
+        return first == 0 ? completedFuture(null) : readKnown(partitions.subList(0, first));
+    }
+
+    private CompletableFuture<Set<PartitionResponse>> walkFiles(List<PartitionResponse> archived) {
+        ArchiveWalk<PartitionResponse> files = new ArchiveWalk<>(context, principal, this);
+        return archived.isEmpty() || archived.size() == partitions.size()
+                ? files.start(archived)
+                : patience.walk(files, archived);
     }
 
     /** Whether the index has found no record from its offset on, although that is in range. Compaction leaves such ends. */
@@ -285,9 +328,10 @@ final class Fetch implements ArchiveWalk.Owner<PartitionResponse> {
         return partition.cursor < partition.extent.ofFiles().baseAt(Long.MAX_VALUE);
     }
 
-    private CompletableFuture<Void> readKnown() {
+    private CompletableFuture<Void> readKnown(List<PartitionResponse> some) {
         long fillEndNs = context.loop().nowNs() + FILL_NS;
         CompletableFuture<Void> read = walk(
+                some,
                 () -> (hasErrors && hasSome())
                         || (room.takenBytes >= Math.max(1, request.minBytes())
                                 && context.loop().nowNs() - fillEndNs >= 0),
@@ -313,7 +357,7 @@ final class Fetch implements ArchiveWalk.Owner<PartitionResponse> {
             return completedFuture(null);
         }
         open.forEach(partition -> partition.until = Long.MAX_VALUE);
-        return walk(() -> makesWay || room.takenBytes >= request.minBytes(), leftMs())
+        return walk(partitions, () -> makesWay || room.takenBytes >= request.minBytes(), leftMs())
                 .thenCompose(waited -> confirm());
     }
 
@@ -335,8 +379,8 @@ final class Fetch implements ArchiveWalk.Owner<PartitionResponse> {
                         IntStream.range(0, beyond.size()).forEach(i -> later.put(beyond.get(i), extents.get(i))));
     }
 
-    private CompletableFuture<Void> walk(BooleanSupplier hasEnough, long timeoutMs) {
-        walk = new Walk(context, partitions, hasEnough);
+    private CompletableFuture<Void> walk(List<PartitionResponse> some, BooleanSupplier hasEnough, long timeoutMs) {
+        walk = new Walk(context, some, hasEnough);
         return walk.start(isCutShort ? 0 : timeoutMs);
     }
 
@@ -411,7 +455,7 @@ final class Fetch implements ArchiveWalk.Owner<PartitionResponse> {
     }
 
     private long leftMs() {
-        return Math.min(MAX_WAIT_MS, request.maxWaitMs())
+        return Math.min(mostWaitMs, request.maxWaitMs())
                 - TimeUnit.NANOSECONDS.toMillis(context.loop().nowNs() - startNs);
     }
 

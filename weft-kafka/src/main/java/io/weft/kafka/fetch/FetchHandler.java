@@ -38,6 +38,7 @@ public final class FetchHandler {
 
     private final Context context;
     private final Bookmarks bookmarks;
+    private final ArchivePatience patience;
     private @Nullable Fetch current;
 
     /** How much its client has shown that it takes within a tick. */
@@ -78,6 +79,7 @@ public final class FetchHandler {
     public FetchHandler(Context context) {
         this.context = context;
         this.bookmarks = new Bookmarks(context.remembered());
+        this.patience = new ArchivePatience(context.loop());
     }
 
     /** The response is valid only during the call of {@code encode}. */
@@ -114,7 +116,7 @@ public final class FetchHandler {
             Caller caller, FetchRequestData request, boolean isWide, Function<ApiMessage, T> encode) {
         LeaderEpochs epochs = context.epochs().get();
         FetchResponseData response = new FetchResponseData();
-        Fetch fetch = new Fetch(context, caller, request, epochs.current(), bookmarks, quickBytes);
+        Fetch fetch = new Fetch(context, caller, request, epochs.current(), bookmarks, patience, quickBytes);
         for (FetchTopic topic : request.topics()) {
             FetchableTopicResponse ofTopic = new FetchableTopicResponse().setTopic(topic.topic());
             response.responses().add(ofTopic);

@@ -2,10 +2,12 @@ package io.weft.kafka.fetch;
 
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.LeaderEpochs;
+import io.weft.kafka.common.Software;
 import io.weft.kafka.offset.PartitionExtent;
 import io.weft.kafka.offset.PartitionExtents.Query;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Principal.Right;
+import io.weft.protocol.topicindex.Place;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -55,11 +57,19 @@ public final class OffsetFinder {
                             principal,
                             rows.stream()
                                     .map(row -> new Query(
-                                            row.name, null, row.timestamp != ListOffsetsRequest.LATEST_TIMESTAMP))
+                                            row.name,
+                                            null,
+                                            row.timestamp != ListOffsetsRequest.LATEST_TIMESTAMP,
+                                            !mayAskAgain(row)))
                                     .toList())
                     .thenCompose(extents -> answer(rows, extents, epochs.current()))
                     .thenApply(done -> withEpochs(response, epochs));
         });
+    }
+
+    /** Java's client takes the other rows, and repeats this one. So it need not hold them up while the archive is slow. */
+    private boolean mayAskAgain(Row row) {
+        return caller.software() == Software.JAVA && row.timestamp == ListOffsetsRequest.EARLIEST_TIMESTAMP;
     }
 
     private List<Row> admit(ListOffsetsRequestData request, LeaderEpochs epochs, ListOffsetsResponseData response) {
@@ -98,6 +108,8 @@ public final class OffsetFinder {
                         principal, row.name, extent, row.answer, searchCache, epoch, row.timestamp));
             } else if (row.timestamp == ListOffsetsRequest.MAX_TIMESTAMP) {
                 searches.add(new OffsetSearch.LatestTime(principal, row.name, extent, row.answer, searchCache, epoch));
+            } else if (mayAskAgain(row) && extent.start().position() == Place.BOUND) {
+                row.answer.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
             } else if (row.timestamp == ListOffsetsRequest.EARLIEST_TIMESTAMP) {
                 row.answer.setOffset(extent.earliest());
             } else if (extent.latest() == PartitionExtent.UNKNOWN) {

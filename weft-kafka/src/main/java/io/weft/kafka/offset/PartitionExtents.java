@@ -10,6 +10,7 @@ import io.weft.kafka.common.LeaderEpochs;
 import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topicindex.AskPlaces;
 import io.weft.protocol.topicindex.AskPlaces.Answer;
@@ -51,8 +52,13 @@ public final class PartitionExtents {
      * Asks for a partition's extent, and for one more place in it. Of the whole log, only a time is looked up.
      *
      * @param needsStart otherwise it does not wait for a start that only the archive knows
+     * @param isPatient otherwise it takes {@link Place#unknown} for what the archive is slow to tell
      */
-    public record Query(TopicPartition partition, @Nullable Lookup lookup, boolean needsStart) {
+    public record Query(TopicPartition partition, @Nullable Lookup lookup, boolean needsStart, boolean isPatient) {
+        public Query(TopicPartition partition, @Nullable Lookup lookup, boolean needsStart) {
+            this(partition, lookup, needsStart, true);
+        }
+
         public Query(TopicPartition partition, @Nullable Lookup lookup) {
             this(partition, lookup, true);
         }
@@ -157,7 +163,9 @@ public final class PartitionExtents {
     private static List<Question> questions(List<List<Query>> pieces) {
         return pieces.stream()
                 .map(piece -> new Question(
-                        topicOf(piece), piece.stream().flatMap(Query::lookups).toList()))
+                        topicOf(piece),
+                        piece.stream().flatMap(Query::lookups).toList(),
+                        piece.stream().anyMatch(Query::isPatient) ? 0 : Times.SHORT_CALL_NS))
                 .toList();
     }
 

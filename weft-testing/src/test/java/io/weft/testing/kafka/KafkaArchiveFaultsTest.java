@@ -12,10 +12,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.Test;
 
 /** Kafka's consumers get all that a fault of the archive has left within reach. */
@@ -49,6 +51,73 @@ class KafkaArchiveFaultsTest {
         log.world.objectStore().refuse(AWAY);
 
         assertThat(topicsWithRecords(List.of(TOPICS.get(0), "new"))).containsExactly("new");
+    }
+
+    @Test
+    void aFullFetchIsFilledInTheOrderOfItsRequest() {
+        keepBelowTheLog(30);
+        SimFetching.Connection consumer = consumerBesideANewTopic();
+
+        for (List<String> order : List.of(List.of("new", "old"), List.of("old", "new"))) {
+            assertThat(log.cluster
+                            .await(consumer.fetch(fromZero(order), 30_000, 1, 100))
+                            .get(0)
+                            .records())
+                    .as("%s", order)
+                    .isNotEmpty();
+        }
+    }
+
+    @Test
+    void aReplayThatTheStoreHasInterruptedSeldomHoldsUpOtherPartitions() {
+        keepBelowTheLog(10_000);
+        SimFetching.Connection consumer = consumerBesideANewTopic();
+        Map<TopicPartition, Long> offsets = fromZero(List.of("old", "new"));
+        int slow = 0;
+
+        for (int fetches = 0; fetches < 40; fetches++) {
+            CompletableFuture<List<SimFetching.Fetched>> fetch = consumer.fetch(offsets, 30_000, 100);
+            log.world.run(ofSeconds(1));
+            slow += fetch.isDone() ? 0 : 1;
+            List<SimFetching.Fetched> got = log.cluster.await(fetch);
+            assertThat(got.get(1).records()).isNotEmpty();
+            offsets.put(got.get(0).partition(), got.get(0).next());
+            log.world.objectStore().refuse(AWAY);
+        }
+        log.world.objectStore().refuse(null);
+        log.world.run(ofSeconds(10));
+
+        assertThat(slow).isLessThanOrEqualTo(2);
+        assertThat(log.cluster
+                        .await(consumer.fetch(offsets, 30_000, 100))
+                        .get(0)
+                        .records())
+                .isNotEmpty();
+    }
+
+    @Test
+    void aStoreThatIsSlowerThanAFetchWaitsStillServesIt() {
+        fillBucket();
+        SimFetching.Connection consumer = consumerBesideANewTopic();
+        log.world.objectStore().setDelay(ofSeconds(1));
+
+        assertThat(IntStream.range(0, 40)
+                        .mapToObj(attempt ->
+                                log.cluster.await(consumer.fetch(fromZero(List.of("old-0", "new")), 30_000, 100)))
+                        .peek(got -> log.world.run(ofSeconds(1))))
+                .anyMatch(got -> !got.get(0).records().isEmpty());
+    }
+
+    @Test
+    void theStartOfAPartitionOnTheBrokersIsToldBesideOneInAStoreThatIsAway() {
+        fillBucket();
+        SimFetching.Connection consumer = consumerBesideANewTopic();
+        log.world.objectStore().refuse(AWAY);
+
+        assertThat(log.cluster.await(consumer.list(
+                        fromZero(List.of("old-0", "new")).keySet(), ListOffsetsRequest.EARLIEST_TIMESTAMP)))
+                .extracting(answer -> Errors.forCode(answer.errorCode()) + " " + answer.offset())
+                .containsExactly("NOT_LEADER_OR_FOLLOWER -1", "NONE 0");
     }
 
     @Test
@@ -110,6 +179,25 @@ class KafkaArchiveFaultsTest {
         assertThat(topicsWithRecords(TOPICS)).containsAll(TOPICS);
     }
 
+    private SimFetching.Connection consumerBesideANewTopic() {
+        log.create("new", Map.of());
+        log.publish("new", 30);
+        return new SimFetching(log.cluster, 1).connect();
+    }
+
+    private static Map<TopicPartition, Long> fromZero(List<String> topics) {
+        Map<TopicPartition, Long> offsets = new LinkedHashMap<>();
+        topics.forEach(topic -> offsets.put(new TopicPartition(topic, 0), 0L));
+        return offsets;
+    }
+
+    private void keepBelowTheLog(int messages) {
+        log = new KeptLog(KeptLog.clusterOf(1, true));
+        log.create("old", KeptLog.FOR_EVER);
+        log.publish("old", messages);
+        log.trimAll();
+    }
+
     private void fillBucket() {
         log = new KeptLog(KeptLog.clusterOf(1, true).set("retention.bytes", "1MiB"));
         TOPICS.forEach(topic -> log.create(topic, Map.of()));
@@ -122,8 +210,7 @@ class KafkaArchiveFaultsTest {
     private Set<String> topicsWithRecords(List<String> topics) {
         SimFetching.Connection consumer =
                 new SimFetching(log.cluster, 1).expectGaps().connect();
-        Map<TopicPartition, Long> offsets = new LinkedHashMap<>();
-        topics.forEach(topic -> offsets.put(new TopicPartition(topic, 0), 0L));
+        Map<TopicPartition, Long> offsets = fromZero(topics);
         return IntStream.range(0, 3)
                 .mapToObj(attempt -> log.cluster.await(consumer.fetch(offsets, 30_000, 100)))
                 .flatMap(List::stream)

@@ -208,6 +208,11 @@ public final class SimFetching {
 
         public CompletableFuture<List<Fetched>> fetch(
                 Map<TopicPartition, Long> offsets, int partitionBytes, int waitMs) {
+            return fetch(offsets, partitionBytes, Integer.MAX_VALUE, waitMs);
+        }
+
+        CompletableFuture<List<Fetched>> fetch(
+                Map<TopicPartition, Long> offsets, int partitionBytes, int maxBytes, int waitMs) {
             List<TopicPartition> partitions = List.copyOf(offsets.keySet());
             List<FetchTopic> topics = partitions.stream()
                     .map(partition -> new FetchTopic()
@@ -217,8 +222,11 @@ public final class SimFetching {
                                     .setFetchOffset(offsets.get(partition))
                                     .setPartitionMaxBytes(partitionBytes))))
                     .toList();
-            FetchRequestData request =
-                    new FetchRequestData().setMinBytes(1).setMaxWaitMs(waitMs).setTopics(topics);
+            FetchRequestData request = new FetchRequestData()
+                    .setMinBytes(1)
+                    .setMaxBytes(maxBytes)
+                    .setMaxWaitMs(waitMs)
+                    .setTopics(topics);
             return ask(() -> fetchHandler.fetch(
                     caller,
                     request,
@@ -250,7 +258,7 @@ public final class SimFetching {
                             .toList());
         }
 
-        private CompletableFuture<List<ListOffsetsPartitionResponse>> list(
+        CompletableFuture<List<ListOffsetsPartitionResponse>> list(
                 Collection<TopicPartition> partitions, long timestamp) {
             List<ListOffsetsTopic> topics = partitions.stream()
                     .map(partition -> new ListOffsetsTopic()
