@@ -74,6 +74,7 @@ final class ArchivedLookups {
             if (bounds.losses() != losses) {
                 starts.clear();
                 places.clear();
+                overdue.clear();
             }
         }
         long logStart = bounds.hasWholeLog() ? Math.min(localStart, bounds.start()) : localStart;

@@ -55,6 +55,10 @@ final class OverdueSearches {
         return answer;
     }
 
+    void clear() {
+        overdue.clear();
+    }
+
     private void report(Failure failure) {
         if (!failure.isPassing() && !failure.message().equals(reported)) {
             reported = failure.message();
