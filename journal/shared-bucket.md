@@ -20,8 +20,10 @@ Each job's names have 63 random bits. A conditional put would add nothing to tha
 
 A root that finds some goes on, but gives all that it lists [a hold](backup-holds.md). So does a recovered one. A false alarm costs only space, and an operator ends it with one command.
 
+The side that is ahead [finds nothing in that way](bugs/bucket-original-deletes-copys-files.md). So a cluster that takes this hold puts a mark below `shared/`, and every sweep lists that folder
+before it deletes. A new mark for one of its histories gives it the hold too. Marks go when the hold is released, and a bucket that was never shared has none.
+
 What it does not see:
 
-- The side that is ahead finds nothing, so a copy that is started beside a running cluster loses the shared files as that one deletes them.
 - If the other side has stored nothing since, a copy looks like a cluster that has moved. No design can tell those apart.
 - If it has only finished jobs that were running in the snapshot, the old root fences those, and sweeps their objects after two minutes unless the rollback is found by then.

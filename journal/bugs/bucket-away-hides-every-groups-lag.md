@@ -1,11 +1,13 @@
 # While the store is away, one idle group makes `groups list` fail and takes every group's lag out of the metrics
 
-**Open.** One lookup that needs the store fails the count of all groups.
+**Fixed.** A group that only the store could count gets a bound.
 
 Found by an independent test of object storage. `groups list` failed, and the metrics had no lag.
 
-**Cause.** `BacklogCounter` asks the index one question for all, and `ArchivedLookups` gives no bound for a file that it cannot read.
+**Cause.** `BacklogCounter` asked the index one question for all, and that gave no bound for a file that it could not read.
 
-**What a fix needs.** Lookups that may be answered with a bound.
+**Fix.** The question [takes bounds](../store-away.md) after two seconds. That holds for the groups that a trim names too.
 
-**Test.** `StoreFaultsTest.aGroupInAStoreThatIsAwayDoesNotHideTheLagOfOthers`, which is expected to fail.
+**Test.** `StoreFaultsTest.aGroupInAStoreThatIsAwayDoesNotHideTheLagOfOthers` and `aTrimInAStoreThatIsAwayStillNamesWhatAGroupMayLose`.
+
+**Cost and limits.** In a log that has been trimmed, the bound of what such a Kafka group has lost can be above 0 though it has lost nothing.

@@ -1,11 +1,13 @@
 # One node that cannot reach the object store stops Kafka's consumers of archived records, and status shows nothing
 
-**Open.** A topic's indexer reads files only through its own node.
+**Fixed.** Such a node reads objects through another.
 
 Found by an independent test of crashes. Kafka's consumer got nothing in 75 s, while Weft's reader got all.
 
-**Cause.** Nothing tries another node, or moves the shard.
+**Cause.** A topic's indexer read files only through its own node's store.
 
-**What a fix needs.** Lookups in files through another node's archive service.
+**Fix.** [Relayed reads](../store-away.md). The node logs a warning.
 
-**Test.** `KafkaArchiveFaultsTest.oneNodeThatCannotReachTheStoreStopsNoConsumer` and `oneNodeWithoutTheStoresSettingsStopsNoConsumer`, which are expected to fail.
+**Test.** `KafkaArchiveFaultsTest.oneNodeThatCannotReachTheStoreStopsNoConsumer` and `oneNodeWithoutTheStoresSettingsStopsNoConsumer`.
+
+**Cost and limits.** While the store is away for all, each failed read is tried on up to five nodes. The status does not name a node that reads through others.

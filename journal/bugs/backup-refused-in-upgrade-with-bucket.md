@@ -1,0 +1,11 @@
+# During an upgrade from 0.4, this release's command does not back up a cluster that has an object store
+
+**Open.** It is refused until the upgrade has ended.
+
+It is the price of [an earlier fix](fixes-backup-in-upgrade-not-held.md). The command of 0.4 works meanwhile, but a trim deletes what its backup refers to.
+
+**Cause.** Until the upgrade ends, a voter of 0.4 may lead at any time, and deletes a trimmed object whatever a backup needs. It would not do for upgraded leaders to put off sweeps, since one failover would then cost the backup.
+
+**What a fix needs.** The backup would have to copy the objects, and the restore to put them back. A large archive does not fit into a folder.
+
+**Test.** `BackupHoldsTest.duringAnUpgradeAClusterWithAStoreIsBackedUp`, which is expected to fail.

@@ -1,0 +1,30 @@
+# Going on while the store is away
+
+## The problem
+
+One lookup that needed the object store failed a whole question to the index. That stopped [a consumer's other partitions](bugs/bucket-away-stalls-kafkas-other-partitions.md)
+and hid [every group's lag](bugs/bucket-away-hides-every-groups-lag.md). It was enough that [the indexer's node alone](bugs/crash-one-node-cut-from-store-stops-kafka.md) could not reach the store.
+The options below were weighed by reading the code. Only the chosen ones were built.
+
+## One node cannot use the store
+
+| Option | Verdict |
+| --- | --- |
+| Move its shards | Publishers pay for a fault of the archive, and shards would wander while the store is away for all |
+| Send the indexer's searches to another node | It needs a request for each kind of search, and does nothing for [a wrong endpoint](bugs/bucket-wrong-endpoint-says-missing.md) |
+| Check the store by its latest files, as archivers do | A small archive whose files are really gone would be called unavailable for ever |
+| **Read the object's bytes through another node** | Chosen, in `RelayedReads`. It lies below every reader and search |
+
+A node asks up to four others, stays with the one that answers, and tries its own store every two seconds. It believes "no such object" only from a store that has given it one before, or from most nodes.
+
+## No node can
+
+| Option | Verdict |
+| --- | --- |
+| A question for each partition | A wide fetch would cost thousands |
+| Bounds once the store is known to be away | A silent store is known only after ten seconds |
+| **A question says how long it waits for files** | Chosen. A late lookup gives a place with bounds, and its search goes on for whoever asks again |
+
+Only fetches, Java's requests for the earliest offsets, and lags that are shown to people ask in this way. Whatever deletes, or tells a reader of a loss, still waits.
+
+A first version let every fetch stop waiting. One with nothing else to serve then came back empty while a slow search ran, so such a fetch now waits as before.
