@@ -8,9 +8,8 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 
 | Bug | What happened |
 | --- | --- |
-| [bucket-away-hides-every-groups-lag](bucket-away-hides-every-groups-lag.md) | While the store is away, one idle group makes `groups list` fail and takes every group's lag out of the metrics |
-| [bucket-away-stalls-kafkas-other-partitions](bucket-away-stalls-kafkas-other-partitions.md) | While the store is away, a Kafka consumer with one partition in the bucket gets nothing from its other partitions |
-| [crash-one-node-cut-from-store-stops-kafka](crash-one-node-cut-from-store-stops-kafka.md) | One node that cannot reach the object store stops Kafka's consumers of archived records, and status shows nothing |
+| [backup-refused-in-upgrade-with-bucket](backup-refused-in-upgrade-with-bucket.md) | During an upgrade from 0.4, this release's command does not back up a cluster that has an object store |
+| [bucket-unnoticed-copy-deletes-objects](bucket-unnoticed-copy-deletes-objects.md) | A copy of an idle cluster's folders can delete that cluster's objects |
 | [forced-trim-past-every-sample-resets-commits](forced-trim-past-every-sample-resets-commits.md) | A forced trim almost to the log's end puts Kafka commits out of range that have lost nothing |
 | [groups-key-or-until-reader-told-falsely](groups-key-or-until-reader-told-falsely.md) | A reader of one key, or with an end, can be stopped by a trim of messages that it would never return |
 | [groups-share-told-of-message-hidden-before](groups-share-told-of-message-hidden-before.md) | A reader of a share of the keys gets `TrimmedException` for a message that was hidden before it began |
@@ -76,31 +75,43 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [archive-key-share-not-told-after-more-partitions](archive-key-share-not-told-after-more-partitions.md) | Once a kept topic has more partitions, a reader of some keys is not told of its loss |
 | [archive-setting-compact-again-erases-topic](archive-setting-compact-again-erases-topic.md) | Setting `compact=true` on a topic that is already compacted erases it |
 | [backup-fails-beside-compacted-topics](backup-fails-beside-compacted-topics.md) | A backup to a slow disk does not end within minutes while many compacted topics are in use |
+| [backup-failures-fill-disk](backup-failures-fill-disk.md) | Backups that keep failing fill their disk |
 | [backup-forgotten-commit-skips-new-topic](backup-forgotten-commit-skips-new-topic.md) | After an accepted rollback, a Kafka group keeps a forgotten offset and silently skips new records |
 | [backup-given-up-message-comes-back](backup-given-up-message-comes-back.md) | A message that a recovery gave up is still read by key, still wins conflicts, and comes back after a trim |
+| [backup-late-begin-revives-hold](backup-late-begin-revives-hold.md) | A late copy of a backup's first request brings back a hold that was released |
 | [backup-lost-file-hides-older-ones-from-kafka](backup-lost-file-hides-older-ones-from-kafka.md) | A recovery that drops one archive file hides all of the topic's older, whole files from Kafka's consumers |
 | [backup-lost-page-drops-every-kept-topic](backup-lost-page-drops-every-kept-topic.md) | Giving up one small archive segment drops the files of up to every kept topic, though all are whole |
 | [backup-plan-id-accepts-another-loss](backup-plan-id-accepts-another-loss.md) | `recover --plan` accepts the loss of another topic's archive under an old plan's id |
+| [backup-prints-local-start](backup-prints-local-start.md) | With an object store, a backup says that its log begins later than it does |
 | [backup-recovery-empties-compacted-topic](backup-recovery-empties-compacted-topic.md) | A recovery that gives up one archive segment empties a compacted topic whose messages the log still has |
 | [backup-recovery-puts-commit-out-of-range](backup-recovery-puts-commit-out-of-range.md) | A recovery lifts a partition's earliest offset above a group's commit, so the group is reset and skips its unread records |
 | [backup-recovery-renumbers-group-skips](backup-recovery-renumbers-group-skips.md) | A recovery renumbers Kafka's offsets in the log but not in the archive, so a group silently skips records |
 | [backup-restore-false-truncation-on-compacted](backup-restore-false-truncation-on-compacted.md) | After a restore, a Kafka consumer of a compacted topic is told of a truncation although its offset is in the backup |
 | [backup-restore-repeats-later-trim](backup-restore-repeats-later-trim.md) | A trim and a deletion that come while a backup runs are in the backup, which reports success |
+| [backup-restored-cluster-lists-originals-hold](backup-restored-cluster-lists-originals-hold.md) | A cluster that is restored from a backup of 0.4 lists the original's hold as its own |
 | [backup-rollback-destroys-archive-files](backup-rollback-destroys-archive-files.md) | Accepting a rollback that forgets one message destroys all of a compacted topic |
 | [backup-status-counts-given-up-files](backup-status-counts-given-up-files.md) | The status goes on counting archive files that a recovery has dropped |
 | [backup-unseen-rollback-expires-kept-topic](backup-unseen-rollback-expires-kept-topic.md) | A rollback of the voters that forgets only an admin's change goes unseen, and the old retention deletes the archive's files |
+| [bucket-away-hides-every-groups-lag](bucket-away-hides-every-groups-lag.md) | While the store is away, one idle group makes `groups list` fail and takes every group's lag out of the metrics |
+| [bucket-away-stalls-kafkas-other-partitions](bucket-away-stalls-kafkas-other-partitions.md) | While the store is away, a Kafka consumer with one partition in the bucket gets nothing from its other partitions |
 | [bucket-away-stops-readers-of-local-messages](bucket-away-stops-readers-of-local-messages.md) | While the store is away, readers of a compacted topic or of one key hang although the brokers have the whole log |
 | [bucket-backup-useless-after-trim](bucket-backup-useless-after-trim.md) | With an object store, a trim after a backup deletes the backup's messages |
 | [bucket-clock-step-deletes-backups-files](bucket-clock-step-deletes-backups-files.md) | A leader's clock that is a week ahead for three seconds deletes the objects of a fresh backup |
+| [bucket-clock-step-puts-off-sweeps](bucket-clock-step-puts-off-sweeps.md) | After a leader's clock was days ahead, the objects of failed jobs stay for days |
 | [bucket-copied-folders-overwrite-objects](bucket-copied-folders-overwrite-objects.md) | A second cluster started from copies of the data folders overwrites the first one's objects |
+| [bucket-cut-off-archiver-keeps-jobs](bucket-cut-off-archiver-keeps-jobs.md) | The archive is stuck while its archivers cannot reach the store, though other nodes can |
 | [bucket-given-up-messages-come-back](bucket-given-up-messages-come-back.md) | Messages that a recovery gave up come back from the bucket, so readers disagree and a resumed publisher is doubled |
 | [bucket-nodes-differ-in-archive-url](bucket-nodes-differ-in-archive-url.md) | A node with another archive.url joins unnoticed, and tells readers that whole files are missing |
 | [bucket-nodes-differ-in-endpoint](bucket-nodes-differ-in-endpoint.md) | An archiver with another archive.endpoint puts the log in another store, and the brokers then delete it |
 | [bucket-old-root-log-lists-deleted-objects](bucket-old-root-log-lists-deleted-objects.md) | After an accepted rollback, a compacted topic in a bucket cannot be read from its start or compacted, for good |
+| [bucket-one-node-turns-store-off](bucket-one-node-turns-store-off.md) | Before the first file is stored, one node without `archive.url` can turn the bucket off, and the log is trimmed |
+| [bucket-original-deletes-copys-files](bucket-original-deletes-copys-files.md) | A copy of a cluster loses the files that it shares when the original trims |
 | [bucket-recovery-hides-archived-log-from-kafka](bucket-recovery-hides-archived-log-from-kafka.md) | After a recovery, Kafka's consumers skip all that is in the bucket, and its topics count as empty |
 | [bucket-recovery-never-deletes-old-objects](bucket-recovery-never-deletes-old-objects.md) | After a recovery, the objects written before it are never deleted |
 | [bucket-restored-cluster-loses-files-after-a-week](bucket-restored-cluster-loses-files-after-a-week.md) | A restored cluster loses its archive's files a week after the backup, when the original deletes them |
 | [bucket-roles-keys-not-found](bucket-roles-keys-not-found.md) | A node cannot take an AWS role for its object store, though the manual says that it finds keys as Amazon's tools do |
+| [bucket-undeletable-object-stops-sweeps](bucket-undeletable-object-stops-sweeps.md) | One object that cannot be deleted fails every sweep, and in the end stops the archive |
+| [bucket-wrong-endpoint-says-missing](bucket-wrong-endpoint-says-missing.md) | Readers on a node with a wrong `archive.endpoint` are told that files are missing |
 | [checked-change-drops-deleted-topics](checked-change-drops-deleted-topics.md) | A change of topics that is only validated, or is refused, makes the root forget deleted topics |
 | [clients-acks-0-lost-in-new-partitions](clients-acks-0-lost-in-new-partitions.md) | Records sent with `acks=0` to partitions that were just added are dropped by their leaders |
 | [clients-acks-0-move-costs-other-partitions](clients-acks-0-move-costs-other-partitions.md) | When a listener stops, `acks=0` records are lost in partitions that never moved, at healthy listeners |
@@ -109,9 +120,11 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [clients-kafka-cannot-write-back-shown-settings](clients-kafka-cannot-write-back-shown-settings.md) | `AlterConfigs` refuses settings that `DescribeConfigs` shows, and leaving them out turns `index.keys` off |
 | [clients-more-partitions-move-old-leaders](clients-more-partitions-move-old-leaders.md) | Adding partitions moves the old ones to other listeners, and running `acks=0` producers lose records |
 | [clients-read-refuses-keys-like-options](clients-read-refuses-keys-like-options.md) | `weft read` could not name a key that begins with `-h` or `-V` |
+| [connectors-archive-replay-starves-live-partitions](connectors-archive-replay-starves-live-partitions.md) | A Kafka consumer that replays the archive hardly gets its other partitions' records |
 | [connectors-rebalance-in-replay-stops-group](connectors-rebalance-in-replay-stops-group.md) | A rebalance during a replay stopped a shared group for good, for a tombstone that it did not need |
 | [connectors-reset-to-early-time-told-of-tombstones](connectors-reset-to-early-time-told-of-tombstones.md) | A group that was reset to a time before its compacted topic existed was told of dropped tombstones |
 | [connectors-steady-http-readers-are-closed](connectors-steady-http-readers-are-closed.md) | HTTP readers of large messages are closed although they never stand still |
+| [crash-one-node-cut-from-store-stops-kafka](crash-one-node-cut-from-store-stops-kafka.md) | One node that cannot reach the object store stops Kafka's consumers of archived records, and status shows nothing |
 | [crash-rolled-back-voters-overwrite-objects](crash-rolled-back-voters-overwrite-objects.md) | A cluster that has stopped for a rollback overwrites the only copy of newer messages in its bucket |
 | [crash-slow-uplink-stops-archive-for-good](crash-slow-uplink-stops-archive-for-good.md) | An upload that takes over two minutes is thrown away, so a slow link never archives a backlog |
 | [crash-woken-archivers-object-stays](crash-woken-archivers-object-stays.md) | An archiver that wakes after two minutes leaves an object in the bucket that nothing ever deletes |

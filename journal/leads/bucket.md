@@ -15,7 +15,7 @@ Suspicions from independent tests and from reading the code, and what became of 
 | The original's trims take a restored cluster's files and pages | Already fixed | `BackupHoldsTest.aRestoredClusterCopiesTheManifestsPagesToo` |
 | Releasing one backup takes the files of a cluster that was restored from another | Already fixed | `BackupHoldsTest.releasingAReplacedBackupLeavesTheLaterOnesOfThatDay` |
 | `weft restore` checks neither `archive.url` nor the objects | True, and nothing is lost by it | The root keeps its URL once it has objects, and the status asks for an archiver with it. `AdoptJob` logs each missing file, and readers are told |
-| A recovery's plan can run on the caller's thread, as a backup did | Not settled | |
+| A recovery's plan can run on the caller's thread, as a backup did | False | Each of its steps in `Admin` goes through `Weft.start`, which hands it to the loop |
 | A clock that was ahead puts off sweeps | Fixed | [Its file](../bugs/bucket-clock-step-puts-off-sweeps.md) |
 | Tombstones age by that clock too | Already fixed | They age by `TidyClock` |
 | The original deletes what a copy lists | Fixed | [Its file](../bugs/bucket-original-deletes-copys-files.md) |
@@ -34,6 +34,7 @@ Suspicions from independent tests and from reading the code, and what became of 
 | Amazon's directory buckets cannot be swept | Not settled, since none was at hand | Amazon's reference says that they lack `StartAfter`, which surveys need too |
 | An upload of over 120 s always fails, also in tidying | Already fixed | All go through `Job.upload`. `StoreFaultsTest.anUploadMayTakeMinutes` |
 | Uploads of ended jobs pile up on a slow link | Already fixed | A slow upload no longer ends its job. One whose job is fenced still runs to its end |
+| A store that hangs can take over half a minute to show in the status | Fixed | `RetryingStore` repeated a request that had failed just short of its 10 s. `ArchiveTest.aStoreThatHangsShowsInTheStatusWithinHalfAMinute` |
 | An upload that outlasts its job stays | Already fixed | `StoreFaultsTest.anUploadThatLandsLongAfterItsJobWasFencedIsDeleted` |
 | The SDK lacks what web identity and roles need | Already fixed | `weft-node/pom.xml` has `sts`, `sso` and `ssooidc`. It was not run against Amazon |
 | A start takes longer for a longer log | Not settled | It is a matter of speed |

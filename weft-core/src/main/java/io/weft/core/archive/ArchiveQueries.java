@@ -39,7 +39,7 @@ record ArchiveQueries(ArchiveRegistry archive) {
                         || (!kind.copies() && series == task.series())),
                 kind == Task.Kind.FOLD || kind == Task.Kind.CHECK ? damage() : Damage.UNASKED,
                 archive.manifest.garbage().stream()
-                        .filter(file -> kind == Task.Kind.SWEEP && file.dueMs() <= archive.root.wallMs())
+                        .filter(file -> kind == Task.Kind.SWEEP && archive.isDue(file))
                         .limit(SWEPT_AT_ONCE)
                         .toList(),
                 archive.ownership.folders(),

@@ -489,6 +489,10 @@ public final class ArchiveRegistry implements RootPart {
         return planner != null && planner.allMissTheStore();
     }
 
+    boolean isDue(JobMessages.Unlisted file) {
+        return planner != null && planner.isDue(file);
+    }
+
     long[] stuckSeries() {
         return planner == null ? new long[0] : planner.stuckSeries();
     }

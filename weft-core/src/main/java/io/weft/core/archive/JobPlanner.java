@@ -9,6 +9,7 @@ import io.weft.core.archive.JobMessages.GrantLease;
 import io.weft.core.archive.JobMessages.JobResult;
 import io.weft.core.archive.JobMessages.MoveLogStart;
 import io.weft.core.archive.JobMessages.RevokeLease;
+import io.weft.core.archive.JobMessages.Unlisted;
 import io.weft.core.root.Leadership;
 import io.weft.core.timeline.Rollback;
 import io.weft.core.view.ArchiveBounds;
@@ -29,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -65,6 +67,7 @@ final class JobPlanner {
     private final ArchiveRegistry archive;
     private final Map<Task.Track, RangeCutter> cutters = new HashMap<>();
     private final Map<Long, Long> heardNs = new HashMap<>();
+    private final Map<Unlisted, Long> unlistedNs = new HashMap<>();
     private final Map<Task.Track, Trouble> troubles = new LinkedHashMap<>();
 
     /** When archivers have lately shown that they have another store. */
@@ -193,6 +196,7 @@ final class JobPlanner {
     }
 
     private void review() {
+        unlistedNs.keySet().retainAll(archive.manifest.garbage());
         failingNs.values().removeIf(failedNs -> loop.nowNs() - failedNs > Times.WARNING_PAUSE_NS);
         otherStoreNs.values().removeIf(shownNs -> loop.nowNs() - shownNs > Times.WARNING_PAUSE_NS);
         cutters.keySet().removeIf(track -> archive.copiedEnd(track) == Long.MAX_VALUE);
@@ -333,7 +337,7 @@ final class JobPlanner {
                                 || (manifest.hasRemovals() && archive.isEmpty())
                                 || manifest.lostSegments().length > 0,
                         Task.of(kind));
-            case SWEEP -> when(manifest.garbage().stream().anyMatch(file -> file.dueMs() <= wallMs()), Task.of(kind));
+            case SWEEP -> when(manifest.garbage().stream().anyMatch(this::isDue), Task.of(kind));
             case SURVEY, CHECK -> Stream.empty();
             case ADOPT -> archive.adoption.due();
         };
@@ -346,6 +350,12 @@ final class JobPlanner {
                         .anyMatch(lease ->
                                 lease.isRunning() && lease.task().kind().stores())
                 && archive.samples().isEmpty();
+    }
+
+    /** The root's clock stands still after one that was ahead, so the time for which this leader has known of the file counts too. */
+    boolean isDue(Unlisted file) {
+        long knownNs = loop.nowNs() - unlistedNs.computeIfAbsent(file, key -> loop.nowNs());
+        return file.dueMs() <= wallMs() || TimeUnit.NANOSECONDS.toMillis(knownNs) >= ManifestHead.LATE_UPLOAD_MS;
     }
 
     /** What the root's clock will show once a lease is granted. */

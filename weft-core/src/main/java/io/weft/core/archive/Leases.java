@@ -126,22 +126,22 @@ final class Leases {
         archivers.put(archiver.node(), archiver);
     }
 
-    /** The store that the cluster is to use. From format 5 on most nodes must name it, so that no added node can choose one. */
+    /** The store that the cluster is to use. From format 5 on most nodes must agree to a change, so that no single node can choose one, or none. */
     String namedStore(String present) {
-        List<String> named = archivers.values().stream()
-                .map(Enlist::url)
-                .filter(url -> !url.isEmpty())
-                .toList();
+        List<String> named = archivers.values().stream().map(Enlist::url).toList();
         long nodes = root.view().members().values().stream()
                 .filter(member -> member.has(NodeSettings.Role.SEQUENCER) || archivers.containsKey(member.id()))
                 .count();
-        return named.contains(present)
-                ? present
-                : named.stream()
+        if (!present.isEmpty() && named.contains(present)) {
+            return present;
+        }
+        return root.view().hasFormat(5)
+                ? named.stream()
                         .distinct()
-                        .filter(url -> !root.view().hasFormat(5) || Collections.frequency(named, url) > nodes / 2)
+                        .filter(url -> Collections.frequency(named, url) > nodes / 2)
                         .findFirst()
-                        .orElse("");
+                        .orElse(present)
+                : named.stream().filter(url -> !url.isEmpty()).findFirst().orElse("");
     }
 
     void onLost(int node) {

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ManifestHead {
     /** A fenced job's last upload may still be on its way for this long. */
-    private static final long LATE_UPLOAD_MS = 120_000;
+    static final long LATE_UPLOAD_MS = 120_000;
 
     private static final long HELD_MS = TimeUnit.DAYS.toMillis(7);
 

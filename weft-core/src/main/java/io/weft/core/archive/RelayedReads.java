@@ -29,6 +29,7 @@ import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads objects through other nodes while this node's own way to the store fails, or leads to another store. It belongs to one loop.
@@ -142,6 +143,12 @@ public final class RelayedReads {
         Endpoint peer = peers.next();
         return readThrough(peer, read)
                 .thenApply(bytes -> {
+                    if (detour == null) {
+                        LoggerFactory.getLogger(RelayedReads.class)
+                                .warn(
+                                        "Reading the archive through another node, since here: {}",
+                                        failures.get(0).message());
+                    }
                     detour = peer;
                     return bytes;
                 })

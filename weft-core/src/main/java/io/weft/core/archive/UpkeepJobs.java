@@ -2,6 +2,7 @@ package io.weft.core.archive;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.netty.buffer.Unpooled;
 import io.weft.core.archive.JobMessages.Expired;
@@ -23,7 +24,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -165,14 +168,24 @@ record UpkeepJobs(Job job, JobInput input) {
                                 marks.isEmpty() ? deleteGarbage(store) : completedFuture(new Surveyed(false, marks))));
     }
 
-    /** The files of a cluster that this one was restored from stay. */
+    /** The files of a cluster that this one was restored from stay. It fails only if it can delete nothing. */
     private CompletableFuture<JobResult> deleteGarbage(FileStore store) {
         Iterator<Unlisted> own =
                 input.garbage().stream().filter(file -> input.owns(file.name())).iterator();
+        Map<Unlisted, Throwable> refused = new LinkedHashMap<>();
         return CompletableFuture.allOf(IntStream.range(0, DELETED_AT_ONCE)
-                        .mapToObj(lane -> Steps.<Unlisted>forEach(job.loop, () -> own, file -> delete(store, file)))
+                        .mapToObj(lane -> Steps.<Unlisted>forEach(
+                                job.loop,
+                                () -> own,
+                                file -> delete(store, file)
+                                        .handle((done, thrown) -> thrown == null ? null : refused.put(file, thrown))))
                         .toArray(CompletableFuture<?>[]::new))
-                .thenApply(done -> new Swept(input.garbage()));
+                .thenCompose(done ->
+                        !refused.isEmpty() && refused.size() == input.garbage().size()
+                                ? failedFuture(refused.values().iterator().next())
+                                : completedFuture(new Swept(input.garbage().stream()
+                                        .filter(file -> !refused.containsKey(file))
+                                        .toList())));
     }
 
     private CompletableFuture<?> delete(FileStore store, Unlisted file) {

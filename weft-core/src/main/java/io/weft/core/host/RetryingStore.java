@@ -15,7 +15,7 @@ import java.util.function.Supplier;
 
 /**
  * Repeats a request a few times after a passing failure. Stores throttle now and then, and a job or a read needs many requests to succeed.
- * It does not wait out a silence twice, so that a store that hangs is soon reported.
+ * It does not wait out most of a silence twice, so that a store that hangs is soon reported.
  */
 public record RetryingStore(Loop loop, FileStore store) implements FileStore {
     private static final int TRIES = 5;
@@ -47,7 +47,7 @@ public record RetryingStore(Loop loop, FileStore store) implements FileStore {
             long pauseNs = Backoff.pauseNs(Times.SHORT_RETRY_NS, Times.LONGEST_BACKOFF_NS, failures);
             Executor later = task -> loop.schedule(loop.random().nextLong(pauseNs / 2, pauseNs), task);
             result = result.exceptionallyCompose(
-                    thrown -> Steps.cause(thrown).isPassing() && loop.nowNs() - beganNs < SILENCE.toNanos()
+                    thrown -> Steps.cause(thrown).isPassing() && loop.nowNs() - beganNs < SILENCE.toNanos() / 2
                             ? completedFuture(request).thenComposeAsync(Supplier::get, later)
                             : failedFuture(thrown));
         }

@@ -96,6 +96,10 @@ public final class Backup {
         return begin().thenCompose(lease -> readSnapshot(lease.isPresent() ? run : 0)
                         .thenCompose(taken -> {
                             earlier.ifPresent(last -> requireSuccessor(last, taken));
+                            onDisk(() -> {
+                                folder.keepOnly(inFolder.values());
+                                return taken;
+                            });
                             return lease.map(held -> copyUnder(held, taken))
                                     .orElseGet(() -> copyAll(taken))
                                     .thenApply(done -> taken);

@@ -9,6 +9,7 @@ import io.weft.protocol.admin.RecoveryMessages.Snapshot;
 import io.weft.protocol.record.Records;
 import io.weft.protocol.wire.Wire;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.HexFormat;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -92,9 +93,13 @@ public final class BackupFolder {
         }
         folder.syncFolder();
         folder.rename(NEXT_MANIFEST, MANIFEST);
+        keepOnly(snapshot.segments());
+    }
+
+    /** Deletes the files of all segments but the manifest's. */
+    void keepOnly(Collection<SegmentCopy> listed) throws IOException {
         folder.syncFolder();
-        Set<String> needed =
-                snapshot.segments().stream().map(segment -> name(segment.id())).collect(Collectors.toSet());
+        Set<String> needed = listed.stream().map(segment -> name(segment.id())).collect(Collectors.toSet());
         for (String name : folder.list()) {
             if (name.matches("[0-9a-f]{16}\\" + SUFFIX + "(\\" + DRAFT + ")?") && !needed.contains(name)) {
                 folder.delete(name);

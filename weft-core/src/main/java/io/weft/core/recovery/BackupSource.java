@@ -10,6 +10,7 @@ import io.weft.core.root.RootState;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.timeline.Lineage;
 import io.weft.core.timeline.Rollback;
+import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.Upgrade;
 import io.weft.protocol.admin.BackupMessages.BeginBackup;
 import io.weft.protocol.admin.BackupMessages.KeepBackup;
@@ -110,7 +111,7 @@ public final class BackupSource {
                 lineage.history(),
                 lineage.era(),
                 state.faults(),
-                state.view().start(),
+                ArchiveBounds.logStart(state.view()),
                 state.end(),
                 root.voters(),
                 segments,

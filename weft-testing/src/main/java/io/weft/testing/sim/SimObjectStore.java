@@ -11,7 +11,9 @@ import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +30,7 @@ public final class SimObjectStore {
     private Duration uploadTime = Duration.ZERO;
     private double faultShare;
     private @Nullable Failure refusal;
+    private final Set<String> locked = new HashSet<>();
     private long requests;
     private long bytesRead;
 
@@ -53,6 +56,11 @@ public final class SimObjectStore {
     /** Fails every request in this way, or none for null. */
     public void refuse(@Nullable Failure failure) {
         refusal = failure;
+    }
+
+    /** From now on a file cannot be deleted, as under a legal hold. */
+    public void lock(String name) {
+        locked.add(name);
     }
 
     /** The files themselves, for a test to lose, damage or put back. */
@@ -107,7 +115,12 @@ public final class SimObjectStore {
 
         @Override
         public CompletableFuture<Done> delete(String name) {
-            return change(Duration.ZERO, () -> files.remove(name));
+            return change(Duration.ZERO, () -> {
+                if (locked.contains(name)) {
+                    throw new Steps.Stopped(new Failure(Failure.Code.UNAVAILABLE, "access denied"));
+                }
+                files.remove(name);
+            });
         }
 
         @Override

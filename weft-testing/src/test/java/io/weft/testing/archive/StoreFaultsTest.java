@@ -163,6 +163,78 @@ class StoreFaultsTest {
     }
 
     @Test
+    void aTrimInAStoreThatIsAwayStillNamesWhatAGroupMayLose() {
+        KeptLog log = new KeptLog(cluster);
+        log.publish("old", 100);
+        GroupInfo idle = groupAt(log, "idle", "old", 10);
+        pushOut(log);
+        log.world.objectStore().refuse(AWAY);
+
+        assertThat(cluster.await(log.weft.groups().lagsAsync(List.of(idle), false, 60))
+                        .get("idle")
+                        .messages())
+                .isEqualTo(50);
+    }
+
+    @Test
+    void oneNodeDoesNotTakeAwayAStoreThatHasNoFileYet() {
+        cluster.ids().forEach(node -> cluster.set(node, "roles", "root,broker"));
+        List<Integer> naming = List.of(cluster.addNode("sequencer"), cluster.addNode("sequencer"));
+        int lacking = cluster.addNode("sequencer");
+        KeptLog log = new KeptLog(cluster.set(lacking, "archive.url", ""));
+        log.awaitArchive("it has a store", archive -> !archive.url().isEmpty());
+        log.world.objectStore().refuse(AWAY);
+        log.publish("plain", 8000);
+
+        naming.forEach(node -> cluster.machine(node).kill());
+        log.world.run(ofSeconds(10));
+        cluster.machine(lacking).kill();
+        cluster.start(lacking);
+        log.world.run(ofSeconds(30));
+
+        assertThat(cluster.status().start()).isZero();
+    }
+
+    @Test
+    void anObjectThatCannotBeDeletedKeepsNoOther() {
+        KeptLog log = new KeptLog(cluster);
+        for (int file = 0; file < 20; file++) {
+            log.publish("plain", 1);
+            log.awaitArchive(
+                    "it is archived", archive -> archive.end() == log.sent().size());
+        }
+        List<String> locked =
+                log.world.objectStore().files().keySet().stream().limit(16).toList();
+        locked.forEach(log.world.objectStore()::lock);
+
+        log.trimAll();
+        log.world.run(ofSeconds(30));
+
+        assertThat(log.world.objectStore().files().keySet()).containsExactlyElementsOf(locked);
+        assertThat(log.archive().problem()).contains("access denied");
+    }
+
+    @Test
+    void aClockThatWasAheadDoesNotPutOffSweeps() {
+        KeptLog log = new KeptLog(cluster);
+        cluster.machines().forEach(machine -> machine.stepClock(Duration.ofDays(8)));
+        log.publish("plain", 10);
+        log.trimAll();
+        cluster.machines().forEach(machine -> machine.stepClock(Duration.ofDays(-8)));
+        double written = cluster.metric("weft.archive.written.bytes");
+        log.publish("plain", 10);
+        log.world.runUntil("it uploads", ofSeconds(30), () -> cluster.metric("weft.archive.written.bytes") > written);
+
+        cluster.machines().forEach(SimMachine::kill);
+        cluster.ids().forEach(cluster::start);
+        cluster.awaitHealthy();
+        log.trimAll();
+        log.world.run(ofSeconds(130));
+
+        assertThat(log.world.objectStore().files()).isEmpty();
+    }
+
+    @Test
     void oneAddedNodeDoesNotGiveTheClusterAStore() {
         KeptLog log = new KeptLog(cluster.set("archive.url", ""));
         int added = cluster.addNode("broker,sequencer,archiver");

@@ -15,6 +15,7 @@ import io.weft.testing.formats.StoredArchive;
 import io.weft.testing.sim.SimMachine;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,6 +25,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a cluster keeps for its backups, while they are made and afterwards. */
 class BackupHoldsTest {
@@ -250,6 +252,45 @@ class BackupHoldsTest {
     }
 
     @Test
+    @ExpectedToFail("journal/bugs/backup-refused-in-upgrade-with-bucket.md")
+    void duringAnUpgradeAClusterWithAStoreIsBackedUp() throws IOException {
+        SimCluster cluster = new StoredArchive("e084fb6b", StoredArchive.Kind.BUCKET).load();
+        cluster.machine(3).speakRelease(4);
+        KeptLog log = new KeptLog(cluster);
+
+        CompletableFuture<Snapshot> backup = new Site(cluster).beginBackup("backup");
+        log.world.run(ofSeconds(20));
+
+        assertThat(backup).isCompleted();
+    }
+
+    @Test
+    void aBackupTellsWhereTheLogBeginsAndNotTheBrokersDisks() {
+        KeptLog log = new KeptLog(KeptLog.clusterOf(1, true).set("retention.bytes", "1MiB"));
+        log.publish("plain", 8000);
+        log.awaitArchive("the disks are trimmed", archive -> archive.localStart() > 0);
+
+        assertThat(new Site(log.cluster).backUp("backup").start()).isZero();
+    }
+
+    @Test
+    void backupsThatKeepFailingDoNotFillTheirDisk() {
+        KeptLog log = new KeptLog(KeptLog.clusterOf(1, false));
+        SimMachine vault = log.cluster.clientMachine("vault");
+        Set<String> left = new HashSet<>();
+
+        for (int run = 0; run < 2; run++) {
+            log.publish("plain", 10_000);
+            assertThat(new Site(log.cluster).beginBackup("backup")).isNotDone();
+            log.world.runUntil("it copies", ofSeconds(10), () -> !left.containsAll(copiedFiles(vault)));
+            vault.kill();
+            assertThat(copiedFiles(vault)).noneMatch(left::contains);
+            left.addAll(copiedFiles(vault));
+            log.trimAll();
+        }
+    }
+
+    @Test
     void theCommandOfAnEarlierReleaseHoldsObjectsAndNoSegments() {
         KeptLog log = new KeptLog(KeptLog.clusterOf(1, true));
         log.publish("plain", 10_000);
@@ -263,6 +304,12 @@ class BackupHoldsTest {
 
         assertThat(objects(log)).containsAll(listed);
         assertThat(log.cluster.metric("weft.store.segments")).isLessThan(copies / 2);
+    }
+
+    private static List<String> copiedFiles(SimMachine vault) {
+        return vault.disk().paths().stream()
+                .filter(path -> path.endsWith(".records"))
+                .toList();
     }
 
     private static List<Status.Hold> holds(KeptLog log) {
