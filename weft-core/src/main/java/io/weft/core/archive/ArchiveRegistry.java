@@ -218,18 +218,7 @@ public final class ArchiveRegistry implements RootPart {
                 planner.problem(),
                 holds.describe(),
                 adoption.isUnderWay(),
-                nodeSettings());
-    }
-
-    /** Both or neither: without its endpoint, a URL is Amazon's. */
-    private List<String> nodeSettings() {
-        return settings.get(StoreSettings.ARCHIVE_URL)
-                        .equals(ArchiveBounds.in(root.view()).url())
-                ? Stream.of(StoreSettings.ARCHIVE_URL, StoreSettings.ARCHIVE_ENDPOINT)
-                        .filter(setting -> !settings.get(setting).isEmpty())
-                        .map(setting -> setting.key() + "=" + settings.get(setting))
-                        .toList()
-                : List.of();
+                StoreSettings.linesFor(ArchiveBounds.in(root.view()).url(), settings));
     }
 
     @Override

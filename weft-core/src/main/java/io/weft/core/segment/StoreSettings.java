@@ -6,6 +6,7 @@ import io.weft.core.host.Settings;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The settings of the replicated store. */
 public final class StoreSettings {
@@ -107,5 +108,14 @@ public final class StoreSettings {
     /** What one lane's open segments may hold together. */
     public static long mostOpenBytes(Settings settings) {
         return 3 * mostSegmentBytes(settings);
+    }
+
+    /** The lines that give another node this one's way to a store. Both or neither: without its endpoint, a URL is Amazon's. */
+    public static List<String> linesFor(String url, Settings settings) {
+        return Stream.of(ARCHIVE_URL, ARCHIVE_ENDPOINT)
+                .filter(setting -> settings.get(ARCHIVE_URL).equals(url)
+                        && !settings.get(setting).isEmpty())
+                .map(setting -> setting.key() + "=" + settings.get(setting))
+                .toList();
     }
 }
