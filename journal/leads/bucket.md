@@ -38,4 +38,4 @@ Suspicions from independent tests and from reading the code, and what became of 
 | An upload that outlasts its job stays | Already fixed | `StoreFaultsTest.anUploadThatLandsLongAfterItsJobWasFencedIsDeleted` |
 | The SDK lacks what web identity and roles need | Already fixed | `weft-node/pom.xml` has `sts`, `sso` and `ssooidc`. It was not run against Amazon |
 | A start takes longer for a longer log | Not settled | It is a matter of speed |
-| A restore writes a copy's header before it syncs the bytes | Not settled | |
+| A restore writes a copy's header before it syncs the bytes | True, and harmless | `DiskStore.FileImport.finish` syncs both before it seals the copy, and before the restore reports success |
