@@ -244,6 +244,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [salvage-first-batches-put-commit-out-of-range](salvage-first-batches-put-commit-out-of-range.md) | A recovery of the log's first batches puts a Kafka commit out of range that has lost nothing |
 | [salvage-lost-newest-objects-cannot-be-recovered](salvage-lost-newest-objects-cannot-be-recovered.md) | If the bucket has lost its newest objects, `recover` says that there is nothing to recover |
 | [salvage-name-resumes-past-lost-object](salvage-name-resumes-past-lost-object.md) | A named publisher resumes past messages that a recovery gave up with a lost object |
+| [salvage-recover-overwrites-log-with-foreign-one](salvage-recover-overwrites-log-with-foreign-one.md) | `weft admin recover` overwrites a voter's own root log with another cluster's |
 | [salvage-rollback-after-trim-drops-archived-messages](salvage-rollback-after-trim-drops-archived-messages.md) | After a rollback, kept topics lose what was trimmed since, though their files have it |
 | [salvage-second-loss-is-not-named](salvage-second-loss-is-not-named.md) | A plan says that the log has a lost file's messages, though an earlier recovery gave them up |
 | [slow-key-reader-never-finishes](slow-key-reader-never-finishes.md) | A slow reader of one busy key of a compacted topic never reached its end |

@@ -20,7 +20,7 @@ import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -58,7 +58,7 @@ final class OriginCheck {
     /** Where logs of this origin have answered. */
     private final ArrayDeque<String> kin = new ArrayDeque<>();
 
-    /** The others' logs, while this node has stored nothing to compare them with. */
+    /** The logs that have been shown in this round. */
     private final SortedMap<Integer, Descent> offered = new TreeMap<>();
 
     private @Nullable Summary examined;
@@ -87,7 +87,6 @@ final class OriginCheck {
     /** Compares this node's log with that of the process which has just answered on a session, and passes on the latter's descent. */
     void check(Session session, String address, Standing peer, BiConsumer<Verdict, @Nullable Descent> onVerdict) {
         strangers.remove(peer.node());
-        offered.remove(peer.node());
         Summary log = peer.log();
         if (log == null || (own() == null && !peer.leads() && (log.isRoster() || !log.isFormed()))) {
             onVerdict.accept(Verdict.COMPARABLE, null);
@@ -110,21 +109,25 @@ final class OriginCheck {
         return mine == null ? null : mine.origin();
     }
 
-    /** Why a node that has stored nothing may take none of these nodes' logs, or nothing. Its copy would outvote the other. */
-    String obstacle(Set<Integer> heard) {
-        List<Integer> nodes = own() == null
-                ? offered.keySet().stream().filter(heard::contains).toList()
-                : List.of();
-        for (int one : nodes) {
-            for (int other : nodes) {
-                if (one < other
-                        && !requireNonNull(offered.get(one)).isComparableTo(requireNonNull(offered.get(other)))) {
-                    return "an operator: nodes " + one + " and " + other
-                            + " have the logs of different clusters, runs of a backup or recoveries, and this one has none. Give the nodes their own folders";
-                }
-            }
+    /**
+     * Ends a round, and says why these voters must not start, even by consent, or nothing. A voter with no log would give either
+     * side a majority, and both sides' seats may look alike.
+     */
+    String obstacleAmong(List<Integer> voters) {
+        Descent mine = own();
+        if (mine != null) {
+            offered.put(host.settings().get(NodeSettings.NODE_ID), mine);
         }
-        return "";
+        offered.keySet().retainAll(voters);
+        List<Integer> rivals = offered.entrySet().stream()
+                .filter(one -> !offered.values().stream().allMatch(one.getValue()::isComparableTo))
+                .map(Map.Entry::getKey)
+                .toList();
+        offered.clear();
+        return rivals.isEmpty()
+                ? ""
+                : "an operator: nodes " + rivals
+                        + " have the logs of different clusters, runs of a backup or recoveries. Give them their own folders, or stop the wrong ones";
     }
 
     /** What to add to the reason for a wait. */
@@ -149,8 +152,9 @@ final class OriginCheck {
             return Verdict.MISSING;
         } else if (theirs == null) {
             return Verdict.COMPARABLE;
-        } else if (mine == null) {
-            offered.put(peer.node(), theirs);
+        }
+        offered.put(peer.node(), theirs);
+        if (mine == null) {
             return Verdict.COMPARABLE;
         }
         boolean sameOrigin = mine.origin().isSameAs(theirs.origin());

@@ -328,9 +328,9 @@ final class Restart {
         Identity seat = best.members().seatOf(self.node());
         String shortage =
                 best.isFormed() ? "" : NewLog.shortage(best.members().voters().size(), faults);
-        String disagreement = best.isFormed() || seat == null
-                ? origins.obstacle(heard.keySet())
-                : faultsCheck.obstacle(best.members(), heard.keySet());
+        String rivals = origins.obstacleAmong(best.members().witnesses());
+        String disagreement =
+                best.isFormed() || seat == null ? rivals : faultsCheck.obstacle(best.members(), heard.keySet());
         if (seat == null) {
             sleep();
         } else if (!shortage.isEmpty()) {

@@ -118,6 +118,29 @@ class ForeignFolderTest {
         assertTheRightVoterOutlivesAStart(earlier);
     }
 
+    /** Each side would count the empty voter towards its majority. */
+    @Test
+    void norDoesARecoveryMixThem() {
+        startWithRolesApart();
+        SimDisk.Backup earlier = startAfresh(3);
+        SortedMap<Long, String> acknowledged = site.publish("new", 50);
+        site.killAll();
+        SimDisk.Backup own = site.disk(3).backUp();
+        site.disk(1).wipe();
+        site.disk(3).restore(earlier);
+        List.of(1, 2, 3).forEach(cluster::start);
+        cluster.world().run(ofSeconds(2));
+
+        CompletableFuture<?> recovery = site.client().admin().recover();
+        cluster.world().run(ofSeconds(60));
+        assertThat(recovery).isDone();
+        site.killAll();
+        site.disk(3).restore(own);
+        site.restartAll();
+
+        assertThat(site.read()).isEqualTo(acknowledged);
+    }
+
     /** The foreign folder is the only disk at fault here. */
     @Test
     void norDoesOneThatHasLaggedSinceTheClusterWasCreated() {
