@@ -246,6 +246,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [salvage-name-resumes-past-lost-object](salvage-name-resumes-past-lost-object.md) | A named publisher resumes past messages that a recovery gave up with a lost object |
 | [salvage-recover-overwrites-log-with-foreign-one](salvage-recover-overwrites-log-with-foreign-one.md) | `weft admin recover` overwrites a voter's own root log with another cluster's |
 | [salvage-rollback-after-trim-drops-archived-messages](salvage-rollback-after-trim-drops-archived-messages.md) | After a rollback, kept topics lose what was trimmed since, though their files have it |
+| [salvage-rollback-locks-out-kafka-producers](salvage-rollback-locks-out-kafka-producers.md) | After a recovery from an old root log, Kafka's producers without idempotence cannot write |
 | [salvage-second-loss-is-not-named](salvage-second-loss-is-not-named.md) | A plan says that the log has a lost file's messages, though an earlier recovery gave them up |
 | [slow-key-reader-never-finishes](slow-key-reader-never-finishes.md) | A slow reader of one busy key of a compacted topic never reached its end |
 | [small-answers-cut-reader-off](small-answers-cut-reader-off.md) | Several small answers from the disk cut a healthy reader off |

@@ -3,7 +3,6 @@ package io.weft.kafka.produce;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.weft.client.BatchCallback;
-import io.weft.client.Bounds;
 import io.weft.client.LostException;
 import io.weft.client.MessageBatch;
 import io.weft.client.PublishException;
@@ -151,11 +150,15 @@ abstract class AppendQueue {
         if (count == 0) {
             return completedFuture(0L);
         }
-        return opened.unconfirmedBefore().stream()
+        long end = opened.unconfirmedBefore().stream()
                 .filter(last -> last.position() >= 0 && last.orderedBefore() + last.messages() == count)
+                .mapToLong(last -> last.position() + last.messages())
                 .findAny()
-                .map(last -> completedFuture(last.position() + last.messages()))
-                .orElseGet(() -> context.weft().log().boundsAsync().thenApply(Bounds::end));
+                .orElse(Long.MAX_VALUE);
+        // A name that a recovery has salvaged may remember a position which the log has forgotten.
+        return !queue.isEmpty() && end <= queue.element().follows
+                ? completedFuture(end)
+                : context.weft().log().boundsAsync().thenApply(bounds -> Math.min(end, bounds.end()));
     }
 
     /** Refuses the oldest batch. A client that still means it sends it again, on a new connection. */

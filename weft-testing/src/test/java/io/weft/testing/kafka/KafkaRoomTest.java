@@ -154,7 +154,7 @@ class KafkaRoomTest {
                 .forEach(cluster::await);
     }
 
-    private static MemoryRecords batchOf(long producerId, int sequence, String value) {
+    static MemoryRecords batchOf(long producerId, int sequence, String value) {
         SimpleRecord only = new SimpleRecord(value.getBytes(UTF_8));
         return producerId < 0
                 ? MemoryRecords.withRecords(Compression.NONE, only)
