@@ -24,7 +24,6 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 | [order-sequencer-cut-from-brokers-keeps-shards](order-sequencer-cut-from-brokers-keeps-shards.md) | A sequencer that no broker can reach keeps its shards, so their publishers stall while the status says ready |
 | [retention-lags-through-constant-restarts](retention-lags-through-constant-restarts.md) | Retention lags by several seconds while reads are slow and the leader restarts every second |
 | [rights-one-user-takes-all-groups](rights-one-user-takes-all-groups.md) | One user's groups can take all the room, and another user's first group is refused |
-| [salvage-missing-object-discards-later-ones](salvage-missing-object-discards-later-ones.md) | One missing object makes a recovery give up later batches that the bucket has |
 | [forgotten-leader-of-replaced-voters](recovery/forgotten-leader-of-replaced-voters.md) | After a rollback with clocks behind, nodes can look for a forgotten leader for good |
 | [old-conditions-stall-after-takeover](publishing/old-conditions-stall-after-takeover.md) | After a takeover, conditions with old positions wait for seconds |
 
@@ -243,6 +242,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [rights-wide-groups-hide-everyones-lag](rights-wide-groups-hide-everyones-lag.md) | One user's groups over many topics take every group's lag out of the metrics |
 | [salvage-first-batches-put-commit-out-of-range](salvage-first-batches-put-commit-out-of-range.md) | A recovery of the log's first batches puts a Kafka commit out of range that has lost nothing |
 | [salvage-lost-newest-objects-cannot-be-recovered](salvage-lost-newest-objects-cannot-be-recovered.md) | If the bucket has lost its newest objects, `recover` says that there is nothing to recover |
+| [salvage-missing-object-discards-later-ones](salvage-missing-object-discards-later-ones.md) | One missing object makes a recovery give up later batches that the bucket has |
 | [salvage-name-resumes-past-lost-object](salvage-name-resumes-past-lost-object.md) | A named publisher resumes past messages that a recovery gave up with a lost object |
 | [salvage-recover-overwrites-log-with-foreign-one](salvage-recover-overwrites-log-with-foreign-one.md) | `weft admin recover` overwrites a voter's own root log with another cluster's |
 | [salvage-rollback-after-trim-drops-archived-messages](salvage-rollback-after-trim-drops-archived-messages.md) | After a rollback, kept topics lose what was trimmed since, though their files have it |

@@ -8,4 +8,4 @@ Found by an independent test of the archive's recovery. After two losses of obje
 
 **Fix.** The root remembers those holes, and what a topic loses in one is named.
 
-**Test.** `RepeatedLossTest`.
+**Test.** `ArchiveLossTest.aFileThatIsLostInAHoleOfTheLogIsNamedAndItsReadersAreTold`.

@@ -131,6 +131,16 @@ public final class ArchiveSalvage {
         return hasWholeLog && !newHoles.isEmpty() ? newHoles.get(0).first() : Long.MAX_VALUE;
     }
 
+    /** The lost files of the whole log that the brokers have, and that keep their disks from beginning after a later loss. */
+    public List<PositionRange> refills() {
+        return lost.getOrDefault(FileEntry.WHOLE_LOG, List.of()).stream()
+                .map(FileEntry::range)
+                .filter(file -> file.first() >= root.view.start()
+                        && file.end() < lostEnd()
+                        && lostInLog.stream().noneMatch(file::overlaps))
+                .toList();
+    }
+
     public ArchivePlan plan() {
         long objects = Stream.concat(
                         inventory.lost.stream()

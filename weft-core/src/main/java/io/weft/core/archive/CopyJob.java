@@ -134,7 +134,9 @@ final class CopyJob {
         this.files = files;
         this.reader = new RangeReader(job);
         this.mostBytes = 2 * RangeCutter.rangeBytes(input.usesObjectStore());
-        this.wholeLog = task.kind() == Task.Kind.COPY_LOG ? new Output(FileEntry.WHOLE_LOG, task.from()) : null;
+        this.wholeLog = task.kind() == Task.Kind.COPY_LOG || task.kind() == Task.Kind.REFILL
+                ? new Output(FileEntry.WHOLE_LOG, task.from())
+                : null;
         input.topics()
                 .forEach(topic ->
                         byTopic.put(topic.name(), new Output(topic.series(), Math.max(task.from(), topic.end()))));

@@ -8,13 +8,14 @@ import io.weft.core.archive.file.Merge;
 import io.weft.core.host.Steps;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topic.TopicSettings;
+import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
-/** Rewrites the file that a recovery has listed with an earlier end, without the messages beyond that. It drops no other. */
+/** Replaces one file for a recovery: with a copy that lacks only the messages beyond its listed end, or if it is lost, with the log's range. */
 record CutJob(Job job, JobInput input, JobFiles files) {
     CompletableFuture<JobResult> run() {
         Task task = input.task();
@@ -26,8 +27,26 @@ record CutJob(Job job, JobInput input, JobFiles files) {
                     List<FileEntry> removed = next.stream()
                             .filter(file -> file.info().to() == task.to())
                             .toList();
-                    return Steps.forEach(job.loop, removed, file -> rewrite(job.open(file), added))
+                    return Steps.forEach(
+                                    job.loop,
+                                    removed,
+                                    file -> task.kind() == Task.Kind.CUT
+                                            ? rewrite(job.open(file), added)
+                                            : refill(added))
                             .thenApply(done -> new JobMessages.Shortened(removed, added));
+                });
+    }
+
+    private CompletableFuture<Void> refill(List<FileEntry> added) {
+        return new CopyJob(job, input, files)
+                .run()
+                .thenApply(JobMessages.Copied.class::cast)
+                .thenAccept(copied -> {
+                    if (copied.to() < input.task().to()) {
+                        throw new Steps.Stopped(
+                                new Failure(Failure.Code.INVALID, "a lost file's range is too large for one job"));
+                    }
+                    added.addAll(copied.files());
                 });
     }
 

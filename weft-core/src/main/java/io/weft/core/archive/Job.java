@@ -161,7 +161,7 @@ final class Job {
             case SWEEP -> new UpkeepJobs(this, input).sweep();
             case SURVEY -> new UpkeepJobs(this, input).survey();
             case CHECK -> new UpkeepJobs(this, input).check();
-            case CUT -> new CutJob(this, input, files).run();
+            case CUT, REFILL -> new CutJob(this, input, files).run();
             case ADOPT -> new AdoptJob(this, input, files).run();
         };
     }

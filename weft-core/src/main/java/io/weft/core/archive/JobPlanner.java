@@ -62,6 +62,8 @@ final class JobPlanner {
     private static final Failure SILENT = new Failure(Failure.Code.UNREACHABLE, "it has stopped answering");
     private static final Failure OUTDATED = new Failure(Failure.Code.FENCED, "its range must be copied again");
 
+    final Refills refills = new Refills();
+
     private final Leadership leadership;
     private final Loop loop;
     private final ArchiveRegistry archive;
@@ -140,6 +142,7 @@ final class JobPlanner {
     }
 
     void resume() {
+        refills.want(List.of());
         resumeNs = loop.nowNs();
     }
 
@@ -148,6 +151,7 @@ final class JobPlanner {
     }
 
     void onDone(Task task, JobResult result) {
+        refills.onDone(task);
         // A later range's success says nothing about the one that holds it up.
         if (!task.kind().copies() || task.from() <= archive.copiedEnd(task.track())) {
             troubles.remove(task.track());
@@ -161,6 +165,7 @@ final class JobPlanner {
     }
 
     void onFailed(Leases.Lease lease, Failure cause) {
+        refills.onFailed(lease.task());
         if (cause.code() == Failure.Code.FENCED) {
             return;
         }
@@ -216,7 +221,7 @@ final class JobPlanner {
         List<Integer> nodes = archivers();
         staffedNs = nodes.isEmpty() ? staffedNs : loop.nowNs();
         if (!waiting
-                && loop.nowNs() - resumeNs >= 0
+                && (loop.nowNs() - resumeNs >= 0 || refills.due().findAny().isPresent())
                 && leadership.isActive()
                 && Rollback.in(archive.root.view()) == null) {
             revocation().or(this::logStart).or(() -> grant(nodes)).ifPresent(this::submit);
@@ -300,7 +305,9 @@ final class JobPlanner {
                 manifest.garbage().size() < MOST_GARBAGE && (kind == Task.Kind.FOLD || manifest.edits() < MOST_EDITS);
         boolean mustFold = !archive.mending.lostPages().isEmpty()
                 || (archive.mending.isUnchecked() && manifest.lostSegments().length > 0);
-        if (archive.mending.isUnchecked() && !mustFold) {
+        if (refills.due().findAny().isPresent()) {
+            return refills.due().filter(task -> task.kind() == kind);
+        } else if (archive.mending.isUnchecked() && !mustFold) {
             return when(kind == Task.Kind.CHECK && archive.mending.isCheckDue(), Task.of(kind));
         } else if ((!surveyed || archive.ownership.owesMark())
                 && archive.root.view().hasFormat(5)) {
@@ -338,7 +345,7 @@ final class JobPlanner {
                                 || manifest.lostSegments().length > 0,
                         Task.of(kind));
             case SWEEP -> when(manifest.garbage().stream().anyMatch(this::isDue), Task.of(kind));
-            case SURVEY, CHECK -> Stream.empty();
+            case REFILL, SURVEY, CHECK -> Stream.empty();
             case ADOPT -> archive.adoption.due();
         };
     }

@@ -121,6 +121,14 @@ public final class Mending implements RootPart {
         archive.tellPlanner(JobPlanner::pause);
     }
 
+    /** On the leader: has lost files of the whole log copied again, and says whether to wait for that. */
+    public boolean refill(List<PositionRange> ranges) {
+        boolean[] isUnderWay = {false};
+        archive.tellPlanner(planner -> isUnderWay[0] =
+                planner.refills.want(ranges) && !planner.archivers().isEmpty());
+        return isUnderWay[0];
+    }
+
     public boolean isCurrent(Mend mend) {
         return mend.lastEdit == archive.manifest.lastEdit()
                 && (mend.isEmpty()

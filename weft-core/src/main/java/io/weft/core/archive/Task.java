@@ -36,7 +36,10 @@ record Task(Kind kind, long series, long from, long to) {
         CHECK(5, 6),
         /** Shortens a file for a recovery. */
         @Since(5)
-        CUT(4, 5);
+        CUT(4, 5),
+        /** Copies the range of a lost file of the whole log again, before a recovery is planned. */
+        @Since(5)
+        REFILL(4, 5);
 
         final int firstSlot;
         final int endSlot;

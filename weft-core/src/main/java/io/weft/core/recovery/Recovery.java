@@ -323,9 +323,11 @@ public final class Recovery implements RootPart {
 
         /** Checkpoints and trims go on, and may delete a segment that it had yet to read. */
         boolean isOutdated() {
-            return plan.handle((made, thrown) ->
-                            thrown != null && Steps.cause(thrown).code() == Failure.Code.TRIMMED)
-                    .getNow(false);
+            return plan.isDone()
+                    && plan.handle((made, thrown) -> thrown == null
+                                    ? applied == null && planner.join().isRefilled(archive.mending())
+                                    : Steps.cause(thrown).code() == Failure.Code.TRIMMED)
+                            .getNow(false);
         }
 
         RecoveryState answer(Consent consent) {
@@ -333,6 +335,10 @@ public final class Recovery implements RootPart {
                 return new RecoveryState("reading what is left");
             }
             RecoveryPlan made = outcome(plan);
+            if (consent == Consent.NONE
+                    && archive.mending().refill(planner.join().refills())) {
+                return new RecoveryState("having lost objects copied again from the brokers");
+            }
             if (consent == Consent.NONE
                     || (consent == Consent.ALL ? made.givesUpNothing() : made.lostSegments() == 0)) {
                 return planner.join().stateWith(made);

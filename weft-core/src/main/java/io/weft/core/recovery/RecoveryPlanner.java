@@ -72,6 +72,7 @@ final class RecoveryPlanner {
     private @Nullable CountsSetBack counts;
     private @Nullable ArchivePlan archivePlan;
     private Mending.@Nullable Mend mend;
+    private List<PositionRange> refills = List.of();
     private long lostMessages;
     private int lostArchiveSegments;
 
@@ -120,6 +121,7 @@ final class RecoveryPlanner {
         return archive.study().thenApply(studied -> {
             archivePlan = archive.plan();
             mend = archive.mend();
+            refills = archive.refills();
             List<PositionRange> left = ranges.stream()
                     .flatMap(range -> range.within(archive.keptBelow(), Long.MAX_VALUE))
                     .toList();
@@ -166,6 +168,16 @@ final class RecoveryPlanner {
                                 archivePlan.lostObjects(),
                                 archivePlan.localStart(),
                                 archivePlan.ranges().stream().limit(MOST_NAMES).toList()));
+    }
+
+    /** After {@link #plan}, for any thread. */
+    List<PositionRange> refills() {
+        return refills;
+    }
+
+    /** After {@link #plan}, on the root's loop: whether some of those may have been copied since. */
+    boolean isRefilled(Mending mending) {
+        return mend != null && !refills.isEmpty() && !mending.isCurrent(mend);
     }
 
     private boolean losesMessages() {

@@ -146,7 +146,11 @@ class KafkaArchiveTest {
         log.cluster.await(log.weft.admin().forceTrim(200));
         log.world.run(Duration.ofSeconds(1));
 
-        assertThat(fetch(0).error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+        Fetched beforeTheLoss = fetch(0);
+        assertThat(beforeTheLoss.records())
+                .extracting(Seen::position)
+                .isEqualTo(positions().subList(0, earliest / 2));
+        assertThat(fetch(beforeTheLoss.next()).error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
         assertThat(offsetAt(ListOffsetsRequest.EARLIEST_TIMESTAMP)).isEqualTo(earliest);
         assertThat(consume(earliest)).hasSize(positions().size() - earliest);
         assertThat(log.read("t")).hasSize(8100);

@@ -11,6 +11,7 @@ import io.weft.testing.archive.KeptLog;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -215,7 +216,6 @@ class ArchiveLossTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/salvage-missing-object-discards-later-ones.md")
     void aLostObjectAndLaterLostBatchesMakeUpForEachOther() throws IOException {
         start(true);
         for (int sent : List.of(1, 2)) {
@@ -229,6 +229,30 @@ class ArchiveLossTest {
         damaged.recover();
 
         assertThat(log.read("plain")).isEqualTo(log.sent());
+    }
+
+    @Test
+    void aFileThatIsLostInAHoleOfTheLogIsNamedAndItsReadersAreTold() {
+        start(true);
+        log.create("audit", Map.of("retention.time", "unlimited", "index.keys", "true"));
+        log.publish("audit", 10);
+        log.world.run(ofSeconds(20));
+        List<String> both = List.copyOf(log.world.objectStore().files().keySet());
+        log.publish("filler", 8000);
+        log.awaitArchive("the disks are trimmed", archive -> archive.localStart() > 10 && archive.end() == 8010);
+
+        for (String name : both.stream()
+                .sorted(Comparator.comparing(name -> name.substring(name.indexOf('.'))))
+                .toList()) {
+            log.world.objectStore().files().remove(name);
+            boolean isLast = both.stream().noneMatch(log.world.objectStore().files()::containsKey);
+            assertThat(DamagedArchive.givesUp(damaged.recover(), log.sent().get(5)))
+                    .isEqualTo(isLast);
+        }
+
+        assertThat(log.read("audit")).isEmpty();
+        assertThatThrownBy(() -> log.read(log.weft.reader().topics("audit").from(5)))
+                .hasStackTraceContaining("TrimmedException");
     }
 
     private void loseFromTheLog(String topic) throws IOException {

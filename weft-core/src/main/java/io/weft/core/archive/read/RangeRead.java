@@ -46,7 +46,7 @@ final class RangeRead {
     private boolean isLocal;
     private long to;
 
-    /** The log has values whose tombstones the files have dropped, and the group's next reader would not be told of missing those. */
+    /** The log has values whose tombstones the files have dropped, and the group's next reader would not be told of missing those. Or it has a hole. */
     private boolean needsFiles;
 
     private @Nullable MissingMessages missing;
@@ -116,6 +116,7 @@ final class RangeRead {
                 && !needsLog
                 && new PassedFloors(marks).hasReadOnlyFiles(from)
                 && listing.kept().stream().anyMatch(kept -> kept.tombstonesFrom() > from);
+        needsFiles |= listing.kept().stream().anyMatch(kept -> kept.givenUpTo() > from);
         return found.loss(request, marks, sources.index())
                 .thenCompose(loss -> loss.isPresent() ? trimmed(loss.get()) : read(listing))
                 .thenApply(answer -> answer.compacted(found.compactedTo()))
