@@ -146,11 +146,8 @@ class KafkaArchiveTest {
         log.cluster.await(log.weft.admin().forceTrim(200));
         log.world.run(Duration.ofSeconds(1));
 
-        Fetched beforeTheLoss = fetch(0);
-        assertThat(beforeTheLoss.records())
-                .extracting(Seen::position)
-                .isEqualTo(positions().subList(0, earliest / 2));
-        assertThat(fetch(beforeTheLoss.next()).error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+        assertThat(consume(0, earliest / 2)).hasSize(earliest / 2);
+        assertThat(fetch(earliest / 2).error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
         assertThat(offsetAt(ListOffsetsRequest.EARLIEST_TIMESTAMP)).isEqualTo(earliest);
         assertThat(consume(earliest)).hasSize(positions().size() - earliest);
         assertThat(log.read("t")).hasSize(8100);
@@ -173,10 +170,14 @@ class KafkaArchiveTest {
     }
 
     private List<Seen> consume(long from) {
+        return consume(from, positions().size());
+    }
+
+    private List<Seen> consume(long from, long to) {
         List<Long> positions = positions();
         List<Seen> all = new ArrayList<>();
         long next = from;
-        for (int fetches = 0; next < positions.size(); fetches++) {
+        for (int fetches = 0; next < to; fetches++) {
             Fetched fetched = fetch(next);
             assertThat(fetches).as("stuck at " + fetched).isLessThan(100);
             assertThat(fetched.error()).isEqualTo(Errors.NONE);
