@@ -29,6 +29,6 @@ The earliest offset is never given below that bound.
 | Each partition's earliest offset, which the leader asks for after the renumbering | Exact, but retention can raise a floor before the index answers |
 | A stamp on each commit | Running consumers and programs that store their own offsets have none |
 
-Where a recovery has lost the counts themselves, every lower offset stays in range.
+Where a recovery has lost the counts themselves, they follow from the newest sample that is left. To keep every lower offset in range [hid earlier trims](bugs/model-recovery-hides-trim-from-kafka.md).
 
 Otherwise they are not known, and such a commit is out of range. That is so for a topic without files after [a forced trim past that sample](bugs/forced-trim-past-every-sample-resets-commits.md).

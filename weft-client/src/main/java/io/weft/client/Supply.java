@@ -10,7 +10,10 @@ import io.weft.client.read.ReadLoop;
 import io.weft.client.read.ReadOptions;
 import io.weft.client.read.Subscription;
 import io.weft.protocol.feed.Filter;
+import io.weft.protocol.group.GroupMessages.Progress;
 import io.weft.protocol.net.Principal;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Starts and stops the subscriptions that feed a reader's {@link Delivery}, up to the reader's end. It belongs to the application's thread. */
@@ -29,6 +32,8 @@ final class Supply {
 
     /** The pass whose end the group has been told of. */
     private Pass finishedPass = Pass.NONE;
+    /** The last pass that has handed over a message. */
+    private Pass handingPass = Pass.NONE;
 
     Supply(ReadLoop home, ReadOptions options, Delivery delivery, @Nullable Membership membership, long until) {
         this.home = home;
@@ -81,6 +86,25 @@ final class Supply {
             membership.setFinished(atEnd ? owned.assignment() : null);
         }
         return atEnd;
+    }
+
+    /** The same, after so many messages were handed over. A new group hears of the first, since it needs their tombstones from then on. */
+    boolean noteEnd(int handed) {
+        if (handed > 0
+                && membership != null
+                && handingPass != owned.pass()
+                && floors.hasArchive()
+                && !floors.topics().isEmpty()) {
+            handingPass = owned.pass();
+            List<Progress> begun = accepted.endNewness(owned.unmoved());
+            if (!begun.isEmpty()) {
+                Weft.start(
+                        home.loop(),
+                        membership.commit(
+                                Objects.requireNonNull(owned.assignment()), begun, accepted.toCommit(begun), false));
+            }
+        }
+        return noteEnd();
     }
 
     /** A read up to the present follows messages that compaction has replaced with later ones. */

@@ -89,6 +89,18 @@ public final class AcceptedLosses {
                         slots.stream().anyMatch(slot -> then.of(slot).isNew(positions[slot])))));
     }
 
+    /** Notes that slots at these positions have been handed messages. Returns those that were new until now. */
+    public synchronized List<Progress> endNewness(List<Progress> standing) {
+        List<Progress> ended = standing.stream()
+                .map(some -> new Progress(
+                        Slots.where(slot -> some.slots().has(slot) && of(slot).isNew(some.position())),
+                        some.position()))
+                .filter(some -> !some.slots().isEmpty())
+                .toList();
+        ended.forEach(some -> marks.update(some.slots(), own -> own.handedFrom(some.position())));
+        return ended;
+    }
+
     /** For a seek that asks for every message. */
     public synchronized void acceptNothing(Slots slots) {
         marks.update(slots, any -> PassedFloors.NONE);

@@ -280,6 +280,13 @@ public final class AssignedSlots {
         return byPosition(of, done);
     }
 
+    /** Those of its slots that stand where their group gave them. */
+    public List<Progress> unmoved() {
+        Assignment given = assignment;
+        return byPosition(
+                Slots.where(slot -> given != null && slots.has(slot) && done[slot] == given.positions()[slot]), done);
+    }
+
     /** Its slots that begin above a position. */
     List<Progress> aheadOf(long position) {
         return byPosition(Slots.where(slot -> slots.has(slot) && floors[slot] > position), floors);

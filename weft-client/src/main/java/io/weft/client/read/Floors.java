@@ -121,7 +121,7 @@ public final class Floors {
         return bounds;
     }
 
-    boolean hasArchive() {
+    public boolean hasArchive() {
         return hasArchive;
     }
 

@@ -107,7 +107,8 @@ final class Lookups {
                                 first));
     }
 
-    /** A forced trim leaves no count at the log's start. But the offset that a place had follows from the newest sample of that time. */
+    /** A forced trim or a recovery can leave no count at the log's start. But the offset that a place had follows from the newest sample of that time.
+     * Records that were given up make it too high, so no loss passes untold. */
     private CompletableFuture<Place> withFormerOffset(
             long id,
             Topic topic,
@@ -129,15 +130,19 @@ final class Lookups {
                     Place place = places.get(0);
                     long base = Math.max(topic.base(), numbering.baseAt(place.lastEnd() - 1));
                     long between = places.get(1).messages() - place.messages();
-                    long range = numbering.startOfRange(place.lastEnd() - 1);
+                    long range = rangeTouching(numbering, place.lastEnd());
                     boolean isKnown = range >= 0
-                            && range == numbering.startOfRange(voided.position() - 1)
+                            && range == rangeTouching(numbering, voided.position())
                             && Math.min(place.position(), voided.position()) >= base
                             && places.get(1).position() >= voided.position();
                     return isKnown
                             ? place.formerly(base + (then.lastEnd() > base ? then.sinceBase() : 0) - between)
                             : place;
                 });
+    }
+
+    private static long rangeTouching(Numbering numbering, long position) {
+        return Math.max(numbering.startOfRange(position - 1), numbering.startOfRange(position));
     }
 
     /** It is 0 unless every message of the name has been counted. */

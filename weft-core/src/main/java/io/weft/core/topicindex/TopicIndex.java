@@ -36,6 +36,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -146,7 +147,9 @@ public final class TopicIndex implements RootPart {
             return;
         }
         GivenUp given = GivenUp.of(root.view());
-        Arrays.setAll(buckets, number -> buckets[number].with(null));
+        boolean keepsSamples = mayKeepSamples(Math.min(root.view().start(), firstHole));
+        Arrays.setAll(
+                buckets, number -> buckets[number].with(keepsSamples ? newestLeft(buckets[number], given) : null));
         boolean lostCounts = false;
         for (Bucket bucket : buckets) {
             if (start > root.view().start()
@@ -154,6 +157,9 @@ public final class TopicIndex implements RootPart {
                 buckets[bucket.number()] = bucket.with(start, null, null);
                 lostCounts = true;
             }
+        }
+        if (!lostCounts) {
+            Arrays.setAll(buckets, number -> buckets[number].with(null));
         }
         // Offsets go on from the log's end in any case: a commit that was salvaged from a forgotten history may be as
         // high.
@@ -203,8 +209,7 @@ public final class TopicIndex implements RootPart {
             return;
         }
         if (!isReady() || to != plan.trimPoint()) {
-            if (root.view().hasFormat(5)
-                    && Arrays.stream(plan.numbering().ranges()).allMatch(edge -> edge < from)) {
+            if (mayKeepSamples(from)) {
                 Arrays.setAll(
                         buckets,
                         number ->
@@ -303,7 +308,9 @@ public final class TopicIndex implements RootPart {
             Voided voided = bucket.voided();
             if (voided != null
                     && (voided.position() < root.view().start()
-                            || (voided.link() != null && voided.link().position() <= lowest))) {
+                            || (voided.link() != null
+                                    && !voided.link().equals(bucket.first())
+                                    && voided.link().position() <= lowest))) {
                 buckets[bucket.number()] = bucket.with(null);
             }
         }
@@ -325,6 +332,22 @@ public final class TopicIndex implements RootPart {
         set(next.withNumbering(numbering).inNextGeneration());
         release();
         root.markEpoch();
+    }
+
+    /** Samples tell earlier offsets only if those are consecutive from where the renumbering begins. */
+    private boolean mayKeepSamples(long from) {
+        return root.view().hasFormat(5)
+                && Arrays.stream(plan.numbering().ranges()).allMatch(edge -> edge < from);
+    }
+
+    private @Nullable Voided newestLeft(Bucket bucket, GivenUp given) {
+        return Stream.of(
+                        new Voided(bucket.counted(), bucket.newest()),
+                        new Voided(root.view().start(), bucket.first()))
+                .filter(counts ->
+                        counts.link() == null || !given.lacks(counts.link().ref()))
+                .findFirst()
+                .orElse(null);
     }
 
     private boolean isReady() {

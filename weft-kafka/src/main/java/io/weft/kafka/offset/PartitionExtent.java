@@ -79,8 +79,7 @@ public record PartitionExtent(
             long earliest = Math.max(0, start.formerOffset());
             return new Range(earliest, earliest + kept);
         } else if (!answer.numbering().isByPosition(lastLost)) {
-            // Where a recovery has lost the counts, the index only assumes its last lost record.
-            return !isCounted && start.messages() == 0 ? new Range(0, start.offsetAfterLast()) : Range.NONE;
+            return Range.NONE;
         }
         // Before a topic's first range, its offsets counted its records.
         return isCounted && topic.base() == 0 && answer.numbering().baseAt(lastLost) == 0

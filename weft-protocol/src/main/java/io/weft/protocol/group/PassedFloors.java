@@ -22,13 +22,14 @@ import java.util.stream.Stream;
  * What a reader passes over without being told: all that was gone when it asked for whatever is kept. No one position says that, since
  * floors differ between topics and partitions. So it has a named offset, a <i>mark</i>, for each. A group stores them among its offsets.
  *
- * <p>It never changes. Leaving a mark out is always safe, since the reader is then told.
+ * <p>It never changes. Leaving out a mark of a loss is always safe, since the reader is then told.
  */
 public final class PassedFloors {
     static final String PREFIX = "#passed:";
 
     private static final String FILES = PREFIX + "/files";
     private static final String NEW = PREFIX + "/new";
+    private static final String HANDED = PREFIX + "/handed";
     private static final String START = PREFIX + "/start";
     private static final String STRICT = PREFIX + "/strict";
     private static final String TOMBSTONES = "/tombstones";
@@ -59,7 +60,9 @@ public final class PassedFloors {
             if (isOfTombstones(mark) && !passed.isNew(position) && !passed.hasReadOnlyFiles(position)) {
                 // Marks of tombstones hold only below that of the files, so slots further back can keep theirs.
                 return mark.name().equals(FILES) ? position : Long.MAX_VALUE;
-            } else if (mark.name().equals(FILES) || (isOfTombstones(mark) && passed.isNew(position))) {
+            } else if (mark.name().equals(FILES)
+                    || mark.name().equals(HANDED)
+                    || (isOfTombstones(mark) && passed.isNew(position))) {
                 return Long.MAX_VALUE;
             }
             return Math.max(
@@ -184,7 +187,16 @@ public final class PassedFloors {
 
     /** Whether a reader at a position has read nothing yet. It then needs no tombstone that has gone so far. */
     public boolean isNew(long position) {
-        return !needsAllTombstones() && (position == 0 || position < get(NEW));
+        return !needsAllTombstones() && !wasHanded(position) && (position == 0 || position < get(NEW));
+    }
+
+    /** Whether a group that stands where it began has been handed messages, which it has not committed. */
+    public boolean wasHanded(long position) {
+        return position < get(HANDED);
+    }
+
+    public PassedFloors handedFrom(long position) {
+        return with(new Offset(HANDED, position + 1, ""));
     }
 
     public boolean hasReadOnlyFiles(long position) {

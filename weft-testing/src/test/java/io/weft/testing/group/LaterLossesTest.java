@@ -5,7 +5,6 @@ import io.weft.testing.archive.KeptLog;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a reader has accepted, by a seek or by being new, covers no loss that comes afterwards. */
 class LaterLossesTest extends OnKeptLog {
@@ -29,7 +28,6 @@ class LaterLossesTest extends OnKeptLog {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/model-group-without-commit-misses-tombstones.md")
     void aGroupThatWasHandedValuesIsNotNewThoughItHasNotCommitted() {
         log.create("t", Map.of("compact", "true", "delete.retention.ms", "1000"));
         List<Long> values = publish("t", 10);

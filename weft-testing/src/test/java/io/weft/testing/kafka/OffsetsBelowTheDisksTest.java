@@ -14,7 +14,6 @@ import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What is known of offsets that lie below the first position on the brokers' disks. */
 class OffsetsBelowTheDisksTest {
@@ -43,7 +42,6 @@ class OffsetsBelowTheDisksTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/model-recovery-hides-trim-from-kafka.md")
     void aConsumerIsToldOfATrimAlthoughARecoveryHasLostTheCounts() {
         SimCluster cluster = new SimCluster(1, 1);
         cluster.ids().forEach(id -> cluster.set(id, "roles", "root,sequencer"));

@@ -23,8 +23,10 @@ import io.weft.testing.sim.SimDisk;
 import io.weft.testing.sim.SimMachine;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
@@ -223,24 +225,31 @@ class RenumberedOffsetsTest {
     }
 
     @Test
-    void afterARecoveryThatLosesTheCountsAnOlderCommitStaysInRangeUntilARecordIsLost() {
+    void afterARecoveryThatLosesTheCountsAtTheStartALaterSampleTellsWhoHasLostRecords() throws IOException {
         start();
         create(Map.of());
         log.publish("other", 100);
         log.publish("t", 10);
         log.trimAll();
-        log.publish("other", 10);
-        BROKERS.forEach(id -> cluster.machine(id).cutPower());
-        BROKERS.forEach(id -> cluster.machine(id).disk().wipe());
-        BROKERS.forEach(cluster::start);
-        recover();
+        cluster.machines().forEach(SimMachine::kill);
+        Set<Long> early = new HashSet<>();
+        for (int id : BROKERS) {
+            early.addAll(StoredCopies.on(cluster.machine(id).disk()).keySet());
+        }
+        cluster.ids().forEach(cluster::start);
+        cluster.awaitHealthy();
         log.publish("t", 10);
-        List<Seen> later = consume(10);
-        assertThat(later).extracting(Seen::position).isEqualTo(positions().subList(10, 20));
+        publishUpToASample();
+        cluster.machines().forEach(SimMachine::kill);
+        for (int id : BROKERS) {
+            StoredCopies.lose(cluster.machine(id).disk(), early);
+        }
+        cluster.ids().forEach(cluster::start);
+        recover();
 
-        cluster.await(listener.deleteRecords(PARTITION, later.get(1).offset()));
-
-        assertThat(fetch(10).error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+        assertThat(offsetAt(EARLIEST_TIMESTAMP)).isEqualTo(110);
+        assertThat(consume(10)).extracting(Seen::position).isEqualTo(positions().subList(10, 20));
+        assertThat(fetch(9).error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
     }
 
     @Test

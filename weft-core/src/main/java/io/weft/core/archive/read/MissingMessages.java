@@ -130,7 +130,8 @@ final class MissingMessages {
             return marks;
         }
         long furthest = standsOf(request).stream().mapToLong(Progress::position).reduce(request.from(), Math::max);
-        PassedFloors unseen = unseenTombstones(topic -> given.isNew(furthest) || furthest <= topic.firstCreated());
+        PassedFloors unseen = unseenTombstones(topic ->
+                given.isNew(furthest) || (furthest <= topic.firstCreated() && !given.wasHanded(request.from())));
         long filesEnd = Math.max(request.from(), filesEnd());
         if (given.hasReadOnlyFiles(furthest)) {
             return given.and(unseen).with(PassedFloors.filesMark(filesEnd + 1)).marks();
