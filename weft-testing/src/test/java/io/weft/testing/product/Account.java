@@ -79,7 +79,7 @@ final class Account {
         });
     }
 
-    /** Such values excuse a missed tombstone while journal/bugs/model-group-without-commit-misses-tombstones.md is open. */
+    /** Such values excuse a missed tombstone if their member ended before its group heard of them. */
     Set<Long> uncommitted() {
         return uncommitted;
     }

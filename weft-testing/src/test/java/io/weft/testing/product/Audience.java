@@ -45,7 +45,7 @@ final class Audience {
     /** Weft's groups leave if they may have lost their places. Other followers keep their own. */
     void onRecovery(RecoveryPlan plan) {
         boolean setsBack = plan.setBackBuckets().length + plan.emptiedBuckets().length > 0;
-        followers.forEach(Follower::onRecovery);
+
         followers.removeIf(follower -> setsBack && follower instanceof WeftFollower own && own.isInGroup());
     }
 

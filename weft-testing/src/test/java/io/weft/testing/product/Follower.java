@@ -32,8 +32,6 @@ abstract class Follower {
 
     abstract boolean hasReached(long end);
 
-    void onRecovery() {}
-
     /** It will take no more steps. */
     void leave() {}
 

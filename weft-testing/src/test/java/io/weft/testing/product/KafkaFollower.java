@@ -95,12 +95,6 @@ final class KafkaFollower extends Follower {
         listener = null;
     }
 
-    /** While journal/bugs/model-recovery-hides-trim-from-kafka.md is open. */
-    @Override
-    void onRecovery() {
-        account.onTold(position, Claim.NOTHING, "a recovery may have lost the counts");
-    }
-
     private void onFetched(Fetched fetched, int asked) {
         lastError = fetched.error();
         if (lastError == Errors.OFFSET_OUT_OF_RANGE) {
