@@ -6,6 +6,7 @@
 | --- | --- | --- |
 | A reset skips the archive if its command or the next member is of 0.4 | Real, fixed | [The bug](../bugs/reset-across-releases-skips-archive.md) |
 | A dropped topic's archived messages cannot be reached by the reset that its refusal names | Real, fixed: it now names `kept:` too | `ResetToKeptTest.theRefusalOfThatSaysHowToReachItsArchivedMessages` |
+| `weft groups reset --to start` can hang just after a kept topic is created | Not settled | It ran into a limit of 90 s in one of eight runs on a crowded machine, and left no log |
 | A reset to a time, or other topics after a reset, skip messages | Fixed earlier | `ResetToKeptTest` |
 | `commit(position)` after a seek passes unfinished work | Fixed earlier | `CommitAfterSeekTest` commits both ways |
 | A group forgets what `seek(e.start())` has accepted, or what a server adds | Fixed earlier | `StoredSeeksTest`, `DroppedTombstonesTest.aGroupThatReplaysFromPositionZeroCanRestartAfterEachMessage` |
