@@ -16,3 +16,52 @@ no kept topics, and its faults last six seconds. `ArchiveModelTest` reads only a
 An acknowledgement can arrive long after its message was read or hidden. So each check notes what it needs, and runs when the round's publishes all have outcomes.
 
 The root's invariants are in the tests, behind one hook, `Root.inspect`. A `verify()` in each part could not check the main one: a topic's files have gaps wherever it had no message, and only the list of all messages says whether a gap is empty.
+
+## Known bugs that it finds
+
+These bugs had been fixed before the simulation existed. **So each fault was put back afterwards,** by a small patch that takes out the heart of its fix. That is not the code of 0.4, and the simulation's author had read the list of bugs.
+`weft-testing/mutations/run NAME` repeats one. The seed is the first to fail of the twelve that `mvn verify` runs, at e4db59a5. Any change of timing gives other seeds.
+
+| Bug | Patch | Seed | How it showed |
+| --- | --- | --- | --- |
+| [A forced trim empties a sized topic](bugs/topics-forced-trim-empties-sized-topic.md) | `size-proof` | 1 | A floor left 4 KiB of 32 |
+| [A consumer never reaches the end](bugs/archive-kafka-consumer-never-reaches-end.md) | `compacted-end` | 5 | It stood still in an audit |
+| [Records have two offsets](bugs/archive-forced-trim-kafka-group-skips-records.md) | `file-numbering` | 7 | A consumer went back to an earlier position |
+| [A recovery empties a compacted topic](bugs/backup-recovery-empties-compacted-topic.md) | `copy-again` | 10 | No file or loss covered a message |
+| [A lost file hides older ones](bugs/backup-lost-file-hides-older-ones-from-kafka.md) | `loss-as-mark` | 11 | A consumer missed a record that no plan had named |
+| [`compact=true` erases a topic](bugs/archive-setting-compact-again-erases-topic.md) | `compact-again` | 3 | A floor rose that no setting allowed |
+| [An unlimited size deletes messages](bugs/topics-unlimited-bytes-deletes-messages.md) | `unlimited-bytes` | 11 | A reader missed a kept message |
+| [A deletion as empty erases a new message](bugs/topics-paused-delete-erases-new-messages.md) | `deletion-check` | 3 | A message was hidden 4 ms after it was sent |
+| [A backup's objects are deleted](bugs/bucket-backup-useless-after-trim.md) | `backup-hold` | 3 | A restored cluster lacked a file |
+| [A clock's step drops tombstones](bugs/archive-clock-step-drops-tombstones-early.md) | `tidy-clock` | 7 | Tombstones of a day's retention had gone within 25 s |
+| [Deleted keys return](bugs/archive-deleted-keys-return-after-more-partitions.md) | `moved-keys` | 3 | A new reader got a value without its tombstone |
+| [A stale condition wins](bugs/http-stale-condition-wins-after-tombstone-dropped.md) | `strict-scan` | SEED | A call passed over its key's tombstone |
+
+Three more faults were put back, and the twelve seeds missed them. Their patches are not kept.
+
+| Bug | Fault | Remark |
+| --- | --- | --- |
+| [A share is not told after more partitions](bugs/archive-key-share-not-told-after-more-partitions.md) | `Topic.lowestFloor` ignores when a partition was added | Seed 1 found it before recoveries were drawn too |
+| [A trim overtakes a fetch](bugs/kafka-fetch-overtaken-by-trim-skips.md) | `PlaceSearch` leaves out `checkNotOvertaken` | It needs a trim within one search |
+| [A group that read the log misses tombstones](bugs/archive-group-that-read-the-log-misses-tombstones.md) | `PassedFloors.tombstones` ignores that the log was read | Not traced |
+
+## New bugs that it found
+
+About 260 runs of 165 seeds, on code that changed meanwhile, gave five: [wrong offsets in a file](bugs/model-file-gets-wrong-offsets.md), [a seek that accepts later losses](bugs/model-seek-accepts-later-loss.md),
+[a `DeleteRecords` that hides too much](bugs/model-delete-records-hides-later-records.md), [a new group's tombstones](bugs/model-group-without-commit-misses-tombstones.md) and [a trim that a recovery hides](bugs/model-recovery-hides-trim-from-kafka.md).
+Four of them showed in only one or two seeds, so the build's twelve are not enough before a release. A seed takes about 15 s of one core.
+
+## What it lets pass
+
+- Any notice to a reader below a forced trim, or below the brokers' first position after a recovery, and any to a Kafka consumer whose offset is from before a renumbering.
+- A wrong offset after a renumbering, if every path gives the same one and it has not fallen.
+- A trim by the log's `retention.bytes` that is up to four segments early, and compaction of a topic that was compacted at any time.
+- A backup that fails, and whatever a group loses once a plan has set its bucket back.
+- The open bugs that comments in its code name.
+
+It leaves out `IndexCheck`, which needs every message to be read before it is trimmed. It draws no rollback of the voters, and no fault during a recovery or a restore.
+
+## Wrong guesses
+
+The first version of the rule was too strict. It kept a key's last message in each partition, although a key that added partitions have moved is compacted across them. It also expected every conditional call to have a known outcome under faults,
+and forgot that a reader which crashes before it stores its place is told again.
