@@ -35,7 +35,9 @@ These bugs had been fixed before the simulation existed. **So each fault was put
 | [A backup's objects are deleted](bugs/bucket-backup-useless-after-trim.md) | `backup-hold` | 3 | A restored cluster lacked a file |
 | [A clock's step drops tombstones](bugs/archive-clock-step-drops-tombstones-early.md) | `tidy-clock` | 7 | Tombstones of a day's retention had gone within 25 s |
 | [Deleted keys return](bugs/archive-deleted-keys-return-after-more-partitions.md) | `moved-keys` | 3 | A new reader got a value without its tombstone |
-| [A stale condition wins](bugs/http-stale-condition-wins-after-tombstone-dropped.md) | `strict-scan` | SEED | A call passed over its key's tombstone |
+| [A stale condition wins](bugs/http-stale-condition-wins-after-tombstone-dropped.md) | `strict-scan` | 43 | A call passed over its key's tombstone |
+
+Those twelve miss `strict-scan`, which took `simulate --product 12 60`. Seed 10 found it before recoveries were drawn too.
 
 Three more faults were put back, and the twelve seeds missed them. Their patches are not kept.
 
