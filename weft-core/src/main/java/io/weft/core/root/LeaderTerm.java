@@ -10,6 +10,7 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
 import io.weft.protocol.net.Pacer;
 import io.weft.protocol.net.Reply;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Wire;
@@ -64,6 +65,8 @@ final class LeaderTerm implements Leadership {
     private final List<Runnable> viewListeners = new ArrayList<>();
     private final List<Runnable> endListeners = new ArrayList<>();
     private long nextEntryId;
+    private long lastSentNs;
+    private long stalledNs;
     private boolean active = true;
 
     /** A command, or with none, a slice. */
@@ -180,11 +183,22 @@ final class LeaderTerm implements Leadership {
             proposals.discardSomeReadBytes();
             inFlight.put(id, waiting);
             long sentNs = loop.nowNs();
+            lastSentNs = sentNs;
             consensus.replicate(entry, applied -> {
                 commits.record(loop.nowNs() - sentNs, TimeUnit.NANOSECONDS);
+                stalledNs += overdueNs(sentNs);
                 abandon(id);
             });
         }
+    }
+
+    /** A clock that stands still while a commit is overdue, since no slice can be granted then. */
+    long workingNs() {
+        return loop.nowNs() - stalledNs - (inFlight.isEmpty() ? 0 : overdueNs(lastSentNs));
+    }
+
+    private long overdueNs(long sentNs) {
+        return Math.max(0, loop.nowNs() - sentNs - Times.TICK_NS);
     }
 
     private static int board(ArrayDeque<Queued> queue, int most, List<Queued> into) {

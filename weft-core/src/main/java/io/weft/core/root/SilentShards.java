@@ -16,12 +16,13 @@ import java.util.stream.Collectors;
  * generation counts as a confirmation, so the leader gives such a shard one, on the same node.
  *
  * <p>But a shard that is only slow to load must then reach a later epoch. So the time that it is given doubles.
+ * Time in which the root itself commits nothing is not held against a shard.
  */
 final class SilentShards {
     private static final long PERIOD_NS = 2_000_000_000L;
     private static final int MOST_PERIODS = 16;
 
-    private final Leadership leadership;
+    private final LeaderTerm leadership;
     private final RootMachine machine;
 
     /** By shard: for how many periods it has held up a segment since it last had a slice granted. */
@@ -29,10 +30,12 @@ final class SilentShards {
 
     private Set<Long> closing = Set.of();
     private Map<Long, Long> slices = Map.of();
+    private long checkedNs;
 
-    SilentShards(Leadership leadership, RootMachine machine) {
+    SilentShards(LeaderTerm leadership, RootMachine machine) {
         this.leadership = leadership;
         this.machine = machine;
+        this.checkedNs = leadership.workingNs();
     }
 
     void start() {
@@ -40,6 +43,10 @@ final class SilentShards {
     }
 
     private void check() {
+        if (leadership.workingNs() - checkedNs < PERIOD_NS / 2) {
+            return;
+        }
+        checkedNs = leadership.workingNs();
         ClusterView view = machine.view();
         Set<Long> closingBefore = closing;
         Map<Long, Long> slicesBefore = slices;

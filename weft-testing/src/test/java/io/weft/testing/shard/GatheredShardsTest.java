@@ -5,6 +5,8 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.Weft;
+import io.weft.core.root.Root;
+import io.weft.core.segment.SegmentInfo;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.FrameType;
@@ -159,6 +161,29 @@ class GatheredShardsTest {
         Status.Report after = cluster.status();
         assertThat(after.nodes()).isEqualTo(before.nodes());
         assertThat(after.shards()).isEqualTo(before.shards());
+        finish();
+    }
+
+    @Test
+    void aRootThatCannotCommitDoesNotBlameThemForASegmentThatStaysClosing() {
+        List<Root> roots = new ArrayList<>();
+        SimCluster watched = new SimCluster(9, 2);
+        watched.onEachRoot(roots::add);
+        start(watched, 400);
+        Status.Report before = cluster.status();
+
+        cluster.machine(6).kill();
+        world.runUntil(
+                "a segment is closing",
+                ofSeconds(5),
+                () -> roots.stream()
+                        .flatMap(root -> root.state().view().unclosedSegments().values().stream())
+                        .anyMatch(SegmentInfo::closing));
+        cluster.machines().forEach(machine -> machine.disk().stall(ofMillis(4_200)));
+        world.run(ofSeconds(6));
+
+        assertThat(cluster.status().shards()).isEqualTo(before.shards());
+        cluster.start(6);
         finish();
     }
 
