@@ -35,6 +35,9 @@ final class ShardPlanner {
     /** After a failover nothing is balanced for {@link #STEADY_NS}, and for up to this long if more of them follow. */
     private static final long MOST_CALM_NS = 32_000_000_000L;
 
+    /** A restart changes the shards in a burst of entries, as the nodes join. Only so many of those count. */
+    private static final int MOST_FAILOVERS_IN_BURST = 2;
+
     /** The epoch that new owners must reach moves on this often, so that warm means close behind the tail. */
     private static final long MARK_NS = 300_000_000L;
 
@@ -54,6 +57,8 @@ final class ShardPlanner {
     private SortedMap<Integer, Member> members = ClusterView.EMPTY.members();
     private List<Long> generations;
     private long calmUntilNs;
+    private long burstEndNs = Long.MIN_VALUE;
+    private int failoversInBurst;
     private boolean busy;
 
     private enum Purpose {
@@ -137,6 +142,13 @@ final class ShardPlanner {
     private void noteFailover(ClusterView view) {
         if (!generations(view).equals(generations)) {
             generations = generations(view);
+            if (loop.nowNs() >= burstEndNs) {
+                burstEndNs = loop.nowNs() + Times.SLOW_TICK_NS;
+                failoversInBurst = 0;
+            }
+            if (++failoversInBurst > MOST_FAILOVERS_IN_BURST) {
+                return;
+            }
             if (loop.nowNs() - calmUntilNs >= calm.peekNs() / 2) {
                 calm.reset();
             }

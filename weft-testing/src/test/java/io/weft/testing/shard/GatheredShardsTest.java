@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The default placement: all shards on the root loop of the leader. Times are simulated. */
 class GatheredShardsTest {
@@ -185,6 +186,23 @@ class GatheredShardsTest {
         assertThat(cluster.status().shards()).isEqualTo(before.shards());
         cluster.start(6);
         finish();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void aRestartOfAllNodesHasThemGatheredForGoodWithinFiveSeconds(int seed) {
+        cluster = new SimCluster(seed, 1).start();
+        awaitGathered();
+
+        cluster.machines().forEach(SimMachine::kill);
+        cluster.ids().forEach(cluster::start);
+        cluster.awaitHealthy();
+        cluster.world().run(ofSeconds(5));
+        Status.Report settled = cluster.status();
+        cluster.world().run(ofSeconds(32));
+
+        assertThat(isGathered(settled)).isTrue();
+        assertThat(cluster.status().shards()).isEqualTo(settled.shards());
     }
 
     private void start(SimCluster shaped, int batchesPerS) {
