@@ -196,13 +196,13 @@ Each change since e084fb6b was checked by a reader who had not made it. What tha
 
 | Test | Was the old one wrong? | Verdict |
 | --- | --- | --- |
-| `ForeignFolderTest` waits for every voter's log | **No.** It had found [an open bug](bugs/empty-voter-follows-foreign-log.md) | **Asks less.** Its successor, which is expected to fail, also wiped a disk. The case with only a lagging voter is back, and is expected to fail too |
+| `ForeignFolderTest` waits for every voter's log | **No.** It had found [a bug](bugs/empty-voter-follows-foreign-log.md) | Asked less: its successor also wiped a disk. The case with only a lagging voter is back, and both pass since the fix |
 | `UserQuotaTest`, 30 s for 10 | Yes. Over six seeds, a user with no quota who only offers 2 MB/s fails 5 of 24 cases. The flood failed 2 to 4, by commit, and up to 1 at 30 s | **30 s asks less,** and does not only remove noise. With no flood, the p99 on 24 brokers rises in all 12 runs, from 26–32 ms in the first 10 s to 35–46 in the third, for a cause that is not traced. So `soItDoesInItsFirstTenSeconds` compares the old run with the same 10 s without the flood, and passes all 24. Its bound too is mostly above the old one |
-| `RebalancingTest` and `ClusterSettingsTest`, a lowered limit | Yes. They required [a trim while others had room](bugs/operator-one-brokers-limit-trims-whole-log.md) | **Ask less** where copying is slow: 15 s or 62 s for 1 s, and 124 s for the last sixteenth. A fifth more bytes, and 2 s at the default rate, were needless and are taken back |
+| `RebalancingTest` and `ClusterSettingsTest`, a lowered limit | Yes. They required [a trim while others had room](bugs/operator-one-brokers-limit-trims-whole-log.md) | **Ask less** where copying is slow: 15 s for 1 s, and more at the lowest rate, as below. A fifth more bytes, and 2 s at the default rate, were needless and are taken back |
 | `TrimTest`, `SlowTrimTest` | Yes. They required [a failed trim to follow](bugs/upgrade-failed-trim-deletes-later.md), as the manual said | As strict on the new promise. But a waiting admin asks again, which would hide a root that forgets. `soDoesOneWhoseAdminHasDied` restores that |
 | `TrimInAnUpgradeTest` | Yes, likewise | **Asks less:** retention makes the trim due, so these cases no longer carry an admin's request through an upgrade. `TrimOutcomeTest` has its refusal |
 | `ArchiveRecoveryTest`, objects go after a week | Yes. It let [a step of the clock](bugs/bucket-clock-step-deletes-backups-files.md) ruin a backup | **Asks less** of freeing space: the backup must be replaced first, and `HoldClock` stands in for the leader's hourly timer. The exact count of objects had gone, and is restored |
-| `LateCopiesTest` | No | **Asks less:** it excuses a backup's four requests. `LateBackupTest` now replays them, and asks only that a later hold stays. A late `BeginBackup` does bring a released hold back, as one of a backup that is being made |
+| `LateCopiesTest` | No | Asked less: it excuses a backup's four requests. `LateBackupTest` now replays them, and the holds must stay just as they are |
 | `StoredArchiveTest.withoutFalseEnds` | Yes. The pin has [ends of 0](bugs/bucket-recovery-hides-archived-log-from-kafka.md) for a topic with 200 messages | Any common end passed. It is now bounded on both sides. **Asks less** of empty partitions, whose end of 0 may rise too |
 | `TwoTimelinesTest` | Yes. Tried: node 1 had applied nothing since its restart, so the case was not staged | As strict |
 | `OverloadTest`, a thin link | Yes. Tried: one publisher offered 7 batches, and needed 8 to pass | As strict. Each offers exactly the old mean, at random times |
@@ -217,3 +217,33 @@ Four reproductions on real processes were replaced too.
 | [HTTP after a restore](bugs/operator-restore-unseen-by-http-clients.md) | **Asks less:** the client sends the history back, and one with a bare position is still not told. Any refusal passed. It also passes when it must get 412 after a restore, and the message and a conflict after a restart |
 | [Objects from before a recovery](bugs/bucket-recovery-never-deletes-old-objects.md) | **Asks less:** an operator first releases a hold, since a recovered cluster may be a copy. A trim alone still leaves them |
 | [A backup of a restored cluster](bugs/fixes-backup-of-restored-cluster-not-held.md) | As strict. The backup may wait for the copying, and must restore every message |
+
+### Since 03ec83ac
+
+Another reader checked these, with the tests that were both added and changed since then. What it added has had no second reading either.
+
+| Test | Was the old one wrong? | Verdict |
+| --- | --- | --- |
+| `UnreadableLogTest.aLogThatIsReplacedUnreadIsKept` | **No.** One failing disk is within f, and should need no operator. Tried, and it fails | **Asks less,** and a new case requires the wait. The voters cannot tell this from [passing errors beside an old disk](bugs/store-lasting-read-errors-count-as-lost-log.md), where going on lost entries. So it is not restored |
+| `RenumberedOffsetsTest`, a recovery that loses the counts | **No.** Its consumer had lost no record | Asked less: the new form keeps a sample. The old one is back, and [is expected to fail](bugs/forced-trim-past-every-sample-resets-commits.md). Two cases of forced trims gained a sample too, and that bug already had a test for what they left out |
+| `KafkaArchiveTest.aForcedTrimInTheStoreMoves` | No, but it asked for more than is promised. A consumer below the loss must be told, though not before it has had the records that are left | Stricter on those records. It checked one lost offset, and now checks each |
+| `KafkaBoundsTest.aFetchThatIsCutShortHasTheExactWatermark` | No | Asked less with the same body, since an error no longer ends a fetch before it reads. `KafkaFetchTest.aFetchThatEndsBeforeItHasReadAnythingHasTheExactWatermark` stages that again |
+| `DamagedArchive.recover` | No | Asked less: it planned again after any failure, even one that had changed something. Now it does so only for a plan that is refused as out of date. No case of `ArchiveLossTest` or `ArchiveRollbackTest` needs even that |
+| `TopicTableMemoryTest.firstMessagesCreateNoTopicsBeyondTheShare` | No. Tried, and it passes | It allowed 1,024 unused bytes for 512. Restored |
+| `ArchiveLossTest.wholeFilesStayIfTheLogHasLostMessagesToo` | Yes. It required [a given-up message to come back](bugs/backup-given-up-message-comes-back.md) | Its successor is stricter on the plan and on what readers get. It **asks less** of salvage: the message's last copy was whole, and [is given up](losses-as-ranges.md#a-position-that-the-log-has-lost-and-a-topics-file-still-has) |
+| `RebalancingTest.otherwiseItIsWithinItAsFastAsItCopies` | Yes. At 1 KiB/s it required a trim while others had room | Stricter: no trim, and no extra sixteenth. Its 3,840 s are the next case's 15 s at a 256th of the rate |
+| `ClusterSettingsTest.aLowerSizeTrimsAQuietLogAndCanBeGivenToOneBroker` | Yes, likewise | As strict. Nobody can take the excess, and the same bounds hold after 3 s |
+| `ExcessTest.theMovesWaitForADrain` | No time is promised. Tried, and it fails | **Asks less** of speed, 970 s for 400. Stricter in that the drain must outlast a minute |
+| `HalfWorkingDiskTest.oneThatGivesNothingBackGetsNoNewCopies` | Yes. It read older messages after two disks had failed at f = 1 | As strict on new copies, which it now counts |
+| `AcceptedLossesTest.norDoMoreThanARequestHolds` | Yes. Tried: one key falls in the partition that hides nothing | As strict |
+| `SlowTrimTest.retentionGetsOnThoughFetchesAreSlowAndSequencersRestart` | No | Unchanged, and it does not pass by chance: six seeds trim 48,000 to 74,000, against a bound of 35,000 |
+| `JournalReplayTest`, three cases from `DiskStoreTest` | No | The same steps, seeds and assertions |
+| `ForeignFolderTest`, `EmptyTopicDeletionTest`, `ArchiveRecoveryTest`, `LateBackupTest`, `HttpRepeatsTest`, three cases of `ArchiveLossTest`, `KafkaFollower` | No | Stricter. Each keeps its case, with more cases or assertions, or fewer excuses |
+| `ResumeModelTest`, `ArchiveRollbackTest`, `KafkaQuotaTest`, `TrimCommandTest` and helpers | No | As strict |
+| `DroppedTombstonesTest.theClearPositionGivesEveryLiveKey` | No | It gained two positions, but sought where it had opened a reader. It now does both |
+
+| Reproduction | Verdict |
+| --- | --- |
+| [Retention under a leader of 0.3](bugs/upgrade-retention-goes-on-under-old-leader.md) | It required that the old leader stays, which the fix ends. Without that line it is as strict: release 0.4 leaves 0 of 100 records, and this one all. Neither form upgrades a node without a vote first, and then trims still go on |
+| [A failed trim in an upgrade](bugs/upgrade-failed-trim-deletes-later.md) | As strict with "format 5" for "format 4". The trim is refused, the upgrade ends, and 100 messages stay. Release 0.4 leaves 50 |
+| [Objects from before a recovery](bugs/bucket-recovery-never-deletes-old-objects.md) | Still **asks less.** Both objects outlast the trim, the status names their hold, and they go once it is released |

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whoever may have seen a key's value gets its tombstone or is told. Nobody else is stopped by a dropped one. */
@@ -182,16 +183,18 @@ class DroppedTombstonesTest extends OnKeptLog {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {0, 1, 3})
-    void theClearPositionGivesEveryLiveKeyOfATopicThatHasLostItsFirstMessage(long position) {
+    @CsvSource({"3, false", "0, true", "1, true", "3, true"})
+    void theClearPositionGivesEveryLiveKeyOfATopicThatHasLostItsFirstMessage(long position, boolean seeks) {
         publish("t", 1);
         log.trimAll();
         log.set("t", COMPACT);
         publish("t", 3);
         deleteAndDrop(1);
         log.trimAll();
-        Reader reader = open(reader("t"));
-        reader.seek(position);
+        Reader reader = open(seeks ? reader("t") : reader("t").from(position));
+        if (seeks) {
+            reader.seek(position);
+        }
         Got refused = take(reader);
         refused.assertTold();
 

@@ -147,7 +147,9 @@ class KafkaArchiveTest {
         log.world.run(Duration.ofSeconds(1));
 
         assertThat(consume(0, earliest / 2)).hasSize(earliest / 2);
-        assertThat(fetch(earliest / 2).error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+        assertThat(IntStream.range(earliest / 2, earliest))
+                .as("the lost offsets")
+                .allMatch(lost -> fetch(lost).error() == Errors.OFFSET_OUT_OF_RANGE);
         assertThat(offsetAt(ListOffsetsRequest.EARLIEST_TIMESTAMP)).isEqualTo(earliest);
         assertThat(consume(earliest)).hasSize(positions().size() - earliest);
         assertThat(log.read("t")).hasSize(8100);

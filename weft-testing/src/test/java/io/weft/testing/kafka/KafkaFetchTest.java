@@ -5,15 +5,18 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.Publisher;
+import io.weft.protocol.net.FrameType;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.kafka.SimFetching.Connection;
 import io.weft.testing.kafka.SimFetching.Fetched;
+import io.weft.testing.sim.SimNetwork.Verdict;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
 /** What fetches cost a listener, in the simulator. */
@@ -73,6 +76,34 @@ class KafkaFetchTest {
 
         consumer.onSent(RECORDS * VALUE_BYTES, ofSeconds(5));
         assertThat(fetch(cluster, consumer)).isBetween(50, 66);
+    }
+
+    /** The listener reaches the index, and no broker's bytes. */
+    @Test
+    void aFetchThatEndsBeforeItHasReadAnythingHasTheExactWatermark() {
+        SimCluster cluster = new SimCluster(1, 1);
+        int listener = cluster.addNode("root");
+        cluster.start();
+        cluster.await(cluster.client("operator").admin().topics().create("single", 1, Map.of()));
+        Publisher publisher = cluster.await(cluster.client("app").publisher().openAsync());
+        for (String topic : List.of("single", "other", "single", "other")) {
+            cluster.await(publisher.publish(topic, new byte[1]));
+        }
+        cluster.world().run(ofSeconds(5));
+        Connection consumer = new SimFetching(cluster, listener).connect();
+        cluster.world()
+                .network()
+                .intercept(frame -> frame.type() == FrameType.FETCH && frame.from() == cluster.machine(listener)
+                        ? Verdict.DROP
+                        : Verdict.DELIVER);
+
+        for (long offset : List.of(2L, 1L, 0L)) {
+            Fetched fetched = cluster.await(consumer.fetch(Map.of(new TopicPartition("single", 0), offset), 1 << 20, 0))
+                    .get(0);
+            assertThat(fetched)
+                    .extracting(Fetched::error, Fetched::records, Fetched::next, Fetched::watermark)
+                    .containsExactly(Errors.NONE, List.of(), offset, 2L);
+        }
     }
 
     private static int fetch(SimCluster cluster, Connection consumer) {

@@ -253,6 +253,28 @@ class RenumberedOffsetsTest {
     }
 
     @Test
+    @ExpectedToFail("journal/bugs/forced-trim-past-every-sample-resets-commits.md")
+    void afterARecoveryThatLosesTheCountsAnOlderCommitStaysInRangeUntilARecordIsLost() {
+        start();
+        create(Map.of());
+        log.publish("other", 100);
+        log.publish("t", 10);
+        log.trimAll();
+        log.publish("other", 10);
+        BROKERS.forEach(id -> cluster.machine(id).cutPower());
+        BROKERS.forEach(id -> cluster.machine(id).disk().wipe());
+        BROKERS.forEach(cluster::start);
+        recover();
+        log.publish("t", 10);
+        List<Seen> later = consume(10);
+        assertThat(later).extracting(Seen::position).isEqualTo(positions().subList(10, 20));
+
+        cluster.await(listener.deleteRecords(PARTITION, later.get(1).offset()));
+
+        assertThat(fetch(10).error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+    }
+
+    @Test
     void afterARecoveryAQuietCompactedTopicIsRead() throws IOException {
         loseEarlierMessages(Map.of("compact", "true"), () -> {});
 

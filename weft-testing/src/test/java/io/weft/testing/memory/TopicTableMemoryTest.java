@@ -44,7 +44,7 @@ class TopicTableMemoryTest {
                 .hasMessageContaining("weft topics delete");
         assertThat(cluster.await(publisher.publish(names.get(0), new byte[1]))).isZero();
         MemoryShare share = cluster.machine(1).host().memory().share(MemoryUse.TOPICS);
-        assertThat(share.usedBytes()).isBetween(share.limitBytes() - 1024, share.limitBytes());
+        assertThat(share.usedBytes()).isBetween(share.limitBytes() - 512, share.limitBytes());
     }
 
     private static long countedBytes(SimCluster cluster) {

@@ -13,6 +13,7 @@ import io.weft.testing.cluster.SimCluster;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
@@ -82,7 +83,7 @@ public final class DamagedArchive {
 
     public PlannedRecovery recover() {
         PlannedRecovery recovery = plan();
-        for (int plans = 1; !log.cluster.await(recovery.accept().handle((done, thrown) -> thrown == null)); plans++) {
+        for (int plans = 1; !accepts(recovery); plans++) {
             assertThat(plans).as("plans that the cluster has changed under").isLessThan(3);
             recovery = plan();
         }
@@ -90,6 +91,14 @@ public final class DamagedArchive {
         log.world.run(ofSeconds(20));
         log.reconnect();
         return recovery;
+    }
+
+    /** Only a plan that is out of date may fail. */
+    private boolean accepts(PlannedRecovery recovery) {
+        Optional<Throwable> refusal =
+                log.cluster.await(recovery.accept().handle((done, thrown) -> Optional.ofNullable(thrown)));
+        refusal.ifPresent(thrown -> assertThat(thrown).hasMessageContaining("has changed since the plan was made"));
+        return refusal.isEmpty();
     }
 
     /** Whether a plan says that a reader of a message's topic will not get it. */
