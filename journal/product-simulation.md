@@ -55,7 +55,7 @@ Four of them showed in only one or two seeds, so the build's twelve are not enou
 
 ## What it lets pass
 
-- Any notice to a reader below a forced trim, or below the brokers' first position after a recovery, and any to a Kafka consumer whose offset is from before a renumbering.
+- Any notice to a reader below a forced trim, or [below the brokers' first position after a recovery](bugs/recovery-reader-told-of-false-loss.md), and any to a Kafka consumer whose offset is from before a renumbering.
 - A wrong offset after a renumbering, if every path gives the same one and it has not fallen.
 - A trim by the log's `retention.bytes` that is up to four segments early, and compaction of a topic that was compacted at any time.
 - A backup that fails, and whatever a group loses once a plan has set its bucket back.

@@ -8,4 +8,4 @@
 
 **Test.** `UsersApartTest.aKafkaGroupsOffsetsNameNoTopicThatItsUserMayNotSee`.
 
-**What is left.** A group of Weft's own readers still names its topics to whoever may use it. The client works out a reset from them, and would get it wrong with a part of the list.
+**What is left.** A group of Weft's own readers [still names its topics](rights-describe-names-topics-of-own-groups.md) to whoever may use it. The client works out a reset from them, and would get it wrong with a part of the list.

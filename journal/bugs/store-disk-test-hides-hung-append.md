@@ -8,4 +8,4 @@
 
 **Test.** `HungAppendTest`.
 
-**Cost.** Two more counters for each commit. One hung lane still does not show while another lane of that disk writes.
+**Cost.** Two more counters for each commit. One hung lane [still does not show](store-busy-lane-hides-hung-lane.md) while another lane of that disk writes.

@@ -3,7 +3,7 @@
 | Suspicion | Verdict | Test or reason |
 | --- | --- | --- |
 | Streamed POSTs keep to the quota only because none ends | True, and [fixed](../bugs/rights-chunked-posts-pass-the-quota.md) | `UsersLimitsTest.bodiesWithoutALengthEndOneAfterAnother` |
-| `weft groups describe` names topics that the user may not see | [Fixed for Kafka's groups](../bugs/rights-describe-names-hidden-topics.md), and still true of Weft's | `UsersApartTest` |
+| `weft groups describe` names topics that the user may not see | [Fixed for Kafka's groups](../bugs/rights-describe-names-hidden-topics.md), and [still true of Weft's](../bugs/rights-describe-names-topics-of-own-groups.md) | `UsersApartTest` |
 | Fetches and archive reads take their turns before they are charged | Already fixed | `KafkaQuotaTest`, `ThrottledArchiveTest` |
 | Subscriptions do the same | Not settled | `FeedLane` limits what a turn sends. No crowd was staged |
 | An archive read whose reader has left is still served and charged | Already fixed | `ArchiveServer.inQuotaTurn` checks the session |

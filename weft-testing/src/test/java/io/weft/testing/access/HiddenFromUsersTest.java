@@ -37,6 +37,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a user must not learn by way of raw segments, or of a group's lag. */
 class HiddenFromUsersTest {
@@ -234,5 +235,19 @@ class HiddenFromUsersTest {
 
         assertThat(lagSeenBy(admin).get("guest").messages()).isEqualTo(MESSAGES);
         assertThat(lagSeenBy(guest)).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/rights-describe-names-topics-of-own-groups.md",
+            withExceptions = AssertionError.class)
+    void aGroupsDescriptionNamesNoTopicThatItsUserMayNotSee() {
+        Reader member = cluster.await(
+                admin.reader().group("guest").topics("public", "salaries").openAsync());
+        cluster.await(member.closeAsync());
+        Weft guest = as("guest", new Limited("public", "guest"));
+
+        assertThat(cluster.await(guest.groups().describeAsync("guest")).topics())
+                .doesNotContain("salaries");
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.weft.client.TopicAdmin;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.topic.TopicChange;
 import io.weft.testing.archive.KeptLog.Sent;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When compaction may drop a message, and that it then does. */
 class CompactionTest {
@@ -124,6 +126,33 @@ class CompactionTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "journal/bugs/floor-hides-tombstone-in-other-partition.md",
+            withExceptions = AssertionError.class)
+    void norOneThatItsWriterPutInAnotherPartitionThanTheValue() {
+        start(2, Map.of("compact", "true", "retention.bytes", "10000"));
+        deleteInAnotherPartitionWhileCopiesAreHeldUp("split");
+        IntStream.range(0, KEYS).forEach(i -> log.send("t", 1, "filler-" + i, 2000));
+
+        assertStaysDeleted("split");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/floor-hides-tombstone-in-other-partition.md",
+            withExceptions = AssertionError.class)
+    void aKeyStaysDeletedWhenAnAdminDeletesItsTombstoneInAnotherPartition() {
+        start(2, Map.of("compact", "true"));
+        deleteInAnotherPartitionWhileCopiesAreHeldUp("split");
+        TopicAdmin topics = log.weft.admin().topics();
+        long created = cluster.await(topics.records(List.of("t"))).get(0).created();
+        long[] floors = {0, cluster.status().end()};
+        cluster.await(topics.change(List.of(new TopicChange.RaiseFloors("t", created, 0, floors)), false));
+
+        assertStaysDeleted("split");
+    }
+
+    @Test
     void anArchiverThatIsHeldUpAfterItsWorkShortensNoTombstonesTime() {
         start(1, Map.of("compact", "true", "delete.retention.ms", "20000"));
         log.world.network().intercept(frame -> hasTag(frame.body(), REPLACED) ? Verdict.DROP : Verdict.DELIVER);
@@ -180,6 +209,23 @@ class CompactionTest {
     private void write(int routing, int bytes) {
         IntStream.range(0, KEYS).forEach(key -> log.send("t", routing, "key-" + key, bytes));
         log.flush();
+    }
+
+    private void deleteInAnotherPartitionWhileCopiesAreHeldUp(String key) {
+        log.send("t", 0, key, 10);
+        run(20);
+        log.world.network().intercept(frame -> hasTag(frame.body(), COPIED) ? Verdict.DROP : Verdict.DELIVER);
+        log.send("t", "first", 10);
+        run(5);
+        log.send("t", 1, key, TOMBSTONE);
+        log.flush();
+    }
+
+    private void assertStaysDeleted(String key) {
+        run(5);
+        log.world.network().intercept(frame -> Verdict.DELIVER);
+        run(40);
+        assertThat(KeptLog.live(log.read("t"))).extracting(Sent::key).doesNotContain(key);
     }
 
     private void stepClocks(Duration step) {

@@ -1,10 +1,14 @@
 package io.weft.testing.group;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.weft.client.Reader;
 import io.weft.testing.archive.KeptLog;
+import io.weft.testing.sim.SimMachine;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a reader has accepted, by a seek or by being new, covers no loss that comes afterwards. */
 class LaterLossesTest extends OnKeptLog {
@@ -38,5 +42,30 @@ class LaterLossesTest extends OnKeptLog {
         log.trimAll();
 
         read(member("t")).assertTold();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/groups-crash-at-first-delivery-misses-tombstones.md",
+            withExceptions = AssertionError.class)
+    void norIsOneWhoseMemberCrashedRightAfterItsFirstPoll() {
+        log.create("t", Map.of("compact", "true", "delete.retention.ms", "1000"));
+        publish("t", 10);
+        Reader first = open(log.cluster.client("doomed").reader().topics("t").group("g"));
+        run(2);
+        SimMachine doomed = log.cluster.clientMachine("doomed");
+        log.world.network().partition(List.of(doomed), log.cluster.machines());
+        List<Long> handed = take(first, 1).positions();
+        doomed.cutPower();
+        log.send("t", "key-0", 0);
+        log.send("t", "last", 10);
+        run(60);
+        log.trimAll();
+
+        Got next = read(member("t"));
+
+        assertThat(handed.isEmpty() || next.told() != null)
+                .as("a group that was handed %s, and then gets %s, is told", handed, next.positions())
+                .isTrue();
     }
 }

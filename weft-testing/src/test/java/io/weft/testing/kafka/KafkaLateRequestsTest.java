@@ -245,6 +245,34 @@ class KafkaLateRequestsTest extends OnThreeListeners {
         }
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/kafka-late-reset-by-librdkafka-undoes-commits.md",
+            withExceptions = AssertionError.class)
+    void norDoesOneByLibrdkafkasAdminClient() throws Exception {
+        String group = cluster.create("late-reset-by-librdkafka", 1).get(0).topic();
+        int node = coordinator(coordinator(1, 0, group), 0, group);
+        ApiVersionsRequestData librdkafka =
+                new ApiVersionsRequestData().setClientSoftwareName("librdkafka").setClientSoftwareVersion("2");
+        try (Line abandoned = line(node);
+                Line consumer = line(node)) {
+            abandoned.call(librdkafka, 3, ApiVersionsResponseData.class);
+            JoinGroupResponseData member = join(consumer, group, "");
+            commit(consumer, group, member, 7).maybeThrow();
+            consumer.call(
+                    new LeaveGroupRequestData().setGroupId(group).setMemberId(member.memberId()),
+                    2,
+                    LeaveGroupResponseData.class);
+
+            abandoned.send(commitOf(group, NO_MEMBER, 0), 8);
+            boolean refused = abandoned.isClosedByListener();
+
+            assertThat(cluster.weft.groups().describe(group).partitionOffsets())
+                    .as("the offsets after the late reset was %s", refused ? "refused" : "answered")
+                    .containsEntry(group + "/0", 7L);
+        }
+    }
+
     private static void assertLate(Line line, String group, long offset, long stored) throws IOException {
         line.send(commitOf(group, NO_MEMBER, offset), 8);
         assertThat(line.isClosedByListener()).isTrue();

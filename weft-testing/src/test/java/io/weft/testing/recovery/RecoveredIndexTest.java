@@ -2,11 +2,13 @@ package io.weft.testing.recovery;
 
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.weft.protocol.admin.RecoveryMessages.RecoveryPlan;
 import io.weft.protocol.topicindex.AskPlaces.Answer;
 import io.weft.protocol.topicindex.Lookup;
 import io.weft.protocol.topicindex.Place;
+import io.weft.testing.archive.KeptLog;
 import io.weft.testing.cluster.IndexCheck;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.index.FeedProbe;
@@ -17,6 +19,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The topic index after a recovery and after a restore. */
 class RecoveredIndexTest {
@@ -68,6 +71,32 @@ class RecoveredIndexTest {
         }
         assertThat(now.get(lookups.length - 1).offset()).isEqualTo(plan.end());
         assertThat(after.finish()).isGreaterThan(lookups.length);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/recovery-reader-told-of-false-loss.md", withExceptions = AssertionError.class)
+    void aReaderThatHadReadAllThatWasTrimmedIsToldOfNoLoss() {
+        SimCluster cluster = LossRecoveryTest.cluster(1);
+        KeptLog log = new KeptLog(cluster);
+        log.publish("quiet", 10);
+        log.publish("other", 10);
+        log.trimAll();
+        log.publish("other", 10);
+        // A failure here is no AssertionError, so it is not the expected one.
+        log.read(log.weft.reader().topics("quiet").from(10));
+
+        for (int broker : LossRecoveryTest.BROKERS) {
+            cluster.machine(broker).cutPower();
+            cluster.machine(broker).disk().wipe();
+        }
+        LossRecoveryTest.BROKERS.forEach(cluster::start);
+        cluster.world().run(ofSeconds(15));
+        LossRecoveryTest.recover(cluster);
+        cluster.awaitHealthy();
+        log.reconnect();
+
+        assertThatCode(() -> log.read(log.weft.reader().topics("quiet").from(10)))
+                .doesNotThrowAnyException();
     }
 
     @Test
