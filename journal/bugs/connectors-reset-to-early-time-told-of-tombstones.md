@@ -10,4 +10,4 @@
 
 **Test.** `DroppedTombstonesTest.aTimeBeforeEveryKeptMessageIsTheStart`.
 
-**Cost.** A second search by time, for readers that name topics.
+**Cost.** A second search by time, for readers that name topics and begin [at or below the log's start](readers-recent-time-needs-store.md).

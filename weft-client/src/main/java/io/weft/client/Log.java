@@ -82,11 +82,14 @@ public final class Log {
                         position -> keepNothingBelow(position, topics).thenApply(isFirst -> isFirst ? 0 : position));
     }
 
-    /** For the position of a time. */
+    /** For the position of a time. One above the log's start is not the earliest time's, so it needs no old file. */
     CompletableFuture<Boolean> keepNothingBelow(long position, List<String> topics) {
         return topics.isEmpty()
                 ? CompletableFuture.completedFuture(false)
-                : positionFor(Instant.EPOCH, topics).thenApply(first -> first == position);
+                : ask(new AskBounds())
+                        .thenCompose(bounds -> position > bounds.logStart()
+                                ? CompletableFuture.completedFuture(false)
+                                : positionFor(Instant.EPOCH, topics).thenApply(first -> first == position));
     }
 
     CompletableFuture<Long> positionFor(Instant time, List<String> topics) {

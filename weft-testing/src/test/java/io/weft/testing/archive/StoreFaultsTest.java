@@ -14,6 +14,7 @@ import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimMachine;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -142,6 +143,29 @@ class StoreFaultsTest {
         log.world.objectStore().refuse(AWAY);
 
         assertThat(readSoon(log, firstKeyOf(log, "plain"))).isOne();
+    }
+
+    @Test
+    void aTimeWhoseMessagesAreOnTheBrokersNeedsNoStore() {
+        KeptLog log = new KeptLog(cluster);
+        log.publish("plain", 10);
+        pushOut(log);
+        log.world.run(ofSeconds(5));
+        Instant since = Instant.ofEpochMilli(SimMachine.FIRST_WALL_MS).plusNanos(log.world.nowNs());
+        log.world.run(ofSeconds(5));
+        log.publish("plain", 3);
+        long first = log.sent("plain").get(10).position();
+        groupAt(log, "g", "plain", first + 3);
+        log.world.objectStore().refuse(AWAY);
+
+        CompletableFuture<Long> reset = log.weft.groups().resetToKeptAsync("g", since);
+        log.world.run(ofSeconds(5));
+
+        assertThat(reset).isCompletedWithValue(first);
+        assertThat(readSoon(log, log.weft.reader().topics("plain").from(since))).isEqualTo(3);
+        assertThat(readSoon(log, log.weft.reader().topics("plain", "filler").group("g")))
+                .as("a member with other topics")
+                .isEqualTo(3);
     }
 
     @Test
