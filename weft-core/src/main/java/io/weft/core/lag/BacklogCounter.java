@@ -357,13 +357,14 @@ final class BacklogCounter {
                         onFailure);
     }
 
-    /** Counts begin after the last messages that the archive has lost of a topic, but Weft's readers get the earlier files too. */
+    /** Counts begin after the last messages that the archive has lost of a topic, but readers get the earlier files too. */
     private boolean isBelowHole(Bookmark mark, Found places) {
         Topic topic = sources.topics().topic(mark.topic());
-        return mark.kind() == Kind.POSITION
+        long position = mark.kind() == Kind.OFFSET ? places.reader().position() : mark.at();
+        return (mark.kind() == Kind.POSITION || mark.kind() == Kind.OFFSET)
                 && topic != null
                 && topic.settings().outlivesLog()
-                && Math.max(mark.at(), Math.max(mark.floor(), topic.lowestFloor()))
+                && Math.max(position, Math.max(mark.floor(), topic.lowestFloor()))
                         < places.answer().keptFrom()
                 && ArchiveBounds.in(sources.cluster().view()).losses() > 0;
     }

@@ -3,6 +3,9 @@ package io.weft.testing.kafka;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.client.GroupInfo;
+import io.weft.client.KafkaGroups;
+import io.weft.client.Lag;
 import io.weft.protocol.wire.Failure;
 import io.weft.testing.archive.KeptLog;
 import io.weft.testing.recovery.DamagedArchive;
@@ -149,6 +152,35 @@ class KafkaArchiveFaultsTest {
                         .map(KeptLog.Sent::position)
                         .toList());
         assertThat(last.error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+    }
+
+    @Test
+    void aGroupsLagCoversTheFilesBeforeAForcedTrimsLoss() throws IOException {
+        SimFetching.Connection consumer = forceTrimAfterTwoFiles();
+        long earliest = log.cluster
+                .await(consumer.list(new TopicPartition("audit", 0), ListOffsetsRequest.EARLIEST_TIMESTAMP))
+                .offset();
+
+        Lag below = lagAt("below", 5);
+        assertThat(below.messages()).isBetween(85L, below.exact() ? 85L : 105L);
+        assertThat(lagAt("within", earliest - 1))
+                .extracting(Lag::messages, Lag::exact)
+                .containsExactly(30L, true);
+        assertThat(lagAt("after", earliest)).isEqualTo(new Lag(30, true, Map.of()));
+    }
+
+    private Lag lagAt(String group, long offset) {
+        log.cluster.await(log.weft
+                .groups()
+                .commitOffsetsAsync(
+                        group,
+                        1,
+                        Map.of(
+                                KafkaGroups.IDLE,
+                                new GroupInfo.Offset(0, ""),
+                                "audit/0",
+                                new GroupInfo.Offset(offset, ""))));
+        return log.lag(group);
     }
 
     private SimFetching.Connection forceTrimAfterTwoFiles() throws IOException {
