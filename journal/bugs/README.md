@@ -220,6 +220,9 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [order-one-large-batch-jams-all-brokers](order-one-large-batch-jams-all-brokers.md) | One batch that took over 10 s to copy stopped publishing on all brokers |
 | [order-reshard-returns-early](order-reshard-returns-early.md) | Amid an earlier reshard, `admin reshard` can return before the shards are equal |
 | [reader-of-many-topics-told-falsely](reader-of-many-topics-told-falsely.md) | A reader of thousands of topics was told of a trim that had taken nothing of its own |
+| [readers-delete-records-leaves-older-files](readers-delete-records-leaves-older-files.md) | After a forced trim, `DeleteRecords` succeeded and readers still got the deleted records |
+| [readers-lag-omits-files-before-forced-trim](readers-lag-omits-files-before-forced-trim.md) | After a forced trim, a Kafka group's exact lag left out archived records that it had yet to read |
+| [readers-recent-time-needs-store](readers-recent-time-needs-store.md) | While the store was away, a reader or a reset from a recent time failed |
 | [recipe-worker-forgets-its-place](recipe-worker-forgets-its-place.md) | The exactly-once worker repeats or skips input once its checkpoints have been trimmed |
 | [record-calls-after-close-hang](record-calls-after-close-hang.md) | After `Weft.close()`, calls on an earlier `Log`, `Groups` or `Admin` hung for ever |
 | [record-conflict-names-stale-position](record-conflict-names-stale-position.md) | On a compacted topic, a conflict named a message that had been replaced before the call began |

@@ -10,4 +10,4 @@
 
 **Test.** `RecordDeletionTest`.
 
-**Cost.** One more lookup for each partition. Weft's readers still get the records below such an offset.
+**Cost.** One more lookup for each partition. Readers still got the records below such an offset, until [a later fix](readers-delete-records-leaves-older-files.md).

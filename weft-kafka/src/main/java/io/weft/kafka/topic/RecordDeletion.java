@@ -115,10 +115,10 @@ public final class RecordDeletion {
         Changes changes = new Changes(table);
         for (int i = 0; i < all.size(); i++) {
             Cuts topic = all.get(i);
-            List<Place> places = answers.get(i).places();
+            Answer answer = answers.get(i);
             changes.add(
                     () -> new TopicChange.RaiseFloors(
-                            topic.topic.name(), topic.topic.created(), 0, floors(topic, places)),
+                            topic.topic.name(), topic.topic.created(), 0, floors(topic, answer)),
                     outcome -> topic.cuts.stream()
                             .filter(cut -> !cut.hasFailed())
                             .forEach(cut ->
@@ -128,15 +128,19 @@ public final class RecordDeletion {
     }
 
     /** Each cut has three places: its partition's start and end, and the first record that stays. Below the start there may be files
-     * from before a loss, which Weft's readers still get, so a cut there moves no floor. */
-    private static long[] floors(Cuts topic, List<Place> places) {
+     * from before a loss. Unless the index has searched those, it gives the start for a cut there, which would hide them all. */
+    private static long[] floors(Cuts topic, Answer answer) {
+        List<Place> places = answer.places();
+        boolean isOfAllFiles = answer.numbersFiles() && topic.topic.settings().outlivesLog();
         long[] floors = new long[topic.topic.partitions()];
         for (int i = 0; i < topic.cuts.size(); i++) {
             Cut cut = topic.cuts.get(i);
             Place end = places.get(3 * i + 1);
             if (cut.offset > end.offset()) {
                 cut.result.setErrorCode(Errors.OFFSET_OUT_OF_RANGE.code());
-            } else if (cut.offset < 0 || cut.offset >= places.get(3 * i).offsetAfterLast()) {
+            } else if (cut.offset < 0
+                    || isOfAllFiles
+                    || cut.offset >= places.get(3 * i).offsetAfterLast()) {
                 floors[cut.partition] = (cut.offset < 0 ? end : places.get(3 * i + 2)).lastEnd();
             }
         }

@@ -7,8 +7,10 @@ import io.weft.testing.archive.KeptLog.Sent;
 import java.util.List;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** {@code DeleteRecords} hides no record at or after its offset. */
+/** {@code DeleteRecords} hides the records below its offset, and no others. */
 class RecordDeletionTest {
     @Test
     void anOffsetBelowAForcedTrimsLossLeavesTheArchivedRecordsAfterIt() {
@@ -23,5 +25,27 @@ class RecordDeletionTest {
         log.cluster.await(new SimFetching(log.cluster, 1).deleteRecords(new TopicPartition("t", 0), 5));
 
         assertThat(log.read("t")).extracting(Sent::position).containsAll(archived.subList(5, 100));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 10, 20, 25, 35, 55})
+    void theFilesBeforeAndBetweenLossesAreCutAtTheOffset(long offset) {
+        KeptLog log = new KeptLog(KeptLog.clusterOf(1, false));
+        log.cluster.await(log.weft.admin().topics().create("t", 1, KeptLog.FOR_EVER));
+        for (long end : List.of(30L, 60L)) {
+            log.publish("t", 20);
+            log.trimAll();
+            log.publish("t", 10);
+            log.cluster.await(log.weft.admin().forceTrim(end));
+        }
+        log.publish("t", 10);
+        List<Long> kept = log.read("t").stream().map(Sent::position).toList();
+        assertThat(kept).hasSize(50);
+
+        log.cluster.await(new SimFetching(log.cluster, 1).deleteRecords(new TopicPartition("t", 0), offset));
+
+        assertThat(log.read("t"))
+                .extracting(Sent::position)
+                .isEqualTo(kept.stream().filter(position -> position >= offset).toList());
     }
 }
