@@ -26,6 +26,7 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 | [recovery-reader-told-of-false-loss](recovery-reader-told-of-false-loss.md) | After a recovery, a reader below the brokers' first position is told of a loss that it did not have |
 | [retention-lags-through-constant-restarts](retention-lags-through-constant-restarts.md) | Retention lags by several seconds while reads are slow and the leader restarts every second |
 | [rights-describe-names-topics-of-own-groups](rights-describe-names-topics-of-own-groups.md) | `weft groups describe` of a group of Weft's own readers names topics that the user may not see |
+| [rights-kafka-flood-fails-stored-records](rights-kafka-flood-fails-stored-records.md) | Under a lasting flood over its quota, Kafka's producer reports many stored records as failed |
 | [rights-one-user-takes-all-groups](rights-one-user-takes-all-groups.md) | One user's groups can take all the room, and another user's first group is refused |
 | [store-busy-lane-hides-hung-lane](store-busy-lane-hides-hung-lane.md) | A broker does not notice that one lane's append hangs while another lane writes to the same disk |
 | [forgotten-leader-of-replaced-voters](recovery/forgotten-leader-of-replaced-voters.md) | After a rollback with clocks behind, nodes can look for a forgotten leader for good |
@@ -115,6 +116,11 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [bucket-roles-keys-not-found](bucket-roles-keys-not-found.md) | A node cannot take an AWS role for its object store, though the manual says that it finds keys as Amazon's tools do |
 | [bucket-undeletable-object-stops-sweeps](bucket-undeletable-object-stops-sweeps.md) | One object that cannot be deleted fails every sweep, and in the end stops the archive |
 | [bucket-wrong-endpoint-says-missing](bucket-wrong-endpoint-says-missing.md) | Readers on a node with a wrong `archive.endpoint` are told that files are missing |
+| [changes-disk-error-during-move-trims-log](changes-disk-error-during-move-trims-log.md) | Write errors on the broker that takes another's excess trim most of the log within seconds |
+| [changes-lifted-quota-leaves-producers-paused](changes-lifted-quota-leaves-producers-paused.md) | Java producers stay paused for up to 22 s after their quota is lifted |
+| [changes-open-segments-after-lowered-limit-trim-log](changes-open-segments-after-lowered-limit-trim-log.md) | A limit for one broker deletes the whole log if its open segments are large, though the others have no limit |
+| [changes-prepayment-fails-one-burst](changes-prepayment-fails-one-burst.md) | One burst of sixty Java producers gets half of the quota, and a quarter of its records expire |
+| [changes-prepayment-fails-producers-below-quota](changes-prepayment-fails-producers-below-quota.md) | Java producers that use 60% of their quota wait ever longer, until their records expire |
 | [checked-change-drops-deleted-topics](checked-change-drops-deleted-topics.md) | A change of topics that is only validated, or is refused, makes the root forget deleted topics |
 | [clients-acks-0-lost-in-new-partitions](clients-acks-0-lost-in-new-partitions.md) | Records sent with `acks=0` to partitions that were just added are dropped by their leaders |
 | [clients-acks-0-move-costs-other-partitions](clients-acks-0-move-costs-other-partitions.md) | When a listener stops, `acks=0` records are lost in partitions that never moved, at healthy listeners |
@@ -133,6 +139,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [crash-woken-archivers-object-stays](crash-woken-archivers-object-stays.md) | An archiver that wakes after two minutes leaves an object in the bucket that nothing ever deletes |
 | [damaged-file-stops-other-topics-sizes](damaged-file-stops-other-topics-sizes.md) | One topic's damaged file stops `retention.bytes` for other topics |
 | [empty-voter-follows-foreign-log](empty-voter-follows-foreign-log.md) | A voter with an empty disk follows another cluster's log, and the voter with the right one stops |
+| [excess-moves-waste-ticks](excess-moves-waste-ticks.md) | A broker's excess moves more slowly than `repair.rate` allows |
 | [fixes-accepted-loss-hides-later-tombstones](fixes-accepted-loss-hides-later-tombstones.md) | A group that accepted one topic's loss was not told when another's tombstones were dropped later |
 | [fixes-acks-0-hang-up-reorders-records](fixes-acks-0-hang-up-reorders-records.md) | One refused `acks=0` record makes the producer's other records land out of order |
 | [fixes-backup-fails-on-busy-machine](fixes-backup-fails-on-busy-machine.md) | On a busy machine, `weft admin backup` often fails with "loop weft-backup was used from main" |
@@ -235,7 +242,6 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [rights-conditional-publish-loses-lines-to-quota](rights-conditional-publish-loses-lines-to-quota.md) | Under a quota, `weft publish --if-unchanged-since` lost lines instead of slowing its input |
 | [rights-describe-names-hidden-topics](rights-describe-names-hidden-topics.md) | `weft groups describe` shows a Kafka group's offsets in topics that the user may not see |
 | [rights-group-star-sees-every-topic](rights-group-star-sees-every-topic.md) | A user with `--group '*'` sees every topic's name, count and rate |
-| [rights-kafka-flood-fails-stored-records](rights-kafka-flood-fails-stored-records.md) | Under a lasting flood over its quota, Kafka's producer reports many stored records as failed |
 | [rights-limited-groups-lag-omits-deleted-topic](rights-limited-groups-lag-omits-deleted-topic.md) | A group with limited rights shows an exact lag of 0 while it has unread messages of a deleted topic |
 | [rights-limited-http-reader-gets-false-410](rights-limited-http-reader-gets-false-410.md) | Over HTTP, a user with limited rights is told of a loss when only others' messages were trimmed |
 | [rights-lowered-quota-loses-lines](rights-lowered-quota-loses-lines.md) | Lowering a quota made a running `weft publish` lose lines |

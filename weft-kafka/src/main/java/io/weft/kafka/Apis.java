@@ -2,7 +2,6 @@ package io.weft.kafka;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.kafka.topic.TopicTable;
-import io.weft.protocol.net.Principal;
 import io.weft.protocol.wire.MalformedException;
 import java.util.EnumMap;
 import java.util.Map;
@@ -164,11 +163,5 @@ final class Apis {
             body.write(writer, cache, version);
             return writer.finish();
         }
-    }
-
-    /** Whether a request can be answered without refreshing the table. */
-    static boolean fits(TopicTable table, Principal principal, ApiMessage request) {
-        return topics(request).allMatch(topic -> table.isResolved(topic) || !TopicTable.maySee(principal, topic))
-                && !exceeds(table, request);
     }
 }

@@ -164,7 +164,9 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
             producer.abandon();
         }
         if (waitsForNothing) {
-            framer.spillIfCrowded();
+            if (lane.unreadAtClose().exceedsMemory()) {
+                framer.spill();
+            }
             fetchHandler.close();
             send();
             framer.resume();
@@ -369,7 +371,9 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
         }
         return login.principal().thenCompose(principal -> {
             TopicTable topics = lane.control().topics;
-            return Apis.fits(topics, principal, request.data())
+            return Apis.topics(request.data())
+                                    .allMatch(topic -> topics.isResolved(topic) || !TopicTable.maySee(principal, topic))
+                            && !Apis.exceeds(topics, request.data())
                     ? handle(exchange, principal, request)
                     : lane.after(topics.refresh()).thenCompose(done -> handle(exchange, principal, request));
         });
@@ -383,13 +387,8 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
                 lane.users().onReadBeforeLogin(user(), exchange.frame.bytes().capacity());
             }
             CompletableFuture<ByteBuf> answered = producer.produce(caller(exchange, principal), produce)
-                    .thenApply(response -> produce.acks() == 0
-                            ? silence(response)
-                            : exchange.encodeProduce(
-                                    response.setThrottleTimeMs(
-                                            framer.pauseMsAfter(exchange.frame, produce.timeoutMs())),
-                                    lane,
-                                    user()));
+                    .thenApply(response ->
+                            produce.acks() == 0 ? silence(response) : exchange.encodeProduce(response, lane, user()));
             if (produce.acks() != 0 && produce.timeoutMs() > 0) {
                 Loop.Timer timer = lane.loop()
                         .schedule(

@@ -22,9 +22,8 @@ final class Exchange {
 
     ByteBuf encodeProduce(ProduceResponseData body, Lane lane, String user) {
         long waitedNs = frame.waitedNs();
-        int pauseMs =
-                Math.max(lane.requests().throttleMs(waitedNs), lane.users().throttleMs(user, waitedNs));
-        body.setThrottleTimeMs(Math.max(body.throttleTimeMs(), pauseMs));
+        body.setThrottleTimeMs(
+                Math.max(lane.requests().throttleMs(waitedNs), lane.users().throttleMs(user, waitedNs)));
         return encode(Refusals.forVersion(body, header.apiVersion()));
     }
 

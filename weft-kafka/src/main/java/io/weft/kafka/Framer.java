@@ -3,7 +3,6 @@ package io.weft.kafka;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
-import io.weft.kafka.common.Software;
 import io.weft.protocol.memory.Pace;
 import io.weft.protocol.net.netty.Transport;
 import io.weft.protocol.wire.MalformedException;
@@ -58,7 +57,6 @@ final class Framer {
     private final RequestQueue.Place place;
     private final Pace pace = new Pace();
     private final SendDeadline deadline = new SendDeadline();
-    private final Prepayment prepayment;
     private long head;
     private int headBytes;
     private int size;
@@ -89,7 +87,6 @@ final class Framer {
         this.lane = lane;
         this.queue = lane.requests();
         this.client = client;
-        this.prepayment = new Prepayment(lane.loop(), lane.users());
         this.unread = new UnreadBytes(lane.unreadAtClose().file());
         this.place = new RequestQueue.Place(lane.loop(), this::onAdmitted);
         channel.config().setRecvByteBufAllocator(new Reads().maxMessagesPerRead(READS_PER_TURN));
@@ -129,10 +126,8 @@ final class Framer {
     }
 
     /** See {@link UnreadBytes#spill}. */
-    void spillIfCrowded() {
-        if (lane.unreadAtClose().exceedsMemory()) {
-            unread.spill();
-        }
+    void spill() {
+        unread.spill();
     }
 
     /** Whether it is the lane that keeps the connection from being read. */
@@ -151,15 +146,7 @@ final class Framer {
         giveBack(request.bytes());
     }
 
-    /** How long the client should pause after the answer to a produce request. Only Java's does, and only it needs to. */
-    int pauseMsAfter(Request request, int timeoutMs) {
-        return client.software() == Software.JAVA
-                ? prepayment.onAnswer(client.user(), request.bytes().capacity(), timeoutMs)
-                : 0;
-    }
-
     void close() {
-        prepayment.close();
         leaveQueues();
         unread.clear();
         if (frame != null) {
@@ -277,7 +264,7 @@ final class Framer {
         waitedNs = 0;
         if (isProduce() && !client.user().isEmpty()) {
             queuedNs = lane.loop().nowNs();
-            pass = prepayment.enter(client.user(), size - toSkip, () -> {
+            pass = lane.users().enter(client.user(), size - toSkip, () -> {
                 endWait();
                 resume();
             });

@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 /** Estimates when a connection's client gives up on a produce request that waits unread. Its close cannot be seen, since it lies behind the request. */
 final class SendDeadline {
     /** A client that pipelines sends a request when the one so many before it is answered. */
-    static final int IN_FLIGHT = 5;
+    private static final int IN_FLIGHT = 5;
 
     /** Only Java's client states its own timeout. The others usually wait this long, even if they ask for less. */
     private static final int USUAL_TIMEOUT_MS = (int) TimeUnit.NANOSECONDS.toMillis(Times.CLIENT_TIMEOUT_NS);

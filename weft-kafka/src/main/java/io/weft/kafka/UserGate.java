@@ -15,7 +15,7 @@ import java.util.function.DoubleSupplier;
  * spent. Nor is it while several users have filled the {@link UserWindow} and its own has an even part of that, since the brokers see all of a listener's
  * batches as one client's, and would serve them by partition.
  *
- * <p>It has a few entries for each connection that waits, and one for each user with requests under way.
+ * <p>It has one entry for each connection that waits, and one for each user with requests under way.
  */
 final class UserGate {
     /** A request that takes so many windows is held up by something else, such as its own link, and no longer counts. */
@@ -36,23 +36,16 @@ final class UserGate {
     /** One request, from when its size is known until it is answered. */
     static final class Pass {
         private final User user;
-        private int bytes;
-        private Runnable onAdmitted;
+        private final int bytes;
+        private final Runnable onAdmitted;
         private BooleanSupplier givesUp = () -> false;
         private long admittedNs;
         private boolean admitted;
-
-        /** Whether it only pays for a request that is yet to come. */
-        private boolean isPlace;
 
         private Pass(User user, int bytes, Runnable onAdmitted) {
             this.user = user;
             this.bytes = bytes;
             this.onAdmitted = onAdmitted;
-        }
-
-        int bytes() {
-            return bytes;
         }
 
         boolean isAdmitted() {
@@ -74,54 +67,18 @@ final class UserGate {
 
     /** {@code onAdmitted} runs only if the pass is not admitted at once. */
     Pass enter(String name, int bytes, Runnable onAdmitted) {
-        return enter(name, bytes, false, onAdmitted);
-    }
-
-    /** The same, for a request or for a place that a {@link Prepayment} keeps. */
-    Pass enter(String name, int bytes, boolean isPlace, Runnable onAdmitted) {
         if (!name.equals(lastUser)) {
             sharedUntilNs = lastUser.isEmpty() ? sharedUntilNs : loop.nowNs() + SHARED_NS;
             lastUser = name;
         }
         User user = users.computeIfAbsent(name, User::new);
         Pass pass = new Pass(user, bytes, onAdmitted);
-        pass.isPlace = isPlace;
         if (user.waiting.isEmpty() && user.hasRoom()) {
-            user.admit(pass, 0);
+            user.admit(pass);
         } else {
             user.waiting.add(pass);
-            quotas.allowance(name).addQueued(bytes);
         }
         return pass;
-    }
-
-    /** Admits a request whose {@link Prepayment} has had its turn. */
-    Pass enterPaid(String name, int bytes, long paidBytes) {
-        Pass pass = new Pass(users.computeIfAbsent(name, User::new), bytes, () -> {});
-        pass.user.admit(pass, paidBytes);
-        return pass;
-    }
-
-    /** Gives a request the place of a pass that still waits. */
-    Pass takeOver(Pass pass, int bytes, Runnable onAdmitted) {
-        quotas.allowance(pass.user.name).addQueued(bytes - pass.bytes);
-        pass.isPlace = false;
-        pass.bytes = bytes;
-        pass.onAdmitted = onAdmitted;
-        return pass;
-    }
-
-    boolean hasQuota(String user) {
-        return quotas.allowance(user).isLimited();
-    }
-
-    long earningNs(String user, long bytes) {
-        return quotas.allowance(user).earningNs(bytes);
-    }
-
-    /** When the last of a user's waiting bytes should have had their turn. Others' count twice, since other lanes' can overtake. */
-    long queueNs(String user, long ownBytes) {
-        return quotas.waitNs(user) + earningNs(user, 2 * quotas.allowance(user).addQueued(0) - ownBytes);
     }
 
     void onAnswered(Pass pass) {
@@ -138,7 +95,7 @@ final class UserGate {
 
     void leave(Pass pass) {
         User user = pass.user;
-        user.dequeue(pass);
+        user.waiting.remove(pass);
         user.discount(pass);
         if (!user.waiting.isEmpty()) {
             loop.afterTurn(user::onTurn);
@@ -168,9 +125,9 @@ final class UserGate {
         public void onTurn() {
             while (!waiting.isEmpty() && hasRoom()) {
                 Pass first = waiting.iterator().next();
-                dequeue(first);
+                waiting.remove(first);
                 if (!first.givesUp.getAsBoolean()) {
-                    admit(first, 0);
+                    admit(first);
                     first.onAdmitted.run();
                 }
             }
@@ -211,24 +168,13 @@ final class UserGate {
             }
         }
 
-        void dequeue(Pass pass) {
-            if (waiting.remove(pass)) {
-                quotas.allowance(name).addQueued(-pass.bytes);
-            }
-        }
-
-        void admit(Pass pass, long paidBytes) {
+        void admit(Pass pass) {
             pass.admitted = true;
             pass.admittedNs = loop.nowNs();
             counted.add(pass);
             admittedBytes += pass.bytes;
             allAdmittedBytes += pass.bytes;
-            quotas.reserve(name, -paidBytes);
-            if (pass.isPlace) {
-                quotas.reserve(name, pass.bytes);
-            } else {
-                quotas.spend(name, pass.bytes);
-            }
+            quotas.spend(name, pass.bytes);
         }
     }
 }

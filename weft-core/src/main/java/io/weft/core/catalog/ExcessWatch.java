@@ -4,8 +4,10 @@ import io.weft.core.catalog.FreeSpace.Room;
 import io.weft.core.cluster.ReplicaPlacement;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.root.RootState;
+import io.weft.core.segment.SegmentInfo;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.view.Member;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -33,12 +35,18 @@ public final class ExcessWatch {
     private final Map<Integer, Long> limits = new HashMap<>();
     private final Map<Integer, Excess> excesses = new HashMap<>();
 
+    /** By broker: the segments that have been open since its limit was set. Their sizes are known only once they close. */
+    private final Map<Integer, List<Long>> foundOpen = new HashMap<>();
+
     private final class Excess {
         final int node;
         final long limit;
 
-        /** What there was when the limit was set, or this leader began. It is 0 if this leader saw a load bring all of it. */
-        final long foundBytes;
+        /** What there was when the limit was set, or this leader began, with the segments that were open then. It is 0 if this leader saw a load bring all of it. */
+        long foundBytes;
+
+        /** Whether the closed segments alone were over the limit then. */
+        final boolean isFound;
 
         /** Brokers that may take some of it. The search ends once they have room for all excesses. */
         final Set<Room> takers = new HashSet<>();
@@ -50,8 +58,15 @@ public final class ExcessWatch {
             this.node = node;
             this.limit = limit;
             this.bytes = bytes;
+            this.isFound = isFound;
             this.foundBytes = isFound ? bytes : 0;
             this.ceilingBytes = 2 * bytes + limit / OPEN_SHARE;
+        }
+
+        void addFound(long moreBytes) {
+            bytes += moreBytes;
+            foundBytes += moreBytes;
+            ceilingBytes += 2 * moreBytes;
         }
 
         /** The ceiling falls by as much as a load passes it, so a burst costs little, and a lasting load brings the limit back. */
@@ -65,12 +80,13 @@ public final class ExcessWatch {
         }
 
         boolean areMovesHeldUp() {
-            return !isRepairSettled.getAsBoolean() || brokers().stream().anyMatch(each -> !each.up() && isLarger(each));
+            return !isRepairSettled.getAsBoolean()
+                    || brokers().stream().anyMatch(each -> !freeSpace.canStore(each) && isLarger(each));
         }
 
         /** With equal limits a load does not wait for a broker that is away, since that one may never return. */
         boolean waitsFor(Member broker) {
-            return broker.up() || foundBytes > 0 || isLarger(broker);
+            return freeSpace.canStore(broker) || isFound || isLarger(broker);
         }
 
         boolean isLarger(Member broker) {
@@ -106,6 +122,7 @@ public final class ExcessWatch {
     /** Notes the present excesses, and returns the bytes that each of those brokers may keep beyond its limit. */
     public Map<Integer, Long> spared() {
         limits.keySet().retainAll(root.view().members().keySet());
+        foundOpen.keySet().retainAll(root.view().members().keySet());
         excesses.keySet().retainAll(root.view().members().keySet());
         root.view().members().keySet().forEach(this::note);
         if (excesses.isEmpty()) {
@@ -130,14 +147,45 @@ public final class ExcessWatch {
         long limit = retention.limitOf(node);
         long bytes = closed.batchBytesOn(node) - limit;
         boolean isNew = !Objects.equals(limits.put(node, limit), limit);
+        long lateBytes = takeClosedBytes(node);
+        if (isNew) {
+            foundOpen.put(node, limit == Long.MAX_VALUE ? List.of() : openOn(node));
+        }
         Excess known = excesses.get(node);
         if (bytes <= 0) {
             excesses.remove(node);
         } else if (isNew || known == null) {
             excesses.put(node, new Excess(node, limit, bytes, isNew));
         } else {
+            known.addFound(lateBytes);
             known.follow(bytes);
         }
+    }
+
+    private List<Long> openOn(int node) {
+        return root.view().unclosedSegments().values().stream()
+                .filter(open -> open.kind() == Kind.BATCHES
+                        && open.replicas().stream().anyMatch(replica -> replica.node() == node))
+                .map(SegmentInfo::id)
+                .toList();
+    }
+
+    /** The bytes of a broker's segments that were found open, and have closed since the last call. */
+    private long takeClosedBytes(int node) {
+        List<Long> found = foundOpen.getOrDefault(node, List.of());
+        if (found.isEmpty()) {
+            return 0;
+        }
+        foundOpen.put(
+                node,
+                found.stream()
+                        .filter(root.view().unclosedSegments()::containsKey)
+                        .toList());
+        return found.stream()
+                .filter(id -> Objects.requireNonNullElse(closed.holders(id), IntList.of())
+                        .contains(node))
+                .mapToLong(id -> closed.get(id).length())
+                .sum();
     }
 
     private void findTakers() {

@@ -83,6 +83,10 @@ final class FreeSpace {
         return room(broker, lastReport(broker.id()));
     }
 
+    boolean canStore(Member broker) {
+        return broker.up() && copies.counts(broker.id());
+    }
+
     long spareBytes(int node) {
         return lastReport(node).spareBytes();
     }

@@ -43,6 +43,7 @@ final class Rebalancer {
     /** With these bounds a tick's work grows with the number of brokers, and not with its square. */
     private static final int MOST_CANDIDATES = 16;
 
+    private static final int MOST_PICKS = 4;
     private static final int MOST_GROUPS = 1 << 15;
 
     private final Leadership leadership;
@@ -151,7 +152,13 @@ final class Rebalancer {
                 .collect(Collectors.toCollection(HashSet::new));
         // If a broker gave away what is due, the trim would have to go further to bring it within its limit.
         long due = excess.due();
-        sources.forEach(source -> relieve(source, candidates(byRoom), moving, source.diskBound ? 0 : due));
+        for (Broker source : sources) {
+            // A pick may find few copies that can move, and an excess should not wait a tick for the next.
+            int picks = 0;
+            do {
+                relieve(source, candidates(byRoom), moving, source.diskBound ? 0 : due);
+            } while (++picks < MOST_PICKS && !source.diskBound && source.roomBytes < 0 && source.moves.hasRoomFor(0));
+        }
     }
 
     /** Those that can take part in one more move. */

@@ -44,6 +44,11 @@ public final class RoomReporter {
     }
 
     private void onMeasured(long measuredBytes) {
+        if (measuredBytes == SegmentStore.UNKNOWN_ROOM) {
+            // To report no room would have the leader trim what this broker was to take.
+            start();
+            return;
+        }
         long heldBytes = manager.listed().bytes();
         long spareBytes = Math.max(-heldBytes, measuredBytes);
         long capacityBytes = heldBytes + Math.max(0, spareBytes);

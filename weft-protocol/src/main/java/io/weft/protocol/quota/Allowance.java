@@ -14,7 +14,6 @@ public final class Allowance {
     private double spareBytes;
     private long filledNs;
     private long movedBytes;
-    private long queuedBytes;
     private double paidBytes;
     private long emptyNs;
     private @Nullable Runnable onEmpty;
@@ -63,17 +62,6 @@ public final class Allowance {
     /** When the debt will be paid, at the present rate. */
     public long waitNs(long nowNs) {
         return (long) (Math.max(0, 1 - spareBytes(nowNs)) * 1e9 / bytesPerS);
-    }
-
-    /** How long it takes to earn so many bytes, at the present rate. */
-    public long earningNs(long bytes) {
-        return (long) (bytes * 1e9 / bytesPerS);
-    }
-
-    /** Counts bytes that are known to wait for it, and returns their sum. The change may be negative. */
-    public synchronized long addQueued(long change) {
-        queuedBytes += change;
-        return queuedBytes;
     }
 
     /** Counts bytes that have been published or read. */

@@ -132,8 +132,7 @@ public final class Throttle {
         }
     }
 
-    /** Not for the empty name. */
-    public Allowance allowance(String user) {
+    private Allowance allowance(String user) {
         return accounts.of(user).of(direction);
     }
 

@@ -4,6 +4,7 @@ import static io.weft.testing.store.RebalancingTest.heldBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.sim.SimDisk;
 import java.io.IOException;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -51,6 +52,35 @@ class ExcessTest {
 
         assertThat(filled.cluster.status().start()).isZero();
         assertThat(heldBytes(filled, 6)).isGreaterThan(heldBytes(filled, 5) / 10);
+    }
+
+    @Test
+    void theMovesWaitForADiskThatFailsForAWhile() throws IOException {
+        FilledCluster filled = filled("128KiB");
+        SimDisk disk = filled.cluster.machine(6).disk();
+        disk.setCapacity(8L << 30);
+        filled.run(20);
+        limit(filled, 4, "1MiB");
+        filled.run(3);
+        disk.failWhere((operation, name) -> operation == SimDisk.Operation.WRITE);
+        filled.run(20);
+        disk.failWhere((operation, name) -> false);
+        filled.run(200);
+
+        assertThat(filled.cluster.status().start()).isZero();
+        assertThat(heldBytes(filled, 4)).isLessThan(heldBytes(filled, 6) / 3);
+    }
+
+    @Test
+    void segmentsThatWereOpenWhenTheLimitWasSetAreNoNewLoad() throws IOException {
+        FilledCluster filled = new FilledCluster(
+                FilledCluster.withBrokers(3).set("segment.bytes", "128MiB").set("repair.rate", "16KiB"));
+        filled.publish(MESSAGES / 5).settle().publish(MESSAGES);
+        limit(filled, 4, "256KiB");
+        filled.run(600);
+
+        assertThat(filled.cluster.status().start()).isZero();
+        assertThat(heldBytes(filled, 4)).isLessThan(heldBytes(filled, 6) / 3);
     }
 
     @Test
