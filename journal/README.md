@@ -71,6 +71,9 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [Which offset has a record after a forced trim?](renumbered-offsets.md) | That of the root's numbering, wherever it is read |
 | [How does a backup keep what it needs?](backup-holds.md) | By a named hold, which brokers and the archive heed |
 | [What if two roots share a bucket?](shared-bucket.md) | Names never repeat, and a root that finds later objects deletes none of its own |
+| [What is trimmed of a broker's excess?](excess.md) | What fits nowhere else, or comes faster than it moves |
+| [What does a recovery give up in the archive?](losses-as-ranges.md) | The ranges that its plan names |
+| [What goes on while the object store is away?](store-away.md) | All that does not need it. A node that alone is cut off reads through others |
 | [What does a failed disk call prove?](failed-disk-calls.md) | Nothing. Rival copies stay until one has been read back |
 
 ## Publishing
@@ -152,6 +155,8 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [How many times does the code declare?](time-constants.md) | About 400. Those that many parts share have one home |
 | [Does release 0.4 keep its promises?](final-check-0.4.md) | Each promise with its check and verdict, every run, and what is not checked |
 | [How is speed measured without flattering it?](benchmark.md) | Open loop, with every byte checked, and one generator for Weft and its peers |
+| [How are all features tested together?](product-simulation.md) | By one seeded simulation with operators' commands, and one rule for every reader |
+| [What became of the faults in the project's own records?](records.md) | A verdict on each of 82 |
 | [Which runs gave the figures of release 0.4?](runs-of-0.4.md) | Each run, with 0.3 and BookKeeper beside it |
 | [What breaks on hundreds of machines?](many-machines.md) | Uneven brokers, cold code, resends after a failure, and nodes that crowd the root |
 

@@ -1,0 +1,34 @@
+# Faults in the project's own records
+
+A review of release 0.4 drew 82 numbered faults from the README, the journal, the tests and the manual. This is where each stands.
+
+| Rows | Fault | Verdict | Test or reason |
+| --- | --- | --- | --- |
+| 1, 66 | A sized topic keeps too little | Fixed | [The bug](bugs/storage/sized-topic-hidden-early.md). Its seed of the audit passed once since |
+| 2, 50 | Node keys after a restore | Open | `RestoredKeysTest` |
+| 3, 51 | A share of the keys is told falsely | Open in part | [The bug](bugs/groups-share-told-of-message-hidden-before.md) |
+| 4, 52 | Old conditions wait after a takeover | Open | [The bug](bugs/publishing/old-conditions-stall-after-takeover.md) |
+| 5, 53, 76 | A starved cluster stalls | Open. The README has the true length | [The bug](bugs/cluster/leaders-churn-when-starved.md) |
+| 6 | Retention stands still through restarts | Fixed | [The bug](bugs/retention/restarts-outrun-slow-trims.md) |
+| 49 | It lags through constant restarts | Open | [The bug](bugs/retention-lags-through-constant-restarts.md) |
+| 7, 36, 54 | A held Kafka request lands late | Open | [The bug](bugs/kafka-held-up-request-lands-late.md) |
+| 8, 35, 38, 55 | kafkajs's retries, and resends under a new epoch | No fix, by reasoning only | [Kafka's leads](leads/kafka.md) |
+| 9, 56 | Short-lived producers use up names | Open | [The bug](bugs/kafka-short-lived-producers-use-up-names.md) |
+| 10 | Nodes seek a forgotten leader | Open | [The bug](bugs/recovery/forgotten-leader-of-replaced-voters.md) |
+| 11 | A consumer loses records in an upgrade | Fixed. Its stall is not traced | [The bug](bugs/upgrade-retention-goes-on-under-old-leader.md) |
+| 20 | Data of 0.1 on full disks elects no leader | Fixed | [Upgrades' leads](leads/upgrades.md) |
+| 21 | A flood reports stored records as failed | Open. A fix was undone | [The bug](bugs/rights-kafka-flood-fails-stored-records.md) |
+| 26 | A failed trim deletes later | Fixed | [The bug](bugs/upgrade-failed-trim-deletes-later.md) |
+| 27, 68 | A backup's objects are deleted | Fixed | `BackupHoldsTest` |
+| 28 | A loss hides older records from Kafka | Fixed for recoveries. After a forced trim a new consumer must seek to them | [Recoveries' leads](leads/recoveries.md) |
+| 29 | A forced trim tells of false losses | Open in part | [The bug](bugs/forced-trim-past-every-sample-resets-commits.md), and [readers' leads](leads/readers.md) |
+| 34 | One user takes a shared limit | Fixed, but for groups | [The bug](bugs/rights-one-user-takes-all-groups.md) |
+| 37 | A late reset of an empty group | Fixed for Java's client | [The bug](bugs/kafka-late-reset-by-librdkafka-undoes-commits.md) |
+| 18, 40 | A slow scrub, and repair on nearly full disks | True, and kept | [Disks' leads](leads/disks.md) |
+| 43 | A condition's answer depends on a cache | See the reason | [Readers' leads](leads/readers.md) |
+| 44, 67 | A late registration, and a sized topic's time | Fixed, the second in the manual | [Topics' leads](leads/topics.md) |
+| 48 | A name's count falls after a recovery | Open | [The bug](bugs/name-with-lost-count-repeats-messages.md) |
+| 58 | `KafkaBoundsTest` fails rarely | A likely cause is fixed. The failure was not reproduced | [Kafka's leads](leads/kafka.md) |
+| 65 | Nine earlier reproductions no longer stage | The entry of each bug names a test. The other 111 passed at c99e93d1 | Nobody has checked that those tests are as strict, and sarama has not been run |
+| 69 to 75, 77 to 82 | False statements in the manual | Corrected | Those of rows 70, 74, 78 and 80 now state limits that the code still has |
+| 12 to 17, 19, 22 to 25, 30 to 33, 39, 41, 42, 45 to 47, 57, 59 to 64 | Untraced failures, stated limits and eased tests | Not settled | |
