@@ -239,7 +239,8 @@ Another reader checked these, with the tests that were both added and changed si
 | `SlowTrimTest.retentionGetsOnThoughFetchesAreSlowAndSequencersRestart` | No | Unchanged, and it does not pass by chance: six seeds trim 48,000 to 74,000, against a bound of 35,000 |
 | `JournalReplayTest`, three cases from `DiskStoreTest` | No | The same steps, seeds and assertions |
 | `ForeignFolderTest`, `EmptyTopicDeletionTest`, `ArchiveRecoveryTest`, `LateBackupTest`, `HttpRepeatsTest`, three cases of `ArchiveLossTest`, `KafkaFollower` | No | Stricter. Each keeps its case, with more cases or assertions, or fewer excuses |
-| `ResumeModelTest`, `ArchiveRollbackTest`, `KafkaQuotaTest`, `TrimCommandTest` and helpers | No | As strict |
+| `ResumeModelTest`, `ArchiveRollbackTest`, `KafkaQuotaTest`, `HungAppendTest`, `TrimCommandTest` and helpers | No | As strict |
+| `KafkaQuotaTest.recordsThatExpireInAFloodHaveNotBeenStored` | No | Unchanged. It is expected to fail again, since [its fix was undone](bugs/rights-kafka-flood-fails-stored-records.md) |
 | `DroppedTombstonesTest.theClearPositionGivesEveryLiveKey` | No | It gained two positions, but sought where it had opened a reader. It now does both |
 
 | Reproduction | Verdict |
