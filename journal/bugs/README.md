@@ -78,6 +78,8 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [archive-kafka-retention-ms-wipes-compact-topic](archive-kafka-retention-ms-wipes-compact-topic.md) | Setting `retention.ms` through Kafka wipes a topic whose `cleanup.policy` is `compact` alone |
 | [archive-key-share-not-told-after-more-partitions](archive-key-share-not-told-after-more-partitions.md) | Once a kept topic has more partitions, a reader of some keys is not told of its loss |
 | [archive-setting-compact-again-erases-topic](archive-setting-compact-again-erases-topic.md) | Setting `compact=true` on a topic that is already compacted erases it |
+| [away-poll-after-seek-rewinds-group](away-poll-after-seek-rewinds-group.md) | A poll after a seek to the start erases the group's commits, though the application commits nothing |
+| [away-standalone-async-commit-dropped](away-standalone-async-commit-dropped.md) | A standalone Java consumer's last `commitAsync` is dropped once a member has joined and left its group |
 | [backup-fails-beside-compacted-topics](backup-fails-beside-compacted-topics.md) | A backup to a slow disk does not end within minutes while many compacted topics are in use |
 | [backup-failures-fill-disk](backup-failures-fill-disk.md) | Backups that keep failing fill their disk |
 | [backup-forgotten-commit-skips-new-topic](backup-forgotten-commit-skips-new-topic.md) | After an accepted rollback, a Kafka group keeps a forgotten offset and silently skips new records |

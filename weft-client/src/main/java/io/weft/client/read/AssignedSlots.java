@@ -3,7 +3,9 @@ package io.weft.client.read;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages.Assignment;
 import io.weft.protocol.group.GroupMessages.Progress;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
@@ -22,6 +24,8 @@ public final class AssignedSlots {
     private final long[] floors = new long[Slots.COUNT];
     /** Below these, the application has said that all is dealt with, or the slot was another's. */
     private final long[] done = new long[Slots.COUNT];
+    /** What it has last committed, by slot. The assignment does not follow that. */
+    private final Map<Integer, Long> committed = new HashMap<>();
     /** Where seeks have sent the slots. That is done as soon as all that was handed over is. */
     private final long[] sought = new long[Slots.COUNT];
     /** The end of each slot's highest message that the application was handed, and that no seek has taken back. */
@@ -277,6 +281,7 @@ public final class AssignedSlots {
 
     private List<Progress> commit(Slots of, IntToLongFunction upTo) {
         of.stream().forEach(slot -> setDone(slot, Math.max(done[slot], upTo.applyAsLong(slot))));
+        of.stream().forEach(slot -> committed.put(slot, done[slot]));
         return byPosition(of, done);
     }
 
@@ -284,7 +289,11 @@ public final class AssignedSlots {
     public List<Progress> unmoved() {
         Assignment given = assignment;
         return byPosition(
-                Slots.where(slot -> given != null && slots.has(slot) && done[slot] == given.positions()[slot]), done);
+                Slots.where(slot -> given != null
+                        && slots.has(slot)
+                        && committed.getOrDefault(slot, done[slot]) == done[slot]
+                        && done[slot] == given.positions()[slot]),
+                done);
     }
 
     /** Its slots that begin above a position. */

@@ -42,6 +42,8 @@ final class CommitOrder {
         long writes;
 
         OptionalLong setNs = OptionalLong.empty();
+        /** The connection that last set it, in any generation. */
+        OptionalLong writerNs = OptionalLong.empty();
     }
 
     /** {@code process} is a number that this run of this listener drew at random. See {@link Listeners#outdatedByNs}. */
@@ -72,7 +74,11 @@ final class CommitOrder {
             }
         }
         OptionalLong connection = OptionalLong.of(connectedNs);
-        offsets.forEach((name, offset) -> set(name, offset.offset()).setNs = connection);
+        offsets.forEach((name, offset) -> {
+            Latest entry = set(name, offset.offset());
+            entry.setNs = connection;
+            entry.writerNs = connection;
+        });
         newestNs = newestNs.orElse(connectedNs) - connectedNs > 0 ? newestNs : connection;
         committedNs = System.nanoTime();
         committerNs = connection;
@@ -104,7 +110,9 @@ final class CommitOrder {
     boolean mayPrecedeLastGeneration(Set<String> names, long connectedNs) {
         return newestNs.isEmpty()
                 && !followsLastCommit(connectedNs)
-                && names.stream().anyMatch(this::has);
+                && names.stream()
+                        .map(latest::get)
+                        .anyMatch(known -> known != null && !known.writerNs.equals(OptionalLong.of(connectedNs)));
     }
 
     /** About what it takes on the heap. */

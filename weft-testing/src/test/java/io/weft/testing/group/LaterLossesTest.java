@@ -32,6 +32,21 @@ class LaterLossesTest extends OnKeptLog {
     }
 
     @Test
+    void aPollAfterASeekToTheStartUndoesNoCommit() {
+        log.create("t", Map.of("compact", "true"));
+        List<Long> values = publish("t", 10);
+        run(5);
+        Reader reader = open(member("t"));
+        take(reader).assertIs(values);
+        await(reader.commitAsync());
+        reader.seek(0);
+        take(reader).assertIs(values);
+        await(reader.closeAsync());
+
+        read(member("t")).assertIs(List.of());
+    }
+
+    @Test
     void aGroupThatWasHandedValuesIsNotNewThoughItHasNotCommitted() {
         log.create("t", Map.of("compact", "true", "delete.retention.ms", "1000"));
         List<Long> values = publish("t", 10);

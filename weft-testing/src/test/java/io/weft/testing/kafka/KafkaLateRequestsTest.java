@@ -19,6 +19,8 @@ import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupResponseData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -213,6 +215,33 @@ class KafkaLateRequestsTest extends OnThreeListeners {
             }
 
             assertThat(commit(tool, group, NO_MEMBER, 0)).isEqualTo(Errors.NONE);
+        }
+    }
+
+    @Test
+    void aMemberOnAnotherTopicDoesNotMakeAStandaloneConsumersCommitLate() throws Exception {
+        String group = cluster.create("standalone", 1).get(0).topic();
+        String other = cluster.create("standalone-other", 1).get(0).topic();
+        int node = coordinator(coordinator(1, 0, group), 0, group);
+        try (Line standalone = line(node);
+                Line consumer = line(node)) {
+            standalone.call(
+                    new ApiVersionsRequestData()
+                            .setClientSoftwareName("apache-kafka-java")
+                            .setClientSoftwareVersion("4"),
+                    3,
+                    ApiVersionsResponseData.class);
+            assertThat(commit(standalone, group, NO_MEMBER, 2)).isEqualTo(Errors.NONE);
+            JoinGroupResponseData member = join(consumer, group, "");
+            OffsetCommitRequestData elsewhere = commitOf(group, member, 1);
+            elsewhere.topics().get(0).setName(other);
+            consumer.call(elsewhere, 8, OffsetCommitResponseData.class);
+            consumer.call(
+                    new LeaveGroupRequestData().setGroupId(group).setMemberId(member.memberId()),
+                    2,
+                    LeaveGroupResponseData.class);
+
+            assertThat(commit(standalone, group, NO_MEMBER, 7)).isEqualTo(Errors.NONE);
         }
     }
 
