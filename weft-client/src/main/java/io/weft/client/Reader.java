@@ -206,8 +206,8 @@ public final class Reader implements AutoCloseable {
                 }
                 boolean held = membership != null && !membership.hasLease();
                 boolean waits = held || floors.isAwaited();
-                int count = waits ? 0 : delivery.deliver(maxMessages, taker);
-                if (supply.noteEnd(count) || count > 0 || cursor.position() >= goal) {
+                int count = waits ? 0 : supply.deliver(maxMessages, taker);
+                if (supply.noteEnd() || count > 0 || cursor.position() >= goal) {
                     return count;
                 }
                 checkEnding();

@@ -14,11 +14,13 @@ import io.weft.protocol.group.GroupMessages.Progress;
 import io.weft.protocol.net.Principal;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Starts and stops the subscriptions that feed a reader's {@link Delivery}, up to the reader's end. It belongs to the application's thread. */
 final class Supply {
     private final ReadLoop home;
+    private final Delivery delivery;
     private final ReadOptions options;
     private final Inbox inbox;
     private final Cursor cursor;
@@ -37,6 +39,7 @@ final class Supply {
 
     Supply(ReadLoop home, ReadOptions options, Delivery delivery, @Nullable Membership membership, long until) {
         this.home = home;
+        this.delivery = delivery;
         this.options = options;
         this.inbox = delivery.inbox();
         this.cursor = delivery.cursor();
@@ -88,23 +91,31 @@ final class Supply {
         return atEnd;
     }
 
-    /** The same, after so many messages were handed over. A new group hears of the first, since it needs their tombstones from then on. */
-    boolean noteEnd(int handed) {
-        if (handed > 0
-                && membership != null
-                && handingPass != owned.pass()
-                && floors.hasArchive()
-                && !floors.topics().isEmpty()) {
-            handingPass = owned.pass();
-            List<Progress> begun = accepted.endNewness(owned.unmoved());
-            if (!begun.isEmpty()) {
-                Weft.start(
-                        home.loop(),
-                        membership.commit(
-                                Objects.requireNonNull(owned.assignment()), begun, accepted.toCommit(begun), false));
-            }
+    /** A new group hears of its first message before the application does, since it needs tombstones from then on. */
+    int deliver(int maxMessages, Predicate<MessageView> taker) {
+        Membership member = membership;
+        if (member == null
+                || handingPass == owned.pass()
+                || !floors.hasArchive()
+                || floors.topics().isEmpty()) {
+            return delivery.deliver(maxMessages, taker);
         }
-        return noteEnd();
+        return delivery.deliver(maxMessages, message -> {
+            if (handingPass != owned.pass()) {
+                handingPass = owned.pass();
+                endNewness(member);
+            }
+            return taker.test(message);
+        });
+    }
+
+    private void endNewness(Membership member) {
+        List<Progress> begun = accepted.endNewness(owned.unmoved());
+        if (!begun.isEmpty()) {
+            Weft.start(
+                    home.loop(),
+                    member.commit(Objects.requireNonNull(owned.assignment()), begun, accepted.toCommit(begun), false));
+        }
     }
 
     /** A read up to the present follows messages that compaction has replaced with later ones. */

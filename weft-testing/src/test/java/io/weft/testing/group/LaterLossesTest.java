@@ -1,10 +1,12 @@
 package io.weft.testing.group;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.client.Reader;
 import io.weft.testing.archive.KeptLog;
 import io.weft.testing.sim.SimMachine;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -12,6 +14,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a reader has accepted, by a seek or by being new, covers no loss that comes afterwards. */
 class LaterLossesTest extends OnKeptLog {
+    private static final Map<String, String> BRIEF_TOMBSTONES =
+            Map.of("compact", "true", "delete.retention.ms", "1000");
+
     @Test
     void aSeekPastALossAcceptsNothingThatGoesWhileTheReaderIsCutOff() {
         log.create("t", KeptLog.FOR_EVER);
@@ -44,6 +49,60 @@ class LaterLossesTest extends OnKeptLog {
         await(reader.closeAsync());
 
         read(member("t")).assertIs(List.of());
+    }
+
+    @Test
+    void aGroupWhoseHandlerThrewIsNotNew() {
+        log.create("t", BRIEF_TOMBSTONES);
+        publish("t", 10);
+        Reader reader = open(member("t"));
+        assertThatThrownBy(() -> {
+                    for (int polls = 0; polls < 10; polls++) {
+                        run(1);
+                        reader.poll(Duration.ZERO, message -> {
+                            throw new IllegalStateException("its own");
+                        });
+                    }
+                })
+                .hasMessage("its own");
+        await(reader.closeAsync());
+
+        assertToldOfALaterDeletion();
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/away-handed-group-still-misses-tombstones.md")
+    void aGroupThatSoughtBeforeItsFirstPollIsNotNew() {
+        log.create("t", BRIEF_TOMBSTONES);
+        log.send("t", "first", 10);
+        run(1);
+        List<Long> values = publish("t", 10);
+        Reader reader = open(member("t"));
+        reader.seek(values.get(0));
+        take(reader).assertIs(values);
+        await(reader.closeAsync());
+
+        assertToldOfALaterDeletion();
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/away-handed-group-still-misses-tombstones.md")
+    void aGroupThatReadBeforeAnyTopicWasKeptIsNotNew() {
+        log.create("t", Map.of());
+        List<Long> values = publish("t", 10);
+        read(member("t")).assertIs(values);
+        log.set("t", BRIEF_TOMBSTONES);
+
+        assertToldOfALaterDeletion();
+    }
+
+    private void assertToldOfALaterDeletion() {
+        log.send("t", "key-0", 0);
+        log.send("t", "last", 10);
+        run(60);
+        log.trimAll();
+
+        read(member("t")).assertTold();
     }
 
     @Test
