@@ -9,6 +9,7 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 | Bug | What happened |
 | --- | --- |
 | [away-handed-group-still-misses-tombstones](away-handed-group-still-misses-tombstones.md) | A group that has never committed misses tombstones untold if it sought first, or read before any topic was kept |
+| [away-reset-to-kept-hides-later-tombstones](away-reset-to-kept-hides-later-tombstones.md) | After the advised `groups reset --to kept:0`, a group that has never committed misses later tombstones untold |
 | [backup-refused-in-upgrade-with-bucket](backup-refused-in-upgrade-with-bucket.md) | During an upgrade from 0.4, this release's command does not back up a cluster that has an object store |
 | [bucket-unnoticed-copy-deletes-objects](bucket-unnoticed-copy-deletes-objects.md) | A copy of an idle cluster's folders can delete that cluster's objects |
 | [floor-hides-tombstone-in-other-partition](floor-hides-tombstone-in-other-partition.md) | A deleted key comes back when a size or `DeleteRecords` hides its tombstone, and its value is in another partition |

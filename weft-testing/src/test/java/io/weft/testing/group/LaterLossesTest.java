@@ -96,6 +96,21 @@ class LaterLossesTest extends OnKeptLog {
         assertToldOfALaterDeletion();
     }
 
+    @Test
+    @ExpectedToFail("journal/bugs/away-reset-to-kept-hides-later-tombstones.md")
+    void aResetThatAcceptsALossAtPositionZeroAcceptsNoLaterOne() {
+        log.create("t", BRIEF_TOMBSTONES);
+        List<Long> values = publish("t", 10);
+        read(member("t")).assertIs(values);
+        log.send("t", "key-1", 0);
+        log.send("t", "last", 10);
+        run(60);
+        log.trimAll();
+        await(log.weft.groups().resetToKeptAsync("g", 0));
+
+        assertToldOfALaterDeletion();
+    }
+
     private void assertToldOfALaterDeletion() {
         log.send("t", "key-0", 0);
         log.send("t", "last", 10);
