@@ -8,6 +8,8 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.time.Times;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -41,10 +43,10 @@ final class DiskHealth {
     private final Disk folder;
     private final DiskSpace space;
     private final MarkKeeper mark;
-    private final Writes all = new Writes();
+    private final Writes all = new Writes(null);
 
-    /** Counted apart too, so that other writes do not hide their stall. */
-    private final Writes batches = new Writes();
+    /** Each lane's writes of batches are counted apart too, so that no other write hides their stall. */
+    private final List<Writes> lanes = new CopyOnWriteArrayList<>();
 
     private volatile State state = State.UNTESTED;
     private volatile @Nullable String fault;
@@ -73,21 +75,19 @@ final class DiskHealth {
     @Nullable
     String obstacle() {
         String cause = fault;
-        return cause == null && (all.areStalled() || batches.areStalled()) ? "no write has ended for seconds" : cause;
+        return cause == null && (all.areStalled() || lanes.stream().anyMatch(Writes::areStalled))
+                ? "no write has ended for seconds"
+                : cause;
     }
 
-    void onWriteBegun(Use use) {
-        all.begun.incrementAndGet();
-        if (use == Use.BATCHES) {
-            batches.begun.incrementAndGet();
+    /** Where a new lane counts its writes. */
+    Writes newLane(Use use) {
+        if (use != Use.BATCHES) {
+            return all;
         }
-    }
-
-    void onWriteEnded(Use use) {
-        all.ended.incrementAndGet();
-        if (use == Use.BATCHES) {
-            batches.ended.incrementAndGet();
-        }
+        Writes lane = new Writes(all);
+        lanes.add(lane);
+        return lane;
     }
 
     /** Notes that something has failed which the whole disk may be to blame for. The next test that passes clears it. */
@@ -174,15 +174,34 @@ final class DiskHealth {
         }
     }
 
-    private static final class Writes {
-        final AtomicLong begun = new AtomicLong();
-        final AtomicLong ended = new AtomicLong();
+    static final class Writes {
+        private final AtomicLong begun = new AtomicLong();
+        private final AtomicLong ended = new AtomicLong();
+        private final @Nullable Writes total;
 
         /** How many had ended when a stall was last found. */
         private volatile long stalledAt = -1;
 
         private long endedAtLastTick;
         private int ticksWithoutAnEnd;
+
+        private Writes(@Nullable Writes total) {
+            this.total = total;
+        }
+
+        void onBegun() {
+            begun.incrementAndGet();
+            if (total != null) {
+                total.onBegun();
+            }
+        }
+
+        void onEnded() {
+            ended.incrementAndGet();
+            if (total != null) {
+                total.onEnded();
+            }
+        }
 
         boolean areStalled() {
             return ended.get() == stalledAt;
@@ -218,7 +237,7 @@ final class DiskHealth {
 
         void tick() {
             all.lookForStall();
-            batches.lookForStall();
+            lanes.forEach(Writes::lookForStall);
             ticksSinceTestBegan++;
             if (testing && ticksSinceTestBegan >= TICKS_FOR_A_HANG) {
                 become(
@@ -233,7 +252,7 @@ final class DiskHealth {
             testing = true;
             testBeganNs = loop.nowNs();
             ticksSinceTestBegan = 0;
-            all.begun.incrementAndGet();
+            all.onBegun();
             tester.submit(this);
         }
 
@@ -244,7 +263,7 @@ final class DiskHealth {
 
         @Override
         public void onDone(@Nullable IOException failure) {
-            all.ended.incrementAndGet();
+            all.onEnded();
             testing = false;
             testTime.record(loop.nowNs() - testBeganNs, TimeUnit.NANOSECONDS);
             failures = failure == null ? 0 : failures + 1;

@@ -43,6 +43,7 @@ final class LogHead implements SegmentStore.Lane {
     private final DiskSpace space;
     private final TailCache cache;
     private final DiskHealth health;
+    private final DiskHealth.Writes writes;
     private final Runnable onSparse;
     private final OncePerTurn commitSoon;
     private final ExtentFormat format = new ExtentFormat();
@@ -73,6 +74,7 @@ final class LogHead implements SegmentStore.Lane {
         this.space = shared.space;
         this.cache = cache;
         this.health = shared.health;
+        this.writes = health.newLane(use);
         this.onSparse = shared.onSparse;
         this.commitSoon = new OncePerTurn(loop, this::commit);
         loop.every(TICK_NS, this::tick);
@@ -122,10 +124,10 @@ final class LogHead implements SegmentStore.Lane {
             return;
         }
         awaitsExtent = true;
-        health.onWriteBegun(use);
+        writes.onBegun();
         pool.refill(failure -> loop.execute(() -> {
             awaitsExtent = false;
-            health.onWriteEnded(use);
+            writes.onEnded();
             if (failure != null) {
                 List.copyOf(due).forEach(appender -> appender.fail(space.blame(failure, use)));
             }
@@ -234,7 +236,7 @@ final class LogHead implements SegmentStore.Lane {
             cache.advance(bytes);
             into.onCommit(bytes, newBytes);
             inFlight.add(this);
-            health.onWriteBegun(use);
+            writes.onBegun();
             try {
                 space.claim(Math.max(0, into.position - into.extent.fileBytes), use);
             } catch (IOException e) {
@@ -267,7 +269,7 @@ final class LogHead implements SegmentStore.Lane {
 
         @Override
         public void onDone(@Nullable IOException cause) {
-            health.onWriteEnded(use);
+            writes.onEnded();
             done = true;
             failure = cause;
             while (!inFlight.isEmpty() && inFlight.getFirst().done) {

@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One append hangs, and the disk answers every other call. */
 class HungAppendTest {
@@ -30,7 +29,6 @@ class HungAppendTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/store-busy-lane-hides-hung-lane.md", withExceptions = AssertionError.class)
     void norDoTheWritesOfAnotherLane() {
         DiskHealth health = hangAnAppend();
         Loop loop = lone.machine.host().newLoop("other-lane");
