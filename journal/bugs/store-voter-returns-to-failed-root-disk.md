@@ -12,4 +12,4 @@
 
 **Cost.** One sync at each start of a node with several disks.
 
-**Limit.** The folder that was last used is still found by the files' times. If the original cannot be renamed, and the clock then steps back, a start may take it again. That counts as an old disk.
+**Limit.** The folder that was last used is found by the files' times. A move leaves a file that is dated after all of the old folder's, so a clock that steps back later does no harm. If the old disk was absent at a start, and the clock is behind, a later start may take it again. That counts as an old disk.

@@ -16,7 +16,7 @@
 | An unreadable roster counts as none | Fixed earlier | `HoldingsReader` reads it again, and meanwhile the node counts as having lost its log |
 | A listing omits a file that cannot be examined, so a new log gets a low number | Fixed earlier | `FileDisk.mayBeFile` omits only what is known to be gone |
 | A sync that finds the disk full stops a voter | Fixed for the spare. True of the log, and kept | [The bug](../bugs/store-spare-file-error-stops-voter.md). After a failed sync of the log, nobody knows what it holds |
-| The files' times choose between two disks' root logs, so a clock step can pick the older | True by the code, and not fixed | It takes a failed disk first. The voter then has an old disk, which `Restart` allows for, and `HomeFolder` deletes neither log |
+| The files' times choose between two disks' root logs, so a clock step can pick the older | Fixed, unless the first disk was absent at a start | `FailingFoldersTest.norDoTheyReturnWhenTheClockGoesBack`. The voter then has an old disk, which `Restart` allows for, and `HomeFolder` deletes neither log |
 
 ## A disk's health
 

@@ -28,6 +28,9 @@ final class HomeFolder {
     private static final String TEST_FILE = "write-test";
     private static final String OLD_LOG = "root.before-";
 
+    /** It is dated after all that the former folder has, and never written, so a clock that goes back does not revive that folder. */
+    private static final String ARRIVAL = "moved-here";
+
     /** With less free space a write may be refused for that, and the root has its room already. */
     private static final long LEAST_FREE_BYTES = 1 << 20;
 
@@ -96,6 +99,9 @@ final class HomeFolder {
                 Files.move(to.resolve(log), to.resolve(OLD_LOG + usedMs));
             }
             Files.move(draft, to.resolve(log));
+            root.open(ARRIVAL).close();
+            Files.setLastModifiedTime(to.resolve(ROOT).resolve(ARRIVAL), FileTime.fromMillis(usedMs));
+            FileDisk.sync(to.resolve(ROOT).resolve(ARRIVAL));
             root.syncFolder();
             putAside(from, log, usedMs);
         }

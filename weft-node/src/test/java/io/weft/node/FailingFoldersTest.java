@@ -12,6 +12,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -76,6 +77,31 @@ class FailingFoldersTest {
             Files.deleteIfExists(path.resolve("a/write-test"));
         }
         assertThat(path.resolve("a")).isDirectoryRecursivelyContaining("glob:**/root.before-*/log");
+    }
+
+    @Test
+    void norDoTheyReturnWhenTheClockGoesBack() throws IOException {
+        Path old = path.resolve("a/root/raft/log");
+        try (DataFolders folders = take("a,b", DataDisk.CALL_LIMIT)) {
+            folders.root().folder("raft").open("log").close();
+        }
+        FileTime written = Files.getLastModifiedTime(old);
+        Files.deleteIfExists(path.resolve("a/write-test"));
+        Files.createDirectory(path.resolve("a/write-test"));
+        take("a,b", DataDisk.CALL_LIMIT).close();
+
+        // A disk that takes no writes cannot put its log aside.
+        Files.delete(path.resolve("a/write-test"));
+        Files.createDirectories(old.getParent());
+        Files.setLastModifiedTime(Files.createFile(old), written);
+        Files.setLastModifiedTime(
+                Files.writeString(path.resolve("b/root/raft/log"), "later entries"),
+                FileTime.from(written.toInstant().minus(Duration.ofHours(1))));
+
+        try (DataFolders folders = take("a,b", DataDisk.CALL_LIMIT)) {
+            folders.root().open("next").close();
+        }
+        assertThat(path.resolve("b/root/next")).exists();
     }
 
     private Path pipe(String name) throws Exception {
