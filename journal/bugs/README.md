@@ -32,7 +32,6 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 | [rights-describe-names-topics-of-own-groups](rights-describe-names-topics-of-own-groups.md) | `weft groups describe` of a group of Weft's own readers names topics that the user may not see |
 | [rights-kafka-flood-fails-stored-records](rights-kafka-flood-fails-stored-records.md) | Under a lasting flood over its quota, Kafka's producer reports many stored records as failed |
 | [rights-one-user-takes-all-groups](rights-one-user-takes-all-groups.md) | One user's groups can take all the room, and another user's first group is refused |
-| [store-busy-lane-hides-hung-lane](store-busy-lane-hides-hung-lane.md) | A broker does not notice that one lane's append hangs while another lane writes to the same disk |
 | [forgotten-leader-of-replaced-voters](recovery/forgotten-leader-of-replaced-voters.md) | After a rollback with clocks behind, nodes can look for a forgotten leader for good |
 | [old-conditions-stall-after-takeover](publishing/old-conditions-stall-after-takeover.md) | After a takeover, conditions with old positions wait for seconds |
 
@@ -269,6 +268,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [salvage-rollback-after-trim-drops-archived-messages](salvage-rollback-after-trim-drops-archived-messages.md) | After a rollback, kept topics lose what was trimmed since, though their files have it |
 | [salvage-rollback-locks-out-kafka-producers](salvage-rollback-locks-out-kafka-producers.md) | After a recovery from an old root log, Kafka's producers without idempotence cannot write |
 | [salvage-second-loss-is-not-named](salvage-second-loss-is-not-named.md) | A plan says that the log has a lost file's messages, though an earlier recovery gave them up |
+| [sized-topic-hidden-early](storage/sized-topic-hidden-early.md) | A topic with `retention.bytes` kept less than that |
 | [slow-key-reader-never-finishes](slow-key-reader-never-finishes.md) | A slow reader of one busy key of a compacted topic never reached its end |
 | [small-answers-cut-reader-off](small-answers-cut-reader-off.md) | Several small answers from the disk cut a healthy reader off |
 | [starved-broker-raises-p99](starved-broker-raises-p99.md) | A broker with a fifth of its processor can raise publishers' p99 by more than half |
@@ -277,6 +277,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [starved-relay-hidden-by-small-delays](starved-relay-hidden-by-small-delays.md) | A reader stayed for over a second with a relay that was short of processors |
 | [steady-restart-counts-as-many-failovers](steady-restart-counts-as-many-failovers.md) | Long after a restart the shards moved again, and calls that were under way could end as unknown |
 | [steady-stalled-root-restarts-shards](steady-stalled-root-restarts-shards.md) | When the voters' disks hang for some seconds, healthy shards may be restarted twice |
+| [store-busy-lane-hides-hung-lane](store-busy-lane-hides-hung-lane.md) | A broker does not notice that one lane's append hangs while another lane writes to the same disk |
 | [store-damaged-old-copy-hides-repaired-one](store-damaged-old-copy-hides-repaired-one.md) | A damaged copy on a disk that returned hid the repaired copy on the broker's other disk |
 | [store-disk-test-hides-hung-append](store-disk-test-hides-hung-append.md) | A broker whose appends hung said that it had room after each test of its disk |
 | [store-failed-disk-listing-ends-node](store-failed-disk-listing-ends-node.md) | A broker exited when one of its disks failed so that the folder could not be listed |
@@ -330,7 +331,6 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [use-group-cannot-go-on-after-loss](use-group-cannot-go-on-after-loss.md) | After a loss in the archive, `weft read --group` had no way to go on |
 | [use-read-last-misses-live-key](use-read-last-misses-live-key.md) | `weft read --key K --last` sometimes printed nothing for a busy key |
 | [use-worker-recipe-cannot-restart](use-worker-recipe-cannot-restart.md) | The exactly-once worker could not restart while it caught up on a compacted topic |
-| [sized-topic-hidden-early](storage/sized-topic-hidden-early.md) | A topic with `retention.bytes` kept less than that |
 
 ## Fixed earlier
 

@@ -6,10 +6,12 @@
 
 **Cause.** A failed disk was reported as having no room, so the excess had no taker.
 
-**Fix.** A broker whose disks have all failed reports nothing, and counts as away, like one that is down.
+**Fix.** A broker's report says if one of its disks has failed. It is then judged by its limit alone, like one that has not reported.
 
-**Test.** `ExcessTest.theMovesWaitForADiskThatFailsForAWhile` fails without the fix.
+**What failed.** At first only a broker whose disks had all failed was excused. One that lost the larger of two still reported the other's room.
 
-**Cost.** The excess stays until that disk works, or its broker is drained.
+**Test.** `ExcessTest.theMovesWaitForADiskThatFailsForAWhile` and `andForTheLargerOfTwoDisks` fail without the fix.
 
-**Not covered.** A broker that has lost one of several disks reports the others' room. What does not fit there is trimmed, even if the disk comes back. A disk that fails only to create files counts as full.
+**Cost.** The excess stays until that disk works or is taken out of `data.dir`, or its broker is drained.
+
+**Limit.** A disk that takes no new file, for lack of inodes or quota, counts as full.

@@ -105,9 +105,14 @@ public final class CatalogMessages {
         }
     }
 
-    /** Tells the leader how much more a broker's disks can take, that together with its copies, and whether it lacks headroom. It is only a hint, and needs format 4. */
+    /** Tells the leader how much more a broker's disks can take, that together with its copies, and whether it lacks headroom or one of its disks. It is only a hint, and needs format 4. */
     @Tag(0x6B1F40D3)
-    public record ReportRoom(int node, long spareBytes, long capacityBytes, boolean pressed) implements Request<Done> {}
+    public record ReportRoom(
+            int node,
+            long spareBytes,
+            long capacityBytes,
+            boolean pressed,
+            @Added boolean lacksADisk) implements Request<Done> {}
 
     /** Asks which of a node's unlisted copies the catalog would list now. */
     @Tag(0x7CCBC9BA)

@@ -78,7 +78,7 @@ final class FreeSpace {
                 .toList();
     }
 
-    /** A broker that has not reported its disks to this leader is judged by its limit. */
+    /** A broker that has not reported all its disks to this leader is judged by its limit. */
     Room lastKnown(Member broker) {
         return room(broker, lastReport(broker.id()));
     }
@@ -92,7 +92,10 @@ final class FreeSpace {
     }
 
     private ReportRoom lastReport(int node) {
-        return reports.getOrDefault(node, new ReportRoom(node, Long.MAX_VALUE, Long.MAX_VALUE, false));
+        ReportRoom report = reports.get(node);
+        return report == null || report.lacksADisk()
+                ? new ReportRoom(node, Long.MAX_VALUE, Long.MAX_VALUE, false, false)
+                : report;
     }
 
     private Room room(Member broker, ReportRoom disks) {

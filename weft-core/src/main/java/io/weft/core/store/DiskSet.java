@@ -252,9 +252,9 @@ public final class DiskSet implements SegmentStore {
     @Override
     public long spareBytes() throws IOException {
         long total = 0;
-        long most = UNKNOWN_ROOM;
+        long most = Long.MIN_VALUE;
         for (DiskStore disk : disks) {
-            long bytes = disk.hasFailed() ? UNKNOWN_ROOM : disk.spareBytes();
+            long bytes = disk.hasFailed() ? Long.MIN_VALUE : disk.spareBytes();
             total += Math.max(0, bytes);
             most = Math.max(most, bytes);
         }

@@ -13,8 +13,6 @@ import org.jspecify.annotations.Nullable;
  * to the keeper's disk loop, which alone changes the copies' files.
  */
 public interface SegmentStore {
-    /** The spare bytes of a store whose disks have all failed. */
-    long UNKNOWN_ROOM = Long.MIN_VALUE;
 
     /** Who wants space. Batches leave all of the reserve, the archive and copies that are made again leave half, and the rest a quarter, for the root's log. */
     enum Use {

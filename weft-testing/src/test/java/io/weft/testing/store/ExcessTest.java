@@ -72,6 +72,28 @@ class ExcessTest {
     }
 
     @Test
+    void andForTheLargerOfTwoDisks() throws IOException {
+        SimCluster cluster = FilledCluster.withBrokers(2).set("repair.rate", "128KiB");
+        FilledCluster filled = new FilledCluster(cluster).publish(MESSAGES).settle();
+        int taker = cluster.addNode("broker");
+        cluster.machine(taker).disk().setCapacity(2L << 20);
+        SimDisk larger = cluster.machine(taker).addDisk("second");
+        larger.setCapacity(8L << 30);
+        cluster.start(taker);
+        filled.run(20);
+        limit(filled, 4, "1MiB");
+        filled.run(3);
+
+        larger.failWhere((operation, name) -> operation == SimDisk.Operation.WRITE);
+        filled.run(20);
+        larger.failWhere((operation, name) -> false);
+        filled.run(200);
+
+        assertThat(cluster.status().start()).isZero();
+        assertThat(heldBytes(filled, 4)).isLessThan(heldBytes(filled, 5) / 3);
+    }
+
+    @Test
     void segmentsThatWereOpenWhenTheLimitWasSetAreNoNewLoad() throws IOException {
         FilledCluster filled = new FilledCluster(
                 FilledCluster.withBrokers(3).set("segment.bytes", "128MiB").set("repair.rate", "16KiB"));
