@@ -91,8 +91,7 @@ final class CopyJob {
         void add(long position, int message, long orderedMs) {
             heldBytes -= bytes();
             if (writer == null) {
-                writer = new FileWriter(job.loop.allocator(), from, (int)
-                        Math.min(FileWriter.SECTION_BYTES, job.worker.fileBytes() / 2));
+                writer = new FileWriter(job.loop.allocator(), from, job.worker.fileBytes());
                 wallMs = -1;
                 open.add(this);
             }

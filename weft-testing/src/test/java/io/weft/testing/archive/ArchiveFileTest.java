@@ -172,8 +172,23 @@ class ArchiveFileTest {
                 .isEqualTo(page(files.get(1), "events").before());
     }
 
+    /** A reader holds one expanded section of each of its topics. */
+    @Test
+    void aMergeKeepsSectionsWithinHalfAFile() {
+        List<ArchiveFile> outputs = new ArrayList<>();
+        Merge.Rules rules = new Merge.Rules(topics, Long.MAX_VALUE, 0, 40_000, 1 << 20);
+        await(Merge.run(
+                loop, List.of(write(500)), rules, written -> put(written).thenAccept(outputs::add)));
+
+        assertThat(read(outputs)).isEqualTo(log);
+        assertThat(await(outputs.get(0).footer()).sections())
+                .map(blocks ->
+                        blocks.stream().mapToLong(Footer.Block::plainBytes).sum())
+                .allSatisfy(bytes -> assertThat(bytes).isLessThan(30_000));
+    }
+
     private ArchiveFile write(int batches) {
-        FileWriter writer = new FileWriter(loop.allocator(), log.size(), 32 << 10);
+        FileWriter writer = new FileWriter(loop.allocator(), log.size(), 64 << 10);
         NAMES.forEach(name -> writer.addTopic(topics.get(name), Numbering.DENSE, counts.get(name), List.of()));
         for (int i = 0; i < batches; i++) {
             long first = log.size();

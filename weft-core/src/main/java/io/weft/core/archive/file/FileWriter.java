@@ -83,16 +83,12 @@ public final class FileWriter implements AutoCloseable {
 
     private record ConditionalBlock(String topic, IntArrayList rows) {}
 
-    public FileWriter(ByteBufAllocator allocator, long from) {
-        this(allocator, from, SECTION_BYTES);
-    }
-
-    /** Smaller sections take less memory, and cost their readers more requests. */
-    public FileWriter(ByteBufAllocator allocator, long from, int sectionBytes) {
+    /** A section is at most half of {@code fileBytes}. Smaller ones take less memory, and cost their readers more requests. */
+    public FileWriter(ByteBufAllocator allocator, long from, long fileBytes) {
         this.allocator = allocator;
         this.from = from;
         this.end = from;
-        this.sectionBytes = sectionBytes;
+        this.sectionBytes = (int) Math.min(SECTION_BYTES, fileBytes / 2);
         this.parts = new PartEncoder(allocator);
         this.bodies = allocator.directBuffer();
     }

@@ -175,7 +175,7 @@ public final class Merge {
         return (joins ? completedFuture(true) : endOutput()).thenApply(ready -> {
             FileWriter out = writer != null
                     ? writer
-                    : new FileWriter(loop.allocator(), file.info().from());
+                    : new FileWriter(loop.allocator(), file.info().from(), rules.fileBytes);
             writer = out;
             writtenTo = file.info().to();
             pages.forEach(page -> out.addPage(page.topic, page.counts, page.slots));
