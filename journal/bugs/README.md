@@ -213,7 +213,9 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [kafka-wide-fetch-crashes-node](kafka-wide-fetch-crashes-node.md) | One Kafka consumer of very many partitions ran its listener's node out of memory |
 | [kafka-wide-produce-refused-for-room](kafka-wide-produce-refused-for-room.md) | An idle listener refused part of one wide produce request, and with `acks=0` those records vanished |
 | [kafka-wide-time-search-never-ends](kafka-wide-time-search-never-ends.md) | A Kafka search by time over a few hundred partitions never ended |
+| [kept-topics-fill-the-catalog](kept-topics-fill-the-catalog.md) | Kept topics' files fill the catalog, and no trim gives publishers room again |
 | [loss-of-scattered-records-after-renumbering-untold](loss-of-scattered-records-after-renumbering-untold.md) | After a forced trim or a recovery, a Kafka group was not always told that it had lost records that lay among others |
+| [merged-sections-outgrow-small-nodes](merged-sections-outgrow-small-nodes.md) | Compaction writes sections so large that a small node may refuse a reader of nine topics |
 | [model-delete-records-hides-later-records](model-delete-records-hides-later-records.md) | After a forced trim, `DeleteRecords` hides archived records beyond its offset |
 | [model-file-gets-wrong-offsets](model-file-gets-wrong-offsets.md) | With a bucket, a kept topic's file can get wrong offsets, so that Kafka's consumers skip records |
 | [model-group-without-commit-misses-tombstones](model-group-without-commit-misses-tombstones.md) | A new group that was handed values, and never committed, missed their tombstones untold |

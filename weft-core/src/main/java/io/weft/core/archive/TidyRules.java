@@ -13,11 +13,12 @@ record TidyRules(Topic topic, KeptTopic kept, long nowMs) {
 
     private static final long BYTES_FOR_A_REST_MS = 1024;
 
-    boolean isDue() {
+    /** Each file on the brokers takes room in the catalog, so while that is crowded any two new ones are joined. */
+    boolean isDue(boolean isCrowded) {
         return kept.bytes() > 0
                 && !kept.awaitsClock()
                 && (kept.tidied().firstEnd() <= topic.lowestFloor()
-                        || kept.copiedFiles() - kept.tidied().seenFiles() >= NEW_FILES
+                        || kept.copiedFiles() - kept.tidied().seenFiles() >= (isCrowded ? 2 : NEW_FILES)
                         || isCleaningDue());
     }
 

@@ -55,7 +55,8 @@ public final class Catalog implements RootPart {
     private static final int VERSION = 1;
     private static final int MAX_GUESSED_HOLDERS = 64;
 
-    private static final String MEMORY_ADVICE = "trim the log, set retention, or give the voters a larger heap";
+    private static final String MEMORY_ADVICE =
+            "trim the log, set retention, keep fewer topics, or give the voters a larger heap";
 
     private final RootState root;
     private final Settings settings;
@@ -139,6 +140,11 @@ public final class Catalog implements RootPart {
     /** The bytes of all closed segments, each counted once. This goes through the whole catalog. */
     public long closedBytes() {
         return closed.distinctBytes();
+    }
+
+    /** For the leader: whether half of its memory for segments is taken. */
+    public boolean isCrowded() {
+        return closed.memoryBytes() > memory.limitBytes() / 2;
     }
 
     /** How many segments have no copy left that the catalog knows of. */

@@ -15,13 +15,13 @@ import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongPredicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,11 +31,6 @@ import org.jspecify.annotations.Nullable;
  * is also in its {@link Holders}, and unless it is the archive's, in its kind's heap by mark.
  */
 final class ClosedSegments {
-    private static final int PAGE_BITS = 8;
-    private static final long CELL_BYTES = 19;
-    private static final long PAGE_BYTES = CELL_BYTES << PAGE_BITS;
-    private static final long HOLDER_BITS_BYTES = Short.BYTES << PAGE_BITS;
-
     /** Its places in a heap and in its holders, with room to grow, and its encoding. */
     private static final long ROW_BYTES = 48;
 
@@ -44,31 +39,13 @@ final class ClosedSegments {
 
     private static final Kind[] KINDS = Kind.values();
 
-    private final Long2ObjectOpenHashMap<Page> pages = new Long2ObjectOpenHashMap<>();
+    private final Long2ObjectOpenHashMap<SegmentPage> pages = new Long2ObjectOpenHashMap<>();
     private final Map<IntList, Holders> groups = new LinkedHashMap<>();
     private final LongHeapPriorityQueue[] byMark = new LongHeapPriorityQueue[KINDS.length];
     private final Int2LongOpenHashMap batchBytes = new Int2LongOpenHashMap();
     private final Int2LongOpenHashMap uncountedBytes = new Int2LongOpenHashMap();
-    private int pagesWithBits;
+    private long pageBytes;
     private long rows;
-
-    private static final class Page {
-        final long[] marks = new long[1 << PAGE_BITS];
-        final int[] lengths = new int[1 << PAGE_BITS];
-        final byte[] kinds = new byte[1 << PAGE_BITS];
-        final byte[] lanes = new byte[1 << PAGE_BITS];
-        final @Nullable Holders[] holders = new Holders[1 << PAGE_BITS];
-        /** The {@link Holder#bits} of a row's holders, from the lowest node up. Most pages have none. */
-        short @Nullable [] holderBits;
-
-        int rows;
-        /** The page as the last snapshot holds it, unless it has changed since. */
-        byte @Nullable [] encoded;
-
-        int holderBits(int row) {
-            return holderBits == null ? 0 : holderBits[row];
-        }
-    }
 
     ClosedSegments() {
         for (int i = 0; i < byMark.length; i++) {
@@ -79,14 +56,9 @@ final class ClosedSegments {
         }
     }
 
-    /**
-     * About what it takes on the heap, with the last snapshot. The empty rows of each kind's first and last page are left out,
-     * since no trim frees them.
-     */
+    /** About what it takes on the heap, with the last snapshot. */
     long memoryBytes() {
-
-        long pageBytes = Math.max(rows * CELL_BYTES, (pages.size() - 2L * KINDS.length) * PAGE_BYTES);
-        return pageBytes + pagesWithBits * HOLDER_BITS_BYTES + rows * ROW_BYTES;
+        return pageBytes + rows * ROW_BYTES;
     }
 
     void add(Closed segment, IntList nodes) {
@@ -94,13 +66,14 @@ final class ClosedSegments {
     }
 
     private void add(Closed segment, Holders holders, int holderBits) {
-        Page page = pages.computeIfAbsent(pageNumber(segment.id()), number -> new Page());
-        int row = row(segment.id());
-        page.marks[row] = segment.mark();
-        page.lengths[row] = segment.length();
-        page.kinds[row] = (byte) segment.kind().ordinal();
-        page.lanes[row] = (byte) Records.lane(segment.id());
-        page.rows++;
+        SegmentPage page = pages.computeIfAbsent(pageNumber(segment.id()), number -> new SegmentPage());
+        pageBytes -= page.memoryBytes();
+        int cell = page.insert(row(segment.id()));
+        pageBytes += page.memoryBytes();
+        page.marks[cell] = segment.mark();
+        page.lengths[cell] = segment.length();
+        page.kinds[cell] = (byte) segment.kind().ordinal();
+        page.lanes[cell] = (byte) Records.lane(segment.id());
         list(segment.id(), holders, holderBits);
         rows++;
         if (segment.kind() != Kind.ARCHIVE) {
@@ -111,25 +84,25 @@ final class ClosedSegments {
     /** Who holds a segment, or null if it is not in the table. */
     @Nullable
     IntList holders(long segment) {
-        Page page = pages.get(pageNumber(segment));
-        Holders holders = page == null ? null : page.holders[row(segment)];
-        return holders == null || page.lanes[row(segment)] != Records.lane(segment) ? null : holders.nodes;
+        SegmentPage page = pages.get(pageNumber(segment));
+        Holders holders = page == null || !page.has(row(segment)) ? null : page.holders[cell(page, segment)];
+        return holders == null || page.lanes[cell(page, segment)] != Records.lane(segment) ? null : holders.nodes;
     }
 
     /** The segment must be in the table. */
     Closed get(long segment) {
-        Page page = page(segment);
-        int row = row(segment);
-        return new Closed(segment, KINDS[page.kinds[row]], page.lengths[row], page.marks[row]);
+        SegmentPage page = page(segment);
+        int cell = cell(page, segment);
+        return new Closed(segment, KINDS[page.kinds[cell]], page.lengths[cell], page.marks[cell]);
     }
 
     /** The segment must be in the table. */
     List<Holder> holdersInFull(long segment) {
-        Page page = page(segment);
-        IntList nodes = Objects.requireNonNull(page.holders[row(segment)]).nodes;
+        SegmentPage page = page(segment);
+        IntList nodes = Objects.requireNonNull(page.holders[cell(page, segment)]).nodes;
         List<Holder> holders = new ArrayList<>();
         for (int i = 0; i < nodes.size(); i++) {
-            holders.add(Holder.of(nodes.getInt(i), page.holderBits(row(segment)) >> (i * Holder.BITS)));
+            holders.add(Holder.of(nodes.getInt(i), page.holderBits[cell(page, segment)] >> (i * Holder.BITS)));
         }
         return holders;
     }
@@ -146,7 +119,8 @@ final class ClosedSegments {
 
     void shorten(long segment, int length, IntList nodes) {
         unlist(segment);
-        page(segment).lengths[row(segment)] = length;
+        SegmentPage page = page(segment);
+        page.lengths[cell(page, segment)] = length;
         list(segment, group(nodes), 0);
     }
 
@@ -166,8 +140,12 @@ final class ClosedSegments {
     void drop(long segment) {
         rows--;
         unlist(segment);
-        if (--page(segment).rows == 0) {
-            pagesWithBits -= pages.remove(pageNumber(segment)).holderBits == null ? 0 : 1;
+        SegmentPage page = page(segment);
+        pageBytes -= page.memoryBytes();
+        page.delete(row(segment));
+        pageBytes += page.memoryBytes();
+        if (page.size() == 0) {
+            pages.remove(pageNumber(segment));
         }
     }
 
@@ -212,9 +190,8 @@ final class ClosedSegments {
     /** The bytes of all segments, however many copies they have. This goes through the whole table. */
     long distinctBytes() {
         return pages.values().stream()
-                .flatMapToLong(page -> IntStream.range(0, page.lengths.length)
-                        .filter(row -> page.holders[row] != null)
-                        .mapToLong(row -> page.lengths[row]))
+                .flatMapToLong(
+                        page -> Arrays.stream(page.lengths, 0, page.size()).asLongStream())
                 .sum();
     }
 
@@ -245,7 +222,7 @@ final class ClosedSegments {
         List<byte[]> blocks = new ArrayList<>(pages.size() + 1);
         blocks.add(ByteBuffer.allocate(Integer.BYTES).putInt(pages.size()).array());
         for (long number : pages.keySet().longStream().sorted().toArray()) {
-            Page page = pages.get(number);
+            SegmentPage page = pages.get(number);
             if (page.encoded == null) {
                 page.encoded = encode(number, page);
             }
@@ -255,19 +232,20 @@ final class ClosedSegments {
     }
 
     /** A row names its holders by their place among those of its page. The first row that has them spells them out. */
-    private static byte[] encode(long number, Page page) {
-        ByteBuf out = Unpooled.buffer().writeLong(number).writeShort(page.rows);
+    private static byte[] encode(long number, SegmentPage page) {
+        ByteBuf out = Unpooled.buffer().writeLong(number).writeShort(page.size());
         List<Holders> named = new ArrayList<>();
-        for (int row = 0; row < page.holders.length; row++) {
-            Holders holders = page.holders[row];
-            if (holders != null) {
-                out.writeByte(row).writeByte(page.lanes[row]);
-                if (page.holderBits(row) == 0) {
-                    out.writeByte(page.kinds[row]);
+        for (int row = 0; row < SegmentPage.ROWS; row++) {
+            if (page.has(row)) {
+                int cell = page.cell(row);
+                Holders holders = Objects.requireNonNull(page.holders[cell]);
+                out.writeByte(row).writeByte(page.lanes[cell]);
+                if (page.holderBits[cell] == 0) {
+                    out.writeByte(page.kinds[cell]);
                 } else {
-                    out.writeByte(page.kinds[row] | HAS_BITS).writeShort(page.holderBits(row));
+                    out.writeByte(page.kinds[cell] | HAS_BITS).writeShort(page.holderBits[cell]);
                 }
-                out.writeInt(page.lengths[row]).writeLong(page.marks[row]);
+                out.writeInt(page.lengths[cell]).writeLong(page.marks[cell]);
                 int place = named.indexOf(holders);
                 out.writeByte(place < 0 ? named.size() : place);
                 if (place < 0) {
@@ -283,7 +261,7 @@ final class ClosedSegments {
     void load(ByteBuf in) {
         pages.clear();
         rows = 0;
-        pagesWithBits = 0;
+        pageBytes = 0;
         groups.clear();
         batchBytes.clear();
         uncountedBytes.clear();
@@ -300,7 +278,8 @@ final class ClosedSegments {
         long number = in.readLong();
         List<Holders> named = new ArrayList<>();
         for (int rowsLeft = in.readShort(); rowsLeft > 0; rowsLeft--) {
-            long id = (number << PAGE_BITS | in.readUnsignedByte()) << Records.LANE_BITS | in.readUnsignedByte();
+            long id = (number << SegmentPage.ROW_BITS | in.readUnsignedByte()) << Records.LANE_BITS
+                    | in.readUnsignedByte();
             int kind = in.readUnsignedByte();
             int holderBits = (kind & HAS_BITS) == 0 ? 0 : in.readShort();
             Closed segment = new Closed(id, KINDS[kind & ~HAS_BITS], in.readInt(), in.readLong());
@@ -325,25 +304,19 @@ final class ClosedSegments {
 
     private void list(long segment, Holders holders, int holderBits) {
         holders.add(segment);
-        Page page = page(segment);
-        page.holders[row(segment)] = holders;
-        if (page.holderBits == null && holderBits != 0) {
-            page.holderBits = new short[1 << PAGE_BITS];
-            pagesWithBits++;
-        }
-        if (page.holderBits != null) {
-            page.holderBits[row(segment)] = (short) holderBits;
-        }
+        SegmentPage page = page(segment);
+        page.holders[cell(page, segment)] = holders;
+        page.holderBits[cell(page, segment)] = (short) holderBits;
         page.encoded = null;
         count(segment, 1);
     }
 
     private void unlist(long segment) {
-        Page page = page(segment);
-        Holders holders = page.holders[row(segment)];
+        SegmentPage page = page(segment);
+        Holders holders = page.holders[cell(page, segment)];
         if (holders != null) {
             count(segment, -1);
-            page.holders[row(segment)] = null;
+            page.holders[cell(page, segment)] = null;
             page.encoded = null;
             holders.remove(segment);
             if (holders.size() == 0) {
@@ -353,28 +326,33 @@ final class ClosedSegments {
     }
 
     private void count(long segment, long sign) {
-        Page page = page(segment);
-        if (page.kinds[row(segment)] == Kind.BATCHES.ordinal()) {
+        SegmentPage page = page(segment);
+        if (page.kinds[cell(page, segment)] == Kind.BATCHES.ordinal()) {
             for (Holder holder : holdersInFull(segment)) {
                 (holder.uncounted() ? uncountedBytes : batchBytes)
-                        .addTo(holder.node(), sign * page.lengths[row(segment)]);
+                        .addTo(holder.node(), sign * page.lengths[cell(page, segment)]);
             }
         }
     }
 
     private long mark(long segment) {
-        return page(segment).marks[row(segment)];
+        SegmentPage page = page(segment);
+        return page.marks[cell(page, segment)];
     }
 
-    private Page page(long segment) {
+    private SegmentPage page(long segment) {
         return Objects.requireNonNull(pages.get(pageNumber(segment)));
     }
 
     private static long pageNumber(long segment) {
-        return segment >>> (Records.LANE_BITS + PAGE_BITS);
+        return segment >>> (Records.LANE_BITS + SegmentPage.ROW_BITS);
+    }
+
+    private static int cell(SegmentPage page, long segment) {
+        return page.cell(row(segment));
     }
 
     private static int row(long segment) {
-        return (int) (segment >>> Records.LANE_BITS) & ((1 << PAGE_BITS) - 1);
+        return (int) (segment >>> Records.LANE_BITS) & ((1 << SegmentPage.ROW_BITS) - 1);
     }
 }

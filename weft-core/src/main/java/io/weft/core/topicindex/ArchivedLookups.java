@@ -100,8 +100,9 @@ final class ArchivedLookups {
         return local.thenCompose(answer -> start.thenCompose(keptFrom -> {
             Iterator<Place> edges = answer.places().listIterator(lookups.size());
             List<CompletableFuture<Place>> found = new ArrayList<>();
+            long lowestFloor = topic.lowestFloor();
             // Files below every floor may be gone, unless they are the log's.
-            long first = Math.min(logStart, Math.max(keptFrom, topic.lowestFloor()));
+            long first = Math.min(logStart, Math.max(keptFrom, lowestFloor));
             UnaryOperator<Place> counted = Math.max(first, topic.firstCreated()) < answer.countedFrom()
                     ? Place::ofAnyTime
                     : UnaryOperator.identity();
@@ -111,8 +112,7 @@ final class ArchivedLookups {
                 boolean passesLosses = lookup.kind() == Lookup.Kind.OFFSET
                         && topic.settings().outlivesLog()
                         && cluster.view().hasFormat(5);
-                long from =
-                        Math.max(lowest(lookup, topic), passesLosses ? Math.min(first, topic.lowestFloor()) : first);
+                long from = Math.max(lowest(lookup, topic), passesLosses ? Math.min(first, lowestFloor) : first);
                 found.add(
                         lowest(lookup, topic) < localStart
                                 ? new Search(topic, answer, lookup, from, keptFrom, above)

@@ -211,6 +211,22 @@ class CatalogTest {
         }
     }
 
+    @Test
+    void segmentsThatOutliveAllTheirNeighboursTakeLittleRoom() {
+        for (int round = 0; round < 20; round++) {
+            long kept = open(Kind.EPOCHS);
+            root.catalog().reference(new RecordRef(kept, 0, 50), 1);
+            root.ask(new RetireSegments(new long[] {kept}));
+            for (int i = 0; i < 256; i++) {
+                closed(50);
+            }
+            root.trim(root.end());
+        }
+        assertThat(root.catalog().waitingFor()).isEmpty();
+        root.reload();
+        assertThat(copiesAfter(0)).hasSize(20).allMatch(segment -> segment.kind() == Kind.EPOCHS);
+    }
+
     private List<Closed> copiesAfter(long segment) {
         return root.ask(new AskCopies(one, segment)).copies();
     }
