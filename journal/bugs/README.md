@@ -20,8 +20,6 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 | [kafka-held-up-request-lands-late](kafka-held-up-request-lands-late.md) | Without idempotence, librdkafka's request that a failure held up is stored after later records, even with `max.in.flight=1` |
 | [kafka-late-reset-by-librdkafka-undoes-commits](kafka-late-reset-by-librdkafka-undoes-commits.md) | A late reset by librdkafka's admin client undoes what a Kafka group's members committed before they left |
 | [kafka-short-lived-producers-use-up-names](kafka-short-lived-producers-use-up-names.md) | Thirty runs of a short job with an idempotent Kafka producer use up the names, and new producers are refused for hours |
-| [model-kafka-consumer-not-told-of-floor](model-kafka-consumer-not-told-of-floor.md) | In a simulation, a Kafka consumer is not told that a record it had yet to read was hidden |
-| [model-shared-group-misses-kept-message](model-shared-group-misses-kept-message.md) | In a simulation, a shared group misses a kept message untold after a recovery |
 | [name-with-lost-count-repeats-messages](name-with-lost-count-repeats-messages.md) | After a recovery that loses a name's records, its publisher resumes too early and repeats messages |
 | [order-healed-node-blocks-next-handover](order-healed-node-blocks-next-handover.md) | A slow leader keeps the lead for 10, 20 and then 40 s if another node was slow shortly before |
 | [order-leader-cut-from-brokers-keeps-lead](order-leader-cut-from-brokers-keeps-lead.md) | A leader that is cut off from the brokers, but not from the voters, keeps the lead and declares all brokers dead |
@@ -219,8 +217,10 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [model-delete-records-hides-later-records](model-delete-records-hides-later-records.md) | After a forced trim, `DeleteRecords` hides archived records beyond its offset |
 | [model-file-gets-wrong-offsets](model-file-gets-wrong-offsets.md) | With a bucket, a kept topic's file can get wrong offsets, so that Kafka's consumers skip records |
 | [model-group-without-commit-misses-tombstones](model-group-without-commit-misses-tombstones.md) | A new group that was handed values, and never committed, missed their tombstones untold |
+| [model-kafka-consumer-not-told-of-floor](model-kafka-consumer-not-told-of-floor.md) | The simulation wanted a consumer to be told of a hidden record that a recovery had given up since |
 | [model-recovery-hides-trim-from-kafka](model-recovery-hides-trim-from-kafka.md) | After a recovery that loses the topic index's counts, a Kafka consumer was not told of an earlier trim |
 | [model-seek-accepts-later-loss](model-seek-accepts-later-loss.md) | After `seek(e.start())`, a reader silently skips messages that are removed after the seek |
+| [model-shared-group-misses-kept-message](model-shared-group-misses-kept-message.md) | Readers of a kept topic passed over a hole in the whole log's files, though the topic's own files had those messages |
 | [operator-backup-fails-under-read-quota](operator-backup-fails-under-read-quota.md) | Under a low read quota a backup fails, and says that no broker serves a segment |
 | [operator-one-added-node-binds-cluster-to-bucket](operator-one-added-node-binds-cluster-to-bucket.md) | One added node with an archive.url binds the cluster to that bucket for good |
 | [operator-one-brokers-limit-trims-whole-log](operator-one-brokers-limit-trims-whole-log.md) | A limit for one broker deleted most of the log, though the others could take its copies |

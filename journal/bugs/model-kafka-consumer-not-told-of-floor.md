@@ -1,9 +1,11 @@
-# In a simulation, a Kafka consumer is not told that a record it had yet to read was hidden
+# The simulation wanted a consumer to be told of a hidden record that a recovery had given up since
 
-**Open.** [The simulation of all features](../product-simulation.md) found it with seed 268, at 10191827. Two of the seeds 200 to 295 failed.
+**Fixed,** in the simulation's rule. [It](../product-simulation.md) failed with seeds 268 and 320, at f7aa1dbf.
 
-**How it showed.** A kept topic's floors rose to 1292, 300 ms after message 1290 was sent. A consumer passed that message with no error.
+**How it showed.** A consumer stood at position 1272, and its topic was deleted at 1292. A recovery then gave up 1266 to 1295. The consumer went on at 1296 with no error.
 
-**Cause.** Not traced. The fault may also be in the simulation's rule.
+**Cause.** Every record that it missed was named by the accepted plan, and [readers pass over those](../../docs/recovery.md#segments-are-gone). But the ledger looked only at the first thing that had removed a message.
 
-**Test.** `ProductSimulationTest.aKafkaConsumerIsToldOfAFloorThatPassesIt` is expected to fail. A change of timing can make that seed pass without a fix, so trace it at that commit.
+**Fix.** A position that a plan gives up needs no notice, whatever had hidden it before.
+
+**Test.** Both seeds pass at f7aa1dbf with the new rule. Any change of timing draws other runs.

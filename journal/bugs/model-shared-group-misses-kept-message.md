@@ -1,9 +1,14 @@
-# In a simulation, a shared group misses a kept message untold after a recovery
+# Readers of a kept topic passed over a hole in the whole log's files, though the topic's own files had those messages
 
-**Open.** [The simulation of all features](../product-simulation.md) found it with seed 227, at 10191827. Two of the seeds 200 to 295 failed.
+**Fixed.** [The simulation of all features](../product-simulation.md) found it with seed 227, at 10191827.
 
-**How it showed.** After a recovery that logged 0 messages as given up, a group was told twice of another topic's expired messages, and went on. It never got message 1109 of a kept topic, which nothing had removed.
+**How it showed.** A recovery gave up positions 1109 to 1116 of the whole log, and its plan said that the kept topics still had them. A group never got message 1109, and was not told.
 
-**Cause.** Not traced. The plan moved the brokers' start to 1117 and gave up 1109 to 1116 for the whole log, so the missed message is the first in that hole. The fault may also be in the simulation's rule.
+**Cause.** When a topic's own files cannot serve a read, because a floor has risen or a file is missing, the server reads the whole log's files instead. That ignored their holes.
+The search for a Kafka offset in a compacted topic also used those files, so a consumer that stood in a hole always skipped the rest of it.
 
-**Test.** `ProductSimulationTest.aSharedGroupMissesNoKeptMessageAfterARecovery` is expected to fail. A change of timing can make that seed pass without a fix, so trace it at that commit.
+**Fix.** A read ends at each edge of a hole. Inside one, only the topics' own files serve it, so the reader gets the messages, a notice or an error. The search uses those files there too.
+
+**Tests.** `HoleInTheLogTest`.
+
+**Cost.** One more request for each edge. A reader that comes from the log is told once in the hole if the files have dropped a tombstone there or later.

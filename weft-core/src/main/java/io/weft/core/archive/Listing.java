@@ -1,6 +1,7 @@
 package io.weft.core.archive;
 
 import io.weft.core.archive.file.ArchiveFile;
+import io.weft.protocol.admin.RecoveryMessages.PositionRange;
 import java.util.List;
 
 /**
@@ -10,8 +11,23 @@ import java.util.List;
  * @param end they have all that is kept up to here. If it is not above the read's position, the archive has nothing there
  * @param localStart the first position on the brokers' disks
  * @param kept those of the read's topics that have files of their own
+ * @param holes what recoveries have given up of the whole log's files
  */
-public record Listing(List<ArchiveFile> files, long end, long logStart, long localStart, List<KeptTopic> kept) {
+public record Listing(
+        List<ArchiveFile> files,
+        long end,
+        long logStart,
+        long localStart,
+        List<KeptTopic> kept,
+        List<PositionRange> holes) {
+    /** The end of the hole in which a position lies, or else that position. Only the topics' own files have what lies between. */
+    public long endOfHoleAt(long position) {
+        return holes.stream()
+                .filter(hole -> hole.first() <= position && !kept.isEmpty())
+                .mapToLong(PositionRange::end)
+                .reduce(position, Math::max);
+    }
+
     /** For one topic: no forced trim has left a gap between its first file and here. */
     public long unbrokenEnd() {
         return files.stream()

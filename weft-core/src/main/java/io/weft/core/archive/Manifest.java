@@ -78,17 +78,24 @@ public final class Manifest {
      * a failure to read one counts only if it is listed again.
      */
     public CompletableFuture<Listing> files(long from, List<String> topics, int most) {
-        return files(from, topics, topics, Math.max(1, most), TRIES);
+        return files(from, topics, topics, true, Math.max(1, most), TRIES);
     }
 
     /** The same with only the whole log's files. */
     public CompletableFuture<Listing> logFiles(long from, List<String> topics, int most) {
-        return files(from, topics, List.of(), Math.max(1, most), TRIES);
+        return files(from, topics, List.of(), false, Math.max(1, most), TRIES);
+    }
+
+    /** The same with the whole log's files, and the topics' own only in its holes. */
+    public CompletableFuture<Listing> patchedLogFiles(long from, List<String> topics, int most) {
+        return files(from, topics, topics, false, Math.max(1, most), TRIES);
     }
 
     /** A listing with no files, for which only the root must answer. */
     public CompletableFuture<Listing> bounds(List<String> topics) {
-        return ask(topics).thenApply(state -> new Listing(List.of(), 0, state.logStart, state.localStart, state.kept));
+        return ask(topics)
+                .thenApply(
+                        state -> new Listing(List.of(), 0, state.logStart, state.localStart, state.kept, state.holes));
     }
 
     /** Work for a position that the brokers have too does not wait for a silent store. {@code discard} gets a result that is too late. */
@@ -105,15 +112,16 @@ public final class Manifest {
     }
 
     /** A page too may have been replaced since the root answered. */
-    private CompletableFuture<Listing> files(long from, List<String> topics, List<String> own, int most, int tries) {
-        return ask(own).thenCompose(state -> list(state, from, topics, most)
+    private CompletableFuture<Listing> files(
+            long from, List<String> topics, List<String> own, boolean prefersOwn, int most, int tries) {
+        return ask(own).thenCompose(state -> list(state, from, topics, prefersOwn, most)
                 .exceptionallyCompose(
                         thrown -> tries > 1 && !Steps.cause(thrown).isPassing()
-                                ? files(from, topics, own, most, tries - 1)
+                                ? files(from, topics, own, prefersOwn, most, tries - 1)
                                 : failedFuture(thrown)));
     }
 
-    private CompletableFuture<Listing> list(State state, long from, List<String> topics, int most) {
+    private CompletableFuture<Listing> list(State state, long from, List<String> topics, boolean prefersOwn, int most) {
         long keptEnd = state.kept.size() < topics.size()
                 ? state.logStart
                 : state.kept.stream().mapToLong(KeptTopic::end).min().orElse(state.logStart);
@@ -121,7 +129,7 @@ public final class Manifest {
                 .filter(next -> next.end() > from && !state.kept.isEmpty())
                 .findFirst()
                 .orElse(new PositionRange(Long.MAX_VALUE, Long.MAX_VALUE));
-        long ownEnd = hole.first() <= from ? Math.max(keptEnd, hole.end()) : keptEnd;
+        long ownEnd = Math.max(prefersOwn ? keptEnd : 0, hole.first() <= from ? hole.end() : 0);
         List<CompletableFuture<List<FileEntry>>> scans = from < ownEnd
                 ? state.kept.stream()
                         .map(topic -> scan(state.version, topic.series(), from, List.of(), most))
@@ -145,7 +153,7 @@ public final class Manifest {
                             .sorted(Comparator.comparingLong(file -> file.info().from()))
                             .map(this::open)
                             .toList();
-                    return new Listing(files, end, state.logStart, state.localStart, state.kept);
+                    return new Listing(files, end, state.logStart, state.localStart, state.kept, state.holes);
                 });
     }
 

@@ -84,9 +84,14 @@ final class Ledger {
         return removalsOf(sent, path).stream().anyMatch(removal -> removal.atNs() <= atNs);
     }
 
+    /** Also if it was hidden first: a reader learns of a hidden message by meeting it, and nobody meets one that a plan has named. */
     boolean isGivenUp(Sent sent, Path path) {
-        return removalsOf(sent, path).stream()
-                .anyMatch(removal -> removal.effect().isUntold());
+        return removals.stream()
+                .anyMatch(removal -> removal.effect().isUntold()
+                        && removal.paths().contains(path)
+                        && removal.takes().test(sent)
+                        && (removal.effect().isCertain()
+                                || removalsOf(sent, path).contains(removal)));
     }
 
     boolean hasEverHad(String topic, Predicate<Policy> test) {

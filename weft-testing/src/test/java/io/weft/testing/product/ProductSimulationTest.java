@@ -6,7 +6,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ProductSimulationTest {
     static LongStream seeds() {
@@ -17,18 +16,6 @@ class ProductSimulationTest {
     @MethodSource("seeds")
     void everyMessageIsReadOnEveryPathUnlessItWasRemoved(long seed) {
         assertThat(ProductSimulation.run(seed).checkedCommands()).isPositive();
-    }
-
-    @Test
-    @ExpectedToFail("journal/bugs/model-shared-group-misses-kept-message.md")
-    void aSharedGroupMissesNoKeptMessageAfterARecovery() {
-        assertThat(ProductSimulation.run(227).checkedCommands()).isPositive();
-    }
-
-    @Test
-    @ExpectedToFail("journal/bugs/model-kafka-consumer-not-told-of-floor.md")
-    void aKafkaConsumerIsToldOfAFloorThatPassesIt() {
-        assertThat(ProductSimulation.run(268).checkedCommands()).isPositive();
     }
 
     @Test

@@ -113,6 +113,10 @@ final class MissingMessages {
                 .and(new PassedFloors(losses))
                 .and(new PassedFloors(forgotten))
                 .and(tombstoneMarks(topic -> true, KeptTopic::tombstonesFrom))
+                // They hold in a hole of the log too. Any read from elsewhere lowers this mark.
+                .and(new PassedFloors(listing.holes().stream()
+                        .map(hole -> PassedFloors.filesMark(hole.end()))
+                        .toList()))
                 .above(0)
                 .forAnswer();
     }
@@ -132,7 +136,7 @@ final class MissingMessages {
         long furthest = standsOf(request).stream().mapToLong(Progress::position).reduce(request.from(), Math::max);
         PassedFloors unseen = unseenTombstones(topic ->
                 given.isNew(furthest) || (furthest <= topic.firstCreated() && !given.wasHanded(request.from())));
-        long filesEnd = Math.max(request.from(), filesEnd());
+        long filesEnd = Math.max(listing.endOfHoleAt(request.from()), filesEnd());
         if (given.hasReadOnlyFiles(furthest)) {
             return given.and(unseen).with(PassedFloors.filesMark(filesEnd + 1)).marks();
         }

@@ -147,10 +147,11 @@ final class PlaceSearch {
     }
 
     private CompletableFuture<Listing> listLog(long from, int most) {
-        return sources.manifest().logFiles(from, List.of(topic), most).thenApply(listing -> {
+        return sources.manifest().patchedLogFiles(from, List.of(topic), most).thenApply(listing -> {
             if (listing.logStart() > sought.from()) {
                 throw new Steps.Stopped(OVERTAKEN);
             }
+            isCompacted = listing.endOfHoleAt(from) > from && compactedTo(listing) > 0;
             return listing;
         });
     }

@@ -22,6 +22,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,7 +104,9 @@ final class RangeRead {
         List<Offset> marks = found.passedBy(request);
         passed = marks.equals(wanted.passed()) ? List.of() : marks;
         boolean isInLog = from >= listing.logStart();
+        boolean isInHole = listing.endOfHoleAt(from) > from;
         if (isInLog
+                && !isInHole
                 && (listing.kept().size() < wanted.filter().topics().size()
                         || listing.kept().stream().anyMatch(kept -> kept.end() <= from))) {
             return read(listing);
@@ -112,11 +115,16 @@ final class RangeRead {
         hidden = found.hiddenFrom(request, marks);
         boolean needsLog = found.needsLog(request, marks);
         to = needsLog && !isInLog ? Math.min(to, listing.logStart()) : to;
+        // The log can stand in for the files only between its holes.
+        to = listing.holes().stream()
+                .flatMapToLong(hole -> LongStream.of(hole.first(), hole.end()))
+                .filter(edge -> edge > from)
+                .reduce(to, Math::min);
         needsFiles = wanted.inGroup()
                 && !needsLog
                 && new PassedFloors(marks).hasReadOnlyFiles(from)
                 && listing.kept().stream().anyMatch(kept -> kept.tombstonesFrom() > from);
-        needsFiles |= listing.kept().stream().anyMatch(kept -> kept.givenUpTo() > from);
+        needsFiles |= isInHole || listing.kept().stream().anyMatch(kept -> kept.givenUpTo() > from);
         return found.loss(request, marks, sources.index())
                 .thenCompose(loss -> loss.isPresent() ? trimmed(loss.get()) : read(listing))
                 .thenApply(answer -> answer.compacted(found.compactedTo()))
