@@ -21,10 +21,6 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 | [kafka-late-reset-by-librdkafka-undoes-commits](kafka-late-reset-by-librdkafka-undoes-commits.md) | A late reset by librdkafka's admin client undoes what a Kafka group's members committed before they left |
 | [kafka-short-lived-producers-use-up-names](kafka-short-lived-producers-use-up-names.md) | Thirty runs of a short job with an idempotent Kafka producer use up the names, and new producers are refused for hours |
 | [name-with-lost-count-repeats-messages](name-with-lost-count-repeats-messages.md) | After a recovery that loses a name's records, its publisher resumes too early and repeats messages |
-| [order-healed-node-blocks-next-handover](order-healed-node-blocks-next-handover.md) | A slow leader keeps the lead for 10, 20 and then 40 s if another node was slow shortly before |
-| [order-leader-cut-from-brokers-keeps-lead](order-leader-cut-from-brokers-keeps-lead.md) | A leader that is cut off from the brokers, but not from the voters, keeps the lead and declares all brokers dead |
-| [order-leader-losing-large-packets-keeps-lead](order-leader-losing-large-packets-keeps-lead.md) | A leader that receives no full-sized packets stops all publishing, and keeps the lead and its shards |
-| [order-sequencer-cut-from-brokers-keeps-shards](order-sequencer-cut-from-brokers-keeps-shards.md) | A sequencer that no broker can reach keeps its shards, so their publishers stall while the status says ready |
 | [recovery-reader-told-of-false-loss](recovery-reader-told-of-false-loss.md) | After a recovery, a reader below the brokers' first position is told of a loss that it did not have |
 | [retention-lags-through-constant-restarts](retention-lags-through-constant-restarts.md) | Retention lags by several seconds while reads are slow and the leader restarts every second |
 | [rights-describe-names-topics-of-own-groups](rights-describe-names-topics-of-own-groups.md) | `weft groups describe` of a group of Weft's own readers names topics that the user may not see |
@@ -229,10 +225,15 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [operator-restore-unseen-by-http-clients](operator-restore-unseen-by-http-clients.md) | A client of HTTP could not tell that the cluster had been restored |
 | [order-cancelled-drain-brings-moved-shard-back](order-cancelled-drain-brings-moved-shard-back.md) | A moved shard goes back to its node when that node's drain is cancelled |
 | [order-crowd-of-opens-uses-up-publishers](order-crowd-of-opens-uses-up-publishers.md) | 40,000 publishers that open at once use up the room for 90,000, and later opens are refused |
+| [order-healed-node-blocks-next-handover](order-healed-node-blocks-next-handover.md) | A slow leader keeps the lead for 10, 20 and then 40 s if another node was slow shortly before |
 | [order-idle-publisher-ends-after-expiry-lowered](order-idle-publisher-ends-after-expiry-lowered.md) | After `publisher.expiry` is lowered, idle publishers that send during a failover end with unknown outcomes |
 | [order-idle-publisher-loses-place-to-newcomers](order-idle-publisher-loses-place-to-newcomers.md) | An open, idle publisher loses its place to newcomers, and its messages are then reported lost |
+| [order-leader-cut-from-brokers-keeps-lead](order-leader-cut-from-brokers-keeps-lead.md) | A leader that is cut off from the brokers, but not from the voters, keeps the lead and declares all brokers dead |
+| [order-leader-losing-large-packets-keeps-lead](order-leader-losing-large-packets-keeps-lead.md) | A leader that receives no full-sized packets stops all publishing, and keeps the lead and its shards |
+| [order-leader-sending-no-large-packets-keeps-lead](order-leader-sending-no-large-packets-keeps-lead.md) | A leader whose large packets reach no follower commits nothing, and keeps the lead |
 | [order-one-large-batch-jams-all-brokers](order-one-large-batch-jams-all-brokers.md) | One batch that took over 10 s to copy stopped publishing on all brokers |
 | [order-reshard-returns-early](order-reshard-returns-early.md) | Amid an earlier reshard, `admin reshard` can return before the shards are equal |
+| [order-sequencer-cut-from-brokers-keeps-shards](order-sequencer-cut-from-brokers-keeps-shards.md) | A sequencer that no broker can reach keeps its shards, so their publishers stall while the status says ready |
 | [reader-of-many-topics-told-falsely](reader-of-many-topics-told-falsely.md) | A reader of thousands of topics was told of a trim that had taken nothing of its own |
 | [readers-delete-records-leaves-older-files](readers-delete-records-leaves-older-files.md) | After a forced trim, `DeleteRecords` succeeded and readers still got the deleted records |
 | [readers-lag-omits-files-before-forced-trim](readers-lag-omits-files-before-forced-trim.md) | After a forced trim, a Kafka group's exact lag left out archived records that it had yet to read |

@@ -138,6 +138,9 @@ final class ShardLink implements Receiver {
             waitingSinceNs = nowNs;
         }
         stalled = waitingSinceNs <= nowNs - STALLED_NS;
+        if (stalled && endpoint != null) {
+            cluster.onStalled(endpoint.address());
+        }
         // A lane that is held up itself is likely among others that are, and a new connection would only lose their
         // late answers.
         silentNs = Math.max(waitingSinceNs, connectedNs) > tickedNs

@@ -33,6 +33,9 @@ public interface Cluster {
     /** Says that {@link #rootLeader} refused or did not answer, so that it is looked for again. */
     void doubtRootLeader();
 
+    /** Says that work which was sent to the leader or to a shard's owner gets no answer. If the link is at fault, that node's roles move. */
+    void onStalled(String address);
+
     /** Says that the log reached an end in a leader term. The node stops the log if a later term has forgotten that. */
     void onGranted(long leaderTerm, long end);
 

@@ -105,6 +105,7 @@ public final class ShardRouter {
         session.call(request, timeoutNs, onReply, failure -> {
             if (failure.code() == Failure.Code.UNREACHABLE && timeoutNs > Times.RELAYED_CALL_NS / 2) {
                 session.close();
+                reportStall(bucket);
             }
             if (failure.isPassing() && !failure.equals(NOT_READY) && request.leavesDoubt()) {
                 // Its sender must know of every copy that may have taken effect, to judge the answer to the next.
@@ -116,6 +117,14 @@ public final class ShardRouter {
                 retry.accept(failure);
             }
         });
+    }
+
+    private void reportStall(int bucket) {
+        ShardInfo shard = cluster.view().shardOf(bucket);
+        Endpoint owner = shard == null ? null : GatheredShards.ownerOf(cluster.view(), shard);
+        if (owner != null) {
+            cluster.onStalled(owner.address());
+        }
     }
 
     private @Nullable Session sessionFor(int bucket) {

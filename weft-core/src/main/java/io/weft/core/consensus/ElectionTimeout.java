@@ -120,6 +120,11 @@ final class ElectionTimeout {
         elected = null;
     }
 
+    /** Hand-overs have their own limits, and must not keep the next slow leader in place. */
+    void onHandOver() {
+        elected = null;
+    }
+
     /** Notes a beat or an append, of the current term or an earlier one. */
     void onHeard(Identity from, boolean leads) {
         if (leads && !from.equals(present.leader)) {

@@ -15,6 +15,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One term of leading: the callers that wait for entries and barriers, the beats, and handing over.
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * are not used: they join a round that began earlier, so a deposed leader can answer one.
  */
 final class Leader {
+    private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
     private static final long LONGEST_SEAT_STEP_NS = 250_000_000;
     private static final int OVERDUE_TICKS = TIMEOUT_TICKS / 2 + 1;
     private static final int LOST_TICKS = 2 * TIMEOUT_TICKS;
@@ -38,8 +41,10 @@ final class Leader {
     private final RaftContext context;
     private final RaftInstance instance;
     private final Runnable onChange;
+    private final Runnable onStranded;
     private final Seats seats;
     private final EagerFollowers eagerFollowers;
+    private final UndeliveredEntries undelivered;
     private final OncePerTurn broadcast;
     private final OncePerTurn confirm;
     private final ArrayDeque<Waiter> entries = new ArrayDeque<>();
@@ -69,12 +74,14 @@ final class Leader {
 
     private boolean ended;
 
-    Leader(RaftContext context, RaftInstance instance, Runnable onChange) {
+    Leader(RaftContext context, RaftInstance instance, Runnable onChange, Runnable onStranded) {
+        this.onStranded = onStranded;
         this.context = context;
         this.instance = instance;
         this.onChange = onChange;
         this.seats = new Seats(instance, this);
         this.eagerFollowers = new EagerFollowers(context, instance);
+        this.undelivered = new UndeliveredEntries(instance);
         this.readyIndex = instance.lastIndex();
         this.broadcast = new OncePerTurn(context.loop(), instance::broadcast);
         this.confirm = new OncePerTurn(context.loop(), this::beat);
@@ -156,8 +163,15 @@ final class Leader {
 
     void onEcho(Identity from, long echoed) {
         Heard before = heard.get(from);
+        if (before != null && echoed > before.round + 1) {
+            undelivered.onLoss(from);
+        }
         heard.put(from, new Heard(ticks, Math.max(echoed, before == null ? 0 : before.round)));
         passBarriers();
+    }
+
+    void onMismatch(Identity from) {
+        undelivered.onLoss(from);
     }
 
     private void passBarriers() {
@@ -223,6 +237,12 @@ final class Leader {
                         .count()
                 < members.majority()) {
             instance.stepDown(instance.term());
+            return;
+        }
+        if (undelivered.stopCommits(this::silentTicks, starvedTicks)) {
+            LOG.warn(
+                    "This node gives up the lead, because its entries do not reach the other voters. Check its links and their MTU");
+            onStranded.run();
             return;
         }
         quiet |= unconfirmed.size() - leastLagTicks >= OVERDUE_TICKS + starvedTicks;

@@ -10,6 +10,8 @@ import io.weft.core.consensus.Messages.Body;
 import io.weft.core.consensus.Messages.Dismiss;
 import io.weft.core.consensus.Messages.Echo;
 import io.weft.core.consensus.Messages.Envelope;
+import io.weft.core.consensus.Messages.Mismatch;
+import io.weft.core.consensus.Messages.TakeOver;
 import io.weft.protocol.net.Backoff;
 import io.weft.protocol.net.Loop;
 import org.jspecify.annotations.Nullable;
@@ -94,11 +96,18 @@ final class Replica implements RaftInstance.Listener {
         } else if (body instanceof AskVote && leader != null && leader.hasRemoved(from)) {
             context.links().send(new Envelope(instance.self(), from, instance.term(), new Dismiss()));
         } else {
+            boolean isHandOver =
+                    body instanceof TakeOver || (body instanceof AskVote ask && !ask.pre() && !ask.sticky());
+            if (isHandOver && envelope.term() >= instance.term()) {
+                silence.onHandOver();
+            }
             instance.receive(from, envelope.term(), body);
             if (body instanceof Append && from.equals(instance.leader())) {
                 onLeaderHeard(from);
             } else if (body instanceof Appended && leader != null) {
                 leader.onAppended();
+            } else if (body instanceof Mismatch && leader != null) {
+                leader.onMismatch(from);
             } else if (body instanceof AskVote ask && instance.isAheadOf(ask)) {
                 standEarly();
             } else if (body instanceof AskVote) {
@@ -211,10 +220,16 @@ final class Replica implements RaftInstance.Listener {
         if (!instance.leads()) {
             resign();
         } else if (leader == null) {
-            leader = new Leader(context, instance, owner::onSettled);
+            leader = new Leader(context, instance, owner::onSettled, this::abdicate);
             leader.beat();
         }
         owner.onSettled();
+    }
+
+    /** Its log is the longest, so it would win again if it stood before the others have. */
+    private void abdicate() {
+        instance.stepDown(instance.term());
+        ticksLeft = MAX_ELECTION_TICKS + silence.starvedTicks();
     }
 
     private void resign() {

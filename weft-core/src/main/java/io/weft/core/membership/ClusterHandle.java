@@ -27,6 +27,7 @@ public final class ClusterHandle implements Cluster {
     private final Loop loop;
     private final Supplier<Knowledge> latest;
     private final Runnable doubt;
+    private final Consumer<String> onStalled;
     private final GrantedEnds granted;
     private final RootCaller root;
     private final AtomicBoolean updateQueued = new AtomicBoolean();
@@ -34,7 +35,9 @@ public final class ClusterHandle implements Cluster {
     private Knowledge known;
     private @Nullable ClusterHandle shared;
 
-    ClusterHandle(Loop loop, Supplier<Knowledge> latest, Runnable doubt, GrantedEnds granted) {
+    ClusterHandle(
+            Loop loop, Supplier<Knowledge> latest, Runnable doubt, Consumer<String> onStalled, GrantedEnds granted) {
+        this.onStalled = onStalled;
         this.granted = granted;
         this.loop = loop;
         this.latest = latest;
@@ -117,6 +120,11 @@ public final class ClusterHandle implements Cluster {
     @Override
     public void doubtRootLeader() {
         doubt.run();
+    }
+
+    @Override
+    public void onStalled(String address) {
+        onStalled.accept(address);
     }
 
     @Override

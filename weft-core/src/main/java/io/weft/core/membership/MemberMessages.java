@@ -49,6 +49,15 @@ public final class MemberMessages {
 
     public record Heard(long ticket, boolean counted) {}
 
+    /**
+     * A node's work stalls at the member with the address {@code suspect}, and their link is at fault. Any voter's {@code PEER} service passes it on.
+     *
+     * @param witness its id. It may have been declared dead, or never have joined, for that very fault
+     * @param standsNs for how long this holds unless it is repeated
+     */
+    @Tag(0x39C7E05B)
+    public record ReportStall(int witness, String suspect, long standsNs) implements Request<Done> {}
+
     /** A broker has a segment that the root has forgotten, and may give it up. So a new history begins, once. */
     @Tag(0x516C5C2C)
     public record AcceptRollback(History ending, long random) implements Request<Done>, Upgrade.Required {}

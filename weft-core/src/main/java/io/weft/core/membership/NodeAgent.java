@@ -64,6 +64,7 @@ public final class NodeAgent implements Agent {
     private final ClusterHandle own;
     private final ClusterHandle control;
     private final Watcher watcher;
+    private final StallWitness stalls;
     private final HealthRelay health;
     private final StageReporter stages;
     private final List<ClusterHandle> handles = new ArrayList<>();
@@ -92,7 +93,8 @@ public final class NodeAgent implements Agent {
         this.server = new ViewServer(views, finder, routes);
         this.joiner = new Joiner(host, loop, timeoutNs, this::onGranted);
         this.knowledge = new ClusterHandle.Knowledge(joiner.self(), views.view(), finder.leader());
-        this.own = new ClusterHandle(loop, () -> knowledge, this::doubtLeader, granted);
+        this.own = new ClusterHandle(loop, () -> knowledge, this::doubtLeader, this::onStalled, granted);
+        this.stalls = new StallWitness(own, timeoutNs, routes);
         this.watcher =
                 new Watcher(own, timeoutNs, finder::onPong, host.metrics().timer("weft.node.ping.delay"));
         this.health = new HealthRelay(own, follower, new StatusService(settings, own), routes);
@@ -206,7 +208,8 @@ public final class NodeAgent implements Agent {
     }
 
     private ClusterHandle handle(Loop on) {
-        ClusterHandle handle = new ClusterHandle(on, () -> knowledge, () -> loop.execute(this::doubtLeader), granted);
+        ClusterHandle handle =
+                new ClusterHandle(on, () -> knowledge, () -> loop.execute(this::doubtLeader), this::onStalled, granted);
         loop.execute(() -> {
             handles.add(handle);
             handle.queueUpdate();
@@ -231,6 +234,11 @@ public final class NodeAgent implements Agent {
         }
     }
 
+    /** Any thread may call it. */
+    private void onStalled(String address) {
+        loop.execute(() -> stalls.suspect(address));
+    }
+
     /** A node that has news hears from a root that has its view. */
     private void onEarlierLeader(Leader earlier) {
         if (!follower.hasFreshNews()) {
@@ -249,6 +257,7 @@ public final class NodeAgent implements Agent {
             }
             tickNs = timeoutNs / Pinger.TICKS;
             watcher.setTimeout(timeoutNs);
+            stalls.setTimeout(timeoutNs);
             ticks = loop.every(tickNs, this::tick);
         }
     }
@@ -267,6 +276,9 @@ public final class NodeAgent implements Agent {
         if (knowledge.self().incarnation() != 0) {
             watcher.tick();
             stages.tick();
+            if (!follower.hasFreshNews()) {
+                stalls.suspect(finder.leader().address());
+            }
         }
     }
 

@@ -112,6 +112,9 @@ final class RootCaller {
             Session used = session;
             long timeoutNs = Math.min(Times.RELAYED_CALL_NS, Math.max(FIRST_PAUSE_NS, deadlineNs - loop.nowNs()));
             used.call(request, timeoutNs, reply -> onAnswered(attempt, reply), failure -> {
+                if (failure.code() == Failure.Code.UNREACHABLE && attempt == latest) {
+                    cluster.onStalled(leader.address());
+                }
                 if (failure.code() == Failure.Code.UNREACHABLE && timeoutNs == Times.RELAYED_CALL_NS) {
                     used.close();
                 }

@@ -18,6 +18,7 @@ import io.weft.core.membership.MemberMessages.AskHealth;
 import io.weft.core.membership.MemberMessages.AskReport;
 import io.weft.core.membership.MemberMessages.AskWaiting;
 import io.weft.core.membership.MemberMessages.Heard;
+import io.weft.core.membership.MemberMessages.ReportStall;
 import io.weft.core.membership.MemberMessages.StepDown;
 import io.weft.core.membership.MemberMessages.Waiting;
 import io.weft.core.membership.NodeAgent;
@@ -65,6 +66,7 @@ public final class Root implements Requests, LocalRoot {
     private final Histories histories;
     private final AdminLedger ledger = new AdminLedger(machine);
     private final ViewFeed feed;
+    private final Stalls stalls;
     private List<Voter> voters = List.of();
     private @Nullable LeaderTerm leaderTerm;
     private @Nullable FailureDetector failureDetector;
@@ -84,6 +86,7 @@ public final class Root implements Requests, LocalRoot {
         this.shards = new Shards(machine, host.fileDescriptors());
         this.histories = new Histories(machine, members, shards);
         this.feed = new ViewFeed(loop, machine, agent);
+        this.stalls = new Stalls(loop, machine);
         add(members);
         add(shards);
         add(histories);
@@ -248,6 +251,10 @@ public final class Root implements Requests, LocalRoot {
                 Accuse.class,
                 (LeaderTerm leading, Accuse report, Reply<Heard> reply) ->
                         reply.send(Objects.requireNonNull(failureDetector).hear(report)));
+        onLeader(ReportStall.class, (LeaderTerm leading, ReportStall report, Reply<Done> reply) -> {
+            stalls.hear(report);
+            reply.send(new Done());
+        });
         onLeader(
                 ChangeCluster.class,
                 (LeaderTerm leading, ChangeCluster change, Reply<Verdict> reply) ->
@@ -265,7 +272,7 @@ public final class Root implements Requests, LocalRoot {
             }
             return new Members.Forget(remove.node());
         });
-        StatusReporter reporter = new StatusReporter(loop, node, machine, members, shards, consensus);
+        StatusReporter reporter = new StatusReporter(loop, node, machine, members, shards, consensus, stalls);
         onLeader(
                 AskReport.class,
                 (LeaderTerm leading, AskReport ask, Reply<Status.Report> reply) ->
@@ -365,7 +372,8 @@ public final class Root implements Requests, LocalRoot {
         failureDetector = detector;
         detector.start();
         agent.onJoined(
-                loop, cluster -> new SlowNodeDetector(leading, cluster, machine, consensus, detector, host).start());
+                loop,
+                cluster -> new SlowNodeDetector(leading, cluster, machine, consensus, detector, stalls, host).start());
         GatherPolicy policy = new GatherPolicy(
                 settings.get(ClusterSettings.GATHER_BATCHES),
                 host.memory(),

@@ -18,7 +18,6 @@ import io.weft.core.view.ShardInfo;
 import io.weft.core.view.SlowNodes;
 import io.weft.protocol.net.Backoff;
 import io.weft.protocol.net.Loop;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,10 +32,11 @@ import org.slf4j.LoggerFactory;
  * The leader's work on {@link SlowNodes}. It measures its delay to the voters and the shards' owners.
  * When one rises, it cannot tell whose fault that is, so it has all voters measure, and goes by their {@link DelayReports}.
  *
- * <p>A node that the {@link DialCheck} finds is listed likewise.
+ * <p>A node that the {@link DialCheck} finds is listed likewise, and so is one at which work {@link Stalls stalls}.
  *
  * <p>Nothing flaps: the lead never goes back by itself, only a few nodes are listed at once, and a node leaves the list only
- * by being found quick, after a wait that doubles with each finding, or for one that cannot dial. While the lead churns, only the latter counts. Disks are not measured, since no commit needs a given one.
+ * by being found quick, after a wait that doubles with each finding. It yields its place sooner to one that has proved able to bear its work, or
+ * that cannot dial. While the lead churns, only the latter counts. Disks are not measured, since no commit needs a given one.
  */
 final class SlowNodeDetector {
     private static final Logger LOG = LoggerFactory.getLogger(SlowNodeDetector.class);
@@ -60,6 +60,7 @@ final class SlowNodeDetector {
     private final RootState state;
     private final Consensus consensus;
     private final FailureDetector failureDetector;
+    private final Stalls stalls;
     private final Counter findings;
     private final SettingsInForce.Follower settings;
     private final RoundTrips trips;
@@ -67,6 +68,16 @@ final class SlowNodeDetector {
     private final Backoff handOvers = new Backoff(FIRST_PAUSE_NS, LONGEST_WAIT_NS);
     private final Backoff disputes = new Backoff(FIRST_PAUSE_NS, FIRST_WAIT_NS);
     private Map<Long, Trend> trends = Map.of();
+    private List<Integer> culprits = List.of();
+
+    /** For how long this leader has been hearing most voters and all owners in time, and its longest such spell since the list changed. */
+    private long calmNs;
+
+    private long longestCalmNs;
+
+    /** Whether the last round found a node that got no place. A delay that has become usual is then no calm. */
+    private boolean isListShort;
+
     private long tickNs;
     private long noiseNs;
     private long epoch;
@@ -84,7 +95,9 @@ final class SlowNodeDetector {
             RootState state,
             Consensus consensus,
             FailureDetector failureDetector,
+            Stalls stalls,
             Host host) {
+        this.stalls = stalls;
         this.leadership = leadership;
         this.loop = leadership.loop();
         this.cluster = cluster;
@@ -121,6 +134,7 @@ final class SlowNodeDetector {
         }
         SlowNodes slow = SlowNodes.in(view);
         updateTrends();
+        updateCalm(view);
         ping(view, slow);
         checkDials(view, slow);
         if (loop.nowNs() - listedNs > SETTLE_TICKS * tickNs) {
@@ -135,9 +149,10 @@ final class SlowNodeDetector {
         boolean isReviewDue = isRoutineDue && slow.findings() > 0 && hasWaited(slow);
         if (!measuring
                 && (!suspects.isEmpty()
-                        || areMostVotersLate()
+                        || areMostVotersLate(1)
                         || isReviewDue
                         || isDisputeDue()
+                        || isStallDue(slow)
                         || hasNewDialFailure(slow))) {
             measure(slow, suspects);
         }
@@ -156,15 +171,22 @@ final class SlowNodeDetector {
                 && upMembers().anyMatch(member -> news.contains(member.incarnation()) && !slow.includes(member));
     }
 
+    /** A culprit that a round has left unlisted is looked at again after a pause. */
+    private boolean isStallDue(SlowNodes slow) {
+        List<Integer> before = culprits;
+        culprits = stalls.culprits(slow.nodes());
+        return !before.containsAll(culprits) || (!culprits.isEmpty() && loop.nowNs() - measuredNs > FIRST_PAUSE_NS);
+    }
+
     private boolean canDial(Member member) {
         return !dials.failing().contains(member.incarnation());
     }
 
     /** Then the fault is likely this node's, and the request to measure must get out before its link's queue has grown. */
-    private boolean areMostVotersLate() {
+    private boolean areMostVotersLate(int ticks) {
         return up(voterIds())
                         .map(voter -> trends.get(voter.incarnation()))
-                        .filter(trend -> trend != null && trend.lateTicks > 0)
+                        .filter(trend -> trend != null && trend.lateTicks >= ticks)
                         .count()
                 > state.faults();
     }
@@ -191,6 +213,24 @@ final class SlowNodeDetector {
             long usualNs = last.usualNs + (delay.delayNs() - last.usualNs) / AVERAGED_TICKS;
             trends.put(delay.incarnation(), new Trend(usualNs, late ? last.lateTicks + 1 : 0));
         }
+    }
+
+    private void updateCalm(ClusterView view) {
+        boolean isOwnerLate = view.shards().stream()
+                .map(shard -> trends.get(shard.incarnation()))
+                .anyMatch(trend -> trend != null && trend.lateTicks >= 2);
+        calmNs = isListShort || isOwnerLate || areMostVotersLate(2) ? 0 : calmNs + tickNs;
+        longestCalmNs = Math.max(longestCalmNs, calmNs);
+    }
+
+    /**
+     * If the work makes whoever has it slow, each node is quick once it is relieved, and the next is slow from the start. Then no place is
+     * yielded. The calm that shows otherwise must be twice as long after each turn of all voters.
+     */
+    private boolean hasBorneWork(SlowNodes slow, Member found) {
+        int turns = slow.findings() / consensus.voters().size();
+        long borneNs = stalls.isReported(found.id()) ? loop.nowNs() - listedNs : longestCalmNs;
+        return borneNs >= Backoff.pauseNs(FIRST_PAUSE_NS, LONGEST_WAIT_NS, Math.max(0, turns - 1));
     }
 
     private void ping(ClusterView view, SlowNodes slow) {
@@ -277,7 +317,7 @@ final class SlowNodeDetector {
                     .filter(member -> !before.includes(member))
                     .forEach(member -> unlisted.put(member.incarnation(), member));
             List<Long> cutOff = due || unanswered == 0
-                    ? reports.badlyConnected(unlisted.keySet(), self, areMostVotersLate())
+                    ? reports.badlyConnected(unlisted.keySet(), self, areMostVotersLate(1))
                     : List.of();
             Stream<Long> inCharge = Stream.concat(
                     Stream.of(self),
@@ -285,6 +325,7 @@ final class SlowNodeDetector {
             List<Member> found = Stream.of(
                             inCharge.filter(reports::isSlow),
                             cutOff.stream(),
+                            up(stalls.culprits(before.nodes()).stream()).map(Member::incarnation),
                             dials.failing().stream().sorted())
                     .flatMap(nodes -> nodes)
                     .filter(node -> !consensus.isChurning() || dials.failing().contains(node))
@@ -302,28 +343,25 @@ final class SlowNodeDetector {
 
         private void conclude(SlowNodes before, List<Member> found) {
             boolean waited = hasWaited(before);
-            List<Integer> listed = new ArrayList<>(before.nodes());
-            listed.removeIf(node -> waited
-                    && up(Stream.of(node))
-                            .allMatch(member -> reports.isQuick(member.incarnation()) && canDial(member)));
-            int places = state.faults() + state.view().members().size() / 16;
-            if (listed.size() >= places && found.stream().anyMatch(member -> !canDial(member))) {
-                // A node that is slow, or was, does less harm than one without new connections.
-                listed.removeIf(node -> up(Stream.of(node)).allMatch(SlowNodeDetector.this::canDial));
+            Predicate<Member> isReachable = member -> canDial(member) && !stalls.isReported(member.id());
+            Predicate<Member> isHealed = isReachable.and(member -> reports.isQuick(member.incarnation()));
+            SlowList list = new SlowList(state.view(), state.faults());
+            if (waited) {
+                list.release(isHealed);
             }
-            int room = places - listed.size();
-            List<Member> added = new ArrayList<>();
             for (Member member : found) {
-                // A machine without new connections is one fault, however many nodes it has.
-                boolean isSameFault = !canDial(member)
-                        && up(listed.stream()).anyMatch(other -> other.machine().equals(member.machine()));
-                if (isSameFault || room-- > 0) {
-                    added.add(member);
-                    listed.add(member.id());
+                if (!canDial(member) || hasBorneWork(before, member)) {
+                    list.makeRoom(isHealed);
+                    // A node that is only slow does less harm than one that cannot be reached.
+                    list.makeRoom(other -> isReachable.test(other) && !isReachable.test(member));
                 }
+                // A machine without new connections is one fault, however many nodes it has.
+                list.add(member, other -> !canDial(member) && other.machine().equals(member.machine()));
             }
+            List<Member> added = list.added();
+            isListShort = added.size() < found.size();
             boolean forgets = waited && before.nodes().isEmpty() && added.isEmpty();
-            SlowNodes after = new SlowNodes(listed, forgets ? 0 : before.findings() + added.size());
+            SlowNodes after = new SlowNodes(list.nodes(), forgets ? 0 : before.findings() + added.size());
             if (after.equals(before)) {
                 measuring = false;
                 return;
@@ -338,6 +376,8 @@ final class SlowNodeDetector {
      */
     private void declare(SlowNodes slow, List<Member> added, DelayReports reports) {
         listedNs = loop.nowNs();
+        calmNs = 0;
+        longestCalmNs = 0;
         findings.increment(added.size());
         added.forEach(member -> LOG.warn(
                 "Node {} at {} is far slower than its peers or cannot reach some, and gets no shards and no lead until that ends. Check its links and processor",

@@ -31,11 +31,20 @@ final class StatusReporter {
     private final Members members;
     private final Shards shards;
     private final Consensus consensus;
+    private final Stalls stalls;
     private final ShardProbe probe;
     private final SlowStages slowStages = new SlowStages(this::isVoter);
     private long nextTurnNs;
 
-    StatusReporter(Loop loop, int node, RootMachine machine, Members members, Shards shards, Consensus consensus) {
+    StatusReporter(
+            Loop loop,
+            int node,
+            RootMachine machine,
+            Members members,
+            Shards shards,
+            Consensus consensus,
+            Stalls stalls) {
+        this.stalls = stalls;
         this.loop = loop;
         this.node = node;
         this.machine = machine;
@@ -91,8 +100,7 @@ final class StatusReporter {
 
     /** What the root's own state shows to be in the way of publishers, or nothing. */
     private String waitingFor() {
-        return machine.parts().stream()
-                .map(RootPart::waitingFor)
+        return Stream.concat(machine.parts().stream().map(RootPart::waitingFor), Stream.of(stalls.waitingFor()))
                 .filter(reason -> !reason.isEmpty())
                 .findFirst()
                 .orElseGet(() -> StatusViews.waitingFor(machine.view(), machine.faults()));

@@ -247,6 +247,7 @@ final class Proposer {
             return;
         }
         if (cause.code() == Failure.Code.UNREACHABLE) {
+            cluster.onStalled(Objects.requireNonNull(leader).address());
             disconnect();
         }
         if (cause.isPassing()) {

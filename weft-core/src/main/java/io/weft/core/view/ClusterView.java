@@ -77,6 +77,14 @@ public record ClusterView(
         return member != null && member.up() && member.incarnation() == incarnation;
     }
 
+    /** The member that is up at an address, or null. */
+    public @Nullable Member upAt(String address) {
+        return members.values().stream()
+                .filter(member -> member.up() && member.address().equals(address))
+                .findFirst()
+                .orElse(null);
+    }
+
     public boolean hasBrokerDown() {
         return members.values().stream().anyMatch(member -> member.has(Role.BROKER) && !member.up());
     }

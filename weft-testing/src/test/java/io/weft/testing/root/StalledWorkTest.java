@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.Publisher;
 import io.weft.client.Weft;
+import io.weft.protocol.front.Status;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimMachine;
 import io.weft.testing.sim.SimNetwork.Verdict;
@@ -15,18 +16,17 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One node's fault holds publishing up, although the node answers the voters' probes. Its roles must move. */
 class StalledWorkTest {
     private static final int PACKET_BYTES = 1400;
+    private static final String FOUND = "weft.root.slow.nodes";
 
     private final SimCluster cluster = new SimCluster(1, 1);
     private final SimWorld world = cluster.world();
     private List<Publisher> publishers;
 
     @Test
-    @ExpectedToFail("journal/bugs/order-leader-cut-from-brokers-keeps-lead.md")
     void theLeaderIsCutOffFromTheBrokers() {
         cluster.ids().forEach(id -> cluster.set(id, "roles", "root,sequencer"));
         List<SimMachine> brokers = add(3, "broker");
@@ -37,7 +37,6 @@ class StalledWorkTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/order-sequencer-cut-from-brokers-keeps-shards.md")
     void aSequencerIsCutOffFromTheBrokers() {
         cluster.ids().forEach(id -> cluster.set(id, "roles", "root"));
         SimMachine sequencer = add(2, "sequencer").get(0);
@@ -52,7 +51,6 @@ class StalledWorkTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/order-leader-losing-large-packets-keeps-lead.md")
     void theLeaderGetsNoFullSizedPacket() {
         start();
         SimMachine leader = leader();
@@ -67,7 +65,6 @@ class StalledWorkTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/order-healed-node-blocks-next-handover.md")
     void oneLeaderAfterAnotherIsSlow() {
         start();
         for (int round = 0; round < 3; round++) {
@@ -78,6 +75,129 @@ class StalledWorkTest {
 
             assertThat(leader()).as("the leader after round " + round).isNotEqualTo(slow);
             publish(200);
+        }
+    }
+
+    /** Its beats are late too, so the voters could take the hand-overs for elections in vain. */
+    @Test
+    void oneLeaderAfterAnotherIsVerySlow() {
+        start();
+        for (int round = 0; round < 6; round++) {
+            SimMachine slow = leader();
+            slow.starve(ofMillis(5), ofMillis(80));
+            publish(120);
+            slow.starve(ofMillis(1), ofMillis(1));
+
+            assertThat(leader()).as("the leader after round " + round).isNotEqualTo(slow);
+            publish(150);
+        }
+    }
+
+    /** It moves at once, and then after 10 s. The next try is due 20 s later. */
+    @Test
+    void theLeadMovesEverMoreSeldomIfLeadingMakesANodeSlow() {
+        start();
+        long endNs = world.nowNs() + ofSeconds(25).toNanos();
+        while (world.nowNs() < endNs) {
+            SimMachine leader = leader();
+            cluster.machines().forEach(machine -> machine.starve(ofMillis(5), ofMillis(machine == leader ? 45 : 5)));
+            publish(10);
+        }
+
+        assertThat(cluster.metric(FOUND)).isEqualTo(2);
+    }
+
+    @Test
+    void anIdleLeaderHandsOverBeforeItCondemnsTheBrokers() {
+        cluster.ids().forEach(id -> cluster.set(id, "roles", "root,sequencer"));
+        List<SimMachine> brokers = add(3, "broker");
+        start();
+        List<Status.Node> before = cluster.status().nodes().subList(3, 6);
+        world.network().partition(List.of(leader()), brokers);
+        world.run(ofSeconds(10));
+
+        assertThat(cluster.status().nodes()).containsAll(before);
+    }
+
+    @Test
+    void aBrokerThatIsNeededStartsWhileItIsCutOffFromTheLeader() {
+        cluster.ids().forEach(id -> cluster.set(id, "roles", "root,sequencer"));
+        SimMachine broker = add(2, "broker").get(0);
+        start();
+        broker.kill();
+        world.network().partition(List.of(leader()), List.of(broker));
+        cluster.start(4);
+
+        assertPublishingGoesOn(1);
+    }
+
+    @Test
+    void aBrokenBrokerDeposesNobody() {
+        SimMachine broken = add(1, "broker").get(0);
+        start();
+        List<Status.Shard> before = cluster.status().shards();
+        world.network().partition(List.of(broken), cluster.machines());
+
+        assertPublishingGoesOn(100);
+        assertThat(cluster.metric(FOUND)).isZero();
+        assertThat(cluster.status().shards()).isEqualTo(before);
+    }
+
+    @Test
+    void aSequencerGetsShardsAgainOnlyOnceTheBrokersReachIt() {
+        cluster.ids().forEach(id -> cluster.set(id, "roles", "root"));
+        SimMachine sequencer = add(2, "sequencer").get(0);
+        List<SimMachine> brokers = add(3, "broker");
+        start();
+        world.run(ofSeconds(3));
+        loseLargePackets(brokers, sequencer);
+        publishInBursts();
+        List<Status.Shard> relieved = cluster.status().shards();
+        assertThat(relieved).noneMatch(shard -> shard.node() == 4);
+        world.run(ofSeconds(30));
+        assertThat(cluster.status().shards()).isEqualTo(relieved);
+
+        world.network().intercept(frame -> Verdict.DELIVER);
+
+        cluster.awaitStatus(
+                "it owns a shard", report -> report.shards().stream().anyMatch(shard -> shard.node() == 4));
+    }
+
+    @Test
+    void theStatusIsNotReadyWhileNoBrokerReachesTheOnlySequencer() {
+        cluster.ids().forEach(id -> cluster.set(id, "roles", "root"));
+        SimMachine sequencer = add(1, "sequencer").get(0);
+        List<SimMachine> brokers = add(2, "broker");
+        start();
+        loseLargePackets(brokers, sequencer);
+        publishInBursts();
+
+        assertThat(cluster.status().ready()).isFalse();
+        assertThat(cluster.status().waitingFor()).contains("node 4, which no broker can reach");
+        world.network().intercept(frame -> Verdict.DELIVER);
+        assertPublishingGoesOn(1);
+        assertThat(cluster.status().ready()).isTrue();
+    }
+
+    private void loseLargePackets(List<SimMachine> from, SimMachine to) {
+        world.network()
+                .intercept(frame -> frame.to() == to
+                                && from.contains(frame.from())
+                                && frame.body().readableBytes() > PACKET_BYTES
+                        ? Verdict.delay(Duration.ofHours(1))
+                        : Verdict.DELIVER);
+    }
+
+    /** So many batches at once that their descriptors fill a packet. */
+    private void publishInBursts() {
+        Weft weft = cluster.client("crowd");
+        List<Publisher> crowd = Stream.generate(
+                        () -> cluster.await(weft.publisher().openAsync()))
+                .limit(400)
+                .toList();
+        for (int round = 0; round < 5; round++) {
+            crowd.forEach(publisher -> publisher.publish("t", new byte[10]));
+            world.run(ofSeconds(1));
         }
     }
 

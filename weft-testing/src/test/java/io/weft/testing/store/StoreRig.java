@@ -292,6 +292,9 @@ final class StoreRig {
         public void onGranted(long leaderTerm, long end) {}
 
         @Override
+        public void onStalled(String address) {}
+
+        @Override
         public void doubtRootLeader() {
             throw new UnsupportedOperationException();
         }
