@@ -31,4 +31,13 @@ A review of release 0.4 drew 82 numbered faults from the README, the journal, th
 | 58 | `KafkaBoundsTest` fails rarely | A likely cause is fixed. The failure was not reproduced | [Kafka's leads](leads/kafka.md) |
 | 65 | Nine earlier reproductions no longer stage | The entry of each bug names a test. The other 111 passed at c99e93d1 | Nobody has checked that those tests are as strict, and sarama has not been run |
 | 69 to 75, 77 to 82 | False statements in the manual | Corrected | Those of rows 70, 74, 78 and 80 now state limits that the code still has |
+| 14 to 16 | Clients fall behind, and messages time out | Traced in part. No collapse was reproduced | `bench/overload --scenarios uneven` keeps a backlog of 27 s against a timeout of 30 s, so losing a tenth of the rate times messages out. On cores shared with other work two runs carried 74 and 85% of the peak, and did. On free cores two carried over 90%, and did not. `bench/starved` drained in 8 s. No outcome was wrong or unknown. The runs on 48 machines were not repeated |
+| 19 | A trim after a cold start took 50 s | Not reproduced | Four trims under load, each just after all three nodes had been killed, took 0.8 to 4.7 s. They had no TLS |
+| 32 | Metrics name other users | Fixed | [The bug](bugs/rights-metrics-name-other-users.md) |
+| 41 | A dead writer's half line is published | No fix | A pipe gives the same end whether its writer died or left out the last newline, and the manual promises that such a line is published |
+| 57 | The audit's checker was changed | The old rules were wrong | [An independent review](tests-asking-less.md) agreed |
+| 59 | Slow consumers and crowded readers | The first test was wrong. The others still ask less | The earlier bounds were run. A fetch gives 288 of 400 records with no slow consumer at all. Readers on a stalling link still get 1.09 to 1.17 copies, against 1.05 |
+| 60, 64 | A disk's peak, and four readers for eight | The earlier bounds were inside the noise | Both pass today at their seeds, by chance, and were not put back. The rise of the mean by 12 KiB is not traced, and `PacketsTest` still asks less |
+| 61 | `UserQuotaTest` was eased | The old test was wrong | `soItDoesInItsFirstTenSeconds` has its 10 s again |
+| 62 | Bounds were checked in one partition, and once | Restored | `TrimTest.boundsAreExactAtEveryMomentMeanwhile` and `andInEachOfTensOfThousandsOfPartitions` |
 | 12 to 17, 19, 22 to 25, 30 to 33, 39, 41, 42, 45 to 47, 57, 59 to 64 | Untraced failures, stated limits and eased tests | Not settled | |
