@@ -237,7 +237,7 @@ public final class ExcessWatch {
     /** Those that are staying, whether they are up or not. */
     private List<Member> brokers() {
         return root.view().members().values().stream()
-                .filter(member -> member.has(Role.BROKER) && !member.draining())
+                .filter(member -> member.staysAs(Role.BROKER))
                 .toList();
     }
 }

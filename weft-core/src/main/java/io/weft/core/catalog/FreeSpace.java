@@ -74,7 +74,7 @@ final class FreeSpace {
         reports.keySet().retainAll(members.keySet());
         return reports.values().stream()
                 .map(report -> room(Objects.requireNonNull(members.get(report.node())), report))
-                .filter(room -> room.broker.takes(Role.BROKER) && copies.counts(room.broker.id()))
+                .filter(room -> canStore(room.broker))
                 .toList();
     }
 
@@ -84,7 +84,7 @@ final class FreeSpace {
     }
 
     boolean canStore(Member broker) {
-        return broker.up() && copies.counts(broker.id());
+        return broker.takes(Role.BROKER) && copies.counts(broker.id());
     }
 
     long spareBytes(int node) {

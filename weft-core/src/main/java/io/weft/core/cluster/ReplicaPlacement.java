@@ -41,9 +41,8 @@ public final class ReplicaPlacement {
 
     /** Permutation 0 goes by the names of racks and machines. */
     public ReplicaPlacement(Collection<Member> members, int copies, int permutation) {
-        List<Member> brokers = members.stream()
-                .filter(member -> member.has(Role.BROKER) && (!member.draining() || member.departing()))
-                .toList();
+        List<Member> brokers =
+                members.stream().filter(member -> member.staysAs(Role.BROKER)).toList();
         List<Member> taking = brokers.stream()
                 .filter(member -> !member.draining())
                 .sorted(Comparator.comparingLong(member -> permutation == 0

@@ -25,7 +25,7 @@ final class ShardCapacity {
 
     private static long count(ClusterView view, Role role) {
         return view.members().values().stream()
-                .filter(member -> member.has(role) && !member.draining())
+                .filter(member -> member.staysAs(role))
                 .count();
     }
 }

@@ -152,7 +152,7 @@ final class ShardMemory {
         if (view.members() != members) {
             members = view.members();
             long sequencers = view.members().values().stream()
-                    .filter(member -> member.has(NodeSettings.Role.SEQUENCER) && !member.draining())
+                    .filter(member -> member.staysAs(NodeSettings.Role.SEQUENCER))
                     .count();
             long left = Math.max(1, sequencers - context.host().settings().get(NodeSettings.FAULTS));
             double own = (double) buckets.size() / Buckets.COUNT;

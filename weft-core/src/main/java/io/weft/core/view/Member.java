@@ -31,6 +31,11 @@ public record Member(
         return up && !draining && has(role);
     }
 
+    /** Whether it counts towards a role's lasting capacity, though it may be down or stopping now. */
+    public boolean staysAs(Role role) {
+        return has(role) && (!draining || departing);
+    }
+
     /** The same node in another state. */
     public Member with(long newIncarnation, boolean isUp, boolean isDraining) {
         return new Member(id, newIncarnation, address, kafkaAddress, machine, rack, roles, isUp, isDraining, false);

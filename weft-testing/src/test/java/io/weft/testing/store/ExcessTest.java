@@ -55,6 +55,21 @@ class ExcessTest {
     }
 
     @Test
+    void theMovesWaitForATakerThatHandsOverAndRestarts() throws IOException {
+        FilledCluster filled = filled("128KiB");
+        limit(filled, 4, "1MiB");
+        for (int restart = 0; restart < 3; restart++) {
+            filled.run(3);
+            filled.cluster.stop(6);
+            filled.cluster.start(6);
+        }
+        filled.run(200);
+
+        assertThat(filled.cluster.status().start()).isZero();
+        assertThat(heldBytes(filled, 4)).isLessThan(heldBytes(filled, 6) / 3);
+    }
+
+    @Test
     void theMovesWaitForADiskThatFailsForAWhile() throws IOException {
         FilledCluster filled = filled("128KiB");
         SimDisk disk = filled.cluster.machine(6).disk();
