@@ -328,6 +328,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [upgrade-from-0.1-topics-get-one-partition](upgrade-from-0.1-topics-get-one-partition.md) | An upgrade from 0.1 gave topics one partition, though `kafka.partitions` was 4 |
 | [upgrade-retention-goes-on-under-old-leader](upgrade-retention-goes-on-under-old-leader.md) | In an upgrade with Kafka listeners, retention goes on while a node of 0.3 leads |
 | [upgrade-trim-succeeds-and-deletes-nothing](upgrade-trim-succeeds-and-deletes-nothing.md) | While a broker was down in an upgrade, `admin trim` reported success and deleted nothing |
+| [upkeep-sigterm-during-move-trims-log](upkeep-sigterm-during-move-trims-log.md) | A graceful restart of the broker that takes the others' excess trims the log |
 | [use-added-node-lacks-archive-url](use-added-node-lacks-archive-url.md) | A node added with the settings that `weft admin add` prints stops Kafka's consumers of archived topics |
 | [use-dispatch-spins-on-expired-events](use-dispatch-spins-on-expired-events.md) | The dispatch example hung where it should have refused to start |
 | [use-first-retention-empties-sized-topic](use-first-retention-empties-sized-topic.md) | Setting the log's `retention.time` for the first time hides a sized topic's older messages at once |

@@ -27,7 +27,7 @@ final class TrimRig {
     static final List<Integer> BROKERS = List.of(4, 5, 6);
 
     /** The last partition of each never gets a message, and {@code quiet} gets one in a hundred. */
-    private static final Map<String, Integer> PARTITIONS = new TreeMap<>(Map.of("busy", 5, "quiet", 3, "wide", 512));
+    private final Map<String, Integer> partitions = new TreeMap<>(Map.of("busy", 5, "quiet", 3, "wide", 512));
 
     final SimCluster cluster;
     private final SplittableRandom random;
@@ -48,7 +48,7 @@ final class TrimRig {
     TrimRig start() {
         cluster.start();
         reconnect();
-        PARTITIONS.forEach((topic, count) -> cluster.await(weft.admin().topics().create(topic, count, Map.of())));
+        partitions.forEach((topic, count) -> cluster.await(weft.admin().topics().create(topic, count, Map.of())));
         return this;
     }
 
@@ -65,11 +65,22 @@ final class TrimRig {
 
     void send(int messages, int bytes) {
         for (int i = 0; i < messages; i++) {
-            String topic = random.nextInt(100) == 0 ? "quiet" : random.nextInt(4) == 0 ? "wide" : "busy";
-            int partition = random.nextInt(PARTITIONS.get(topic) - 1);
-            log.add(new Sent(
-                    publisher.publish(topic, partition, 0, null, List.of(), new byte[bytes]), topic, partition));
+            send(random.nextInt(100) == 0 ? "quiet" : random.nextInt(4) == 0 ? "wide" : "busy", bytes);
         }
+    }
+
+    /** Creates nine topics of the greatest width, and sends to them at random. */
+    void sendToWidest(int messages) {
+        for (int i = 0; i < 9; i++) {
+            partitions.put("widest-" + i, 4096);
+            cluster.await(weft.admin().topics().create("widest-" + i, 4096, Map.of()));
+        }
+        random.ints(messages, 0, 9).boxed().toList().forEach(i -> send("widest-" + i, 10));
+    }
+
+    private void send(String topic, int bytes) {
+        int partition = random.nextInt(partitions.get(topic) - 1);
+        log.add(new Sent(publisher.publish(topic, partition, 0, null, List.of(), new byte[bytes]), topic, partition));
     }
 
     void publish(int messages, int bytes) {
@@ -122,15 +133,14 @@ final class TrimRig {
     /** Every partition's count and last position below the log's start are as the record has them, and offsets are consecutive. */
     void assertLossesAreExact() {
         cluster.await(publisher.flushAsync());
-        PARTITIONS.forEach((topic, partitions) -> {
+        partitions.forEach((topic, count) -> {
             Question question = new Question(
-                    topic,
-                    IntStream.range(0, partitions).mapToObj(Lookup::start).toList());
+                    topic, IntStream.range(0, count).mapToObj(Lookup::start).toList());
             Answer answer = cluster.await(weft.log().placesAsync(AskPlaces.FRESH, List.of(question)))
                     .orElseThrow()
                     .get(0);
-            long[] counts = new long[partitions];
-            long[] ends = new long[partitions];
+            long[] counts = new long[count];
+            long[] ends = new long[count];
             for (Sent sent : log) {
                 if (sent.topic.equals(topic) && sent.position.join() < answer.start()) {
                     counts[sent.partition]++;

@@ -114,6 +114,27 @@ class TrimTest {
         rig.assertLossesAreExact();
     }
 
+    @Test
+    void boundsAreExactAtEveryMomentMeanwhile() {
+        rig.start().publish(80_000, 20);
+
+        rig.set("retention.bytes", "256KiB");
+        for (int round = 0; round < 20; round++) {
+            rig.run(100);
+            rig.assertLossesAreExact();
+        }
+        assertThat(cluster.status().start()).isPositive();
+    }
+
+    @Test
+    void andInEachOfTensOfThousandsOfPartitions() {
+        rig.start().sendToWidest(2500);
+        rig.run(1000);
+
+        assertThat(rig.trim(1234)).isEqualTo(1234);
+        rig.assertLossesAreExact();
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4})
     void whatTrimsTakeStaysKnownThroughCrashes(long seed) {
