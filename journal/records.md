@@ -23,7 +23,7 @@ A review of release 0.4 drew 82 numbered faults from the README, the journal, th
 | 28 | A loss hides older records from Kafka | Fixed for recoveries. After a forced trim a new consumer must seek to them | [Recoveries' leads](leads/recoveries.md) |
 | 29 | A forced trim tells of false losses | Open in part | [The bug](bugs/forced-trim-past-every-sample-resets-commits.md), and [readers' leads](leads/readers.md) |
 | 34 | One user takes a shared limit | Fixed, but for groups | [The bug](bugs/rights-one-user-takes-all-groups.md) |
-| 37 | A late reset of an empty group | Fixed for Java's client | [The bug](bugs/kafka-late-reset-by-librdkafka-undoes-commits.md) |
+| 37 | A late reset of an empty group | Fixed for clients that name their library | [The bug](bugs/kafka-late-reset-by-librdkafka-undoes-commits.md) |
 | 18, 40 | A slow scrub, and repair on nearly full disks | True, and kept | [Disks' leads](leads/disks.md) |
 | 43 | A condition's answer depends on a cache | See the reason | [Readers' leads](leads/readers.md) |
 | 44, 67 | A late registration, and a sized topic's time | Fixed, the second in the manual | [Topics' leads](leads/topics.md) |

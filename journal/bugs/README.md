@@ -18,7 +18,6 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 | [groups-key-or-until-reader-told-falsely](groups-key-or-until-reader-told-falsely.md) | A reader of one key, or with an end, can be stopped by a trim of messages that it would never return |
 | [groups-share-told-of-message-hidden-before](groups-share-told-of-message-hidden-before.md) | A reader of a share of the keys gets `TrimmedException` for a message that was hidden before it began |
 | [kafka-held-up-request-lands-late](kafka-held-up-request-lands-late.md) | Without idempotence, librdkafka's request that a failure held up is stored after later records, even with `max.in.flight=1` |
-| [kafka-late-reset-by-librdkafka-undoes-commits](kafka-late-reset-by-librdkafka-undoes-commits.md) | A late reset by librdkafka's admin client undoes what a Kafka group's members committed before they left |
 | [kafka-short-lived-producers-use-up-names](kafka-short-lived-producers-use-up-names.md) | Thirty runs of a short job with an idempotent Kafka producer use up the names, and new producers are refused for hours |
 | [name-with-lost-count-repeats-messages](name-with-lost-count-repeats-messages.md) | After a recovery that loses a name's records, its publisher resumes too early and repeats messages |
 | [recovery-reader-told-of-false-loss](recovery-reader-told-of-false-loss.md) | After a recovery, a reader below the brokers' first position is told of a loss that it did not have |
@@ -199,6 +198,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [kafka-fetch-overtaken-by-trim-skips](kafka-fetch-overtaken-by-trim-skips.md) | A Kafka fetch from the archive that a trim overtakes skips records, and the consumer is not told |
 | [kafka-idle-groups-lock-out-consumers](kafka-idle-groups-lock-out-consumers.md) | Forty Kafka groups that have no members fill a listener's memory for groups, and no consumer can join for minutes |
 | [kafka-large-group-lost-at-failover](kafka-large-group-lost-at-failover.md) | A Kafka group with large subscriptions is forgotten when its coordinator stops |
+| [kafka-late-reset-by-librdkafka-undoes-commits](kafka-late-reset-by-librdkafka-undoes-commits.md) | A late reset by librdkafka's admin client undoes what a Kafka group's members committed before they left |
 | [kafka-late-reset-undoes-commits](kafka-late-reset-undoes-commits.md) | A tool's late reset undoes what a Kafka group's members committed before they left |
 | [kafka-refused-commit-fails-others](kafka-refused-commit-fails-others.md) | A Kafka commit that finds no room fails other members' commits too |
 | [kafka-refused-commit-locks-out-consumers](kafka-refused-commit-locks-out-consumers.md) | One Kafka commit that is refused as too large keeps consumers of all other groups from joining at that listener |

@@ -8,6 +8,4 @@
 
 **Test.** `KafkaLateRequestsTest.aLateResetByJavasToolDoesNotUndoWhatMembersCommittedBeforeTheyLeft`.
 
-**What is left.** Other clients' resets [are not checked](kafka-late-reset-by-librdkafka-undoes-commits.md). A late one and a timely one on an old connection are the same bytes, and librdkafka's admin client does not try again.
-
-So it would fail in plain use, which `aToolWithAnOldConnectionCanResetAGroupWhoseMembersHaveLeft` forbids.
+Other clients do not try again, and needed [a fix of their own](kafka-late-reset-by-librdkafka-undoes-commits.md).

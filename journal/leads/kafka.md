@@ -19,7 +19,7 @@
 | Offsets of partitions that are gone cannot be deleted, deleted ones keep their memory, and unheld groups are listed with no kind | Already fixed | `StoredKafkaGroupsTest`, `CommitOrder.onNewGeneration` and `GroupAdmin.asStored` |
 | `DescribeGroups` reads 10,000 groups at once, and counts 2 MiB | Not settled | True by `GroupAdmin.each`. No harm was staged |
 | One member's refused commit fails another's | [Fixed](../bugs/kafka-refused-commit-fails-others.md) | `MergedCommitsTest` |
-| A tool's late reset of an empty group is not caught | [Fixed for Java's client](../bugs/kafka-late-reset-undoes-commits.md), and [still true of others](../bugs/kafka-late-reset-by-librdkafka-undoes-commits.md) | `KafkaLateRequestsTest` |
+| A tool's late reset of an empty group is not caught | [Fixed for Java's client](../bugs/kafka-late-reset-undoes-commits.md), and [for others that name themselves](../bugs/kafka-late-reset-by-librdkafka-undoes-commits.md) | `KafkaLateRequestsTest` |
 | Retries of trimmed batches were never answered | Not settled on real clients | [The fix](../trimmed-retry-has-no-offset.md) still rests on the simulator and one audit |
 | Such a retry times out after trims past 8,000 other pairs | Not settled | The root keeps 65,536 notes. The outcome is then unknown, and never wrong |
 | kafkajs stays at a hung listener | No fix found | It [asks nobody](../bugs/kafkajs/kafkajs-stays-at-hung-home.md) after a timeout, so no answer can move it |

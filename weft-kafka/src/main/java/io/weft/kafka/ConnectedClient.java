@@ -10,7 +10,6 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.DuplexChannel;
-import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.Futures;
 import io.weft.kafka.common.Software;
 import io.weft.kafka.fetch.FetchHandler;
@@ -23,7 +22,6 @@ import io.weft.protocol.net.Principal;
 import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.MalformedException;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Objects;
@@ -70,11 +68,10 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
     private final Dispatcher dispatcher;
     private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>();
     private final Runnable send = this::send;
-    private final long connectedNs = System.nanoTime();
+    private final Peer peer;
     private Loop.@Nullable Timer checks;
     private @Nullable Exchange holding;
     private long usedNs;
-    private Software software = Software.PERHAPS_KAFKAJS;
     /** Whether it produces with acks=0. Such a client closes as soon as it has written, and still wants that published. */
     private boolean waitsForNothing;
 
@@ -108,6 +105,7 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
         this.lane = lane;
         this.login = login;
         this.framer = new Framer(channel, lane, this);
+        this.peer = new Peer(channel, lane.loop(), lane.control().tools, () -> isIdle() && framer.isEmpty());
         this.responses = new Responses(
                 lane.loop(),
                 channel,
@@ -259,7 +257,7 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
     }
 
     Software software() {
-        return software;
+        return peer.software();
     }
 
     boolean isIdle() {
@@ -275,15 +273,11 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
     }
 
     CompletableFuture<Void> predecessors() {
-        return lane.control().hangUps.before(sender(), connectedNs);
+        return lane.control().hangUps.before(sender(), peer.connectedNs);
     }
 
     private HangUps.Sender sender() {
-        return new HangUps.Sender(host(), user(), clientId);
-    }
-
-    private String host() {
-        return ((InetSocketAddress) channel.remoteAddress()).getHostString();
+        return new HangUps.Sender(peer.host(), user(), clientId);
     }
 
     void abort(Throwable cause) {
@@ -360,8 +354,8 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
     }
 
     private CompletableFuture<ByteBuf> admit(Exchange exchange, AbstractRequest request) {
-        if (request instanceof ApiVersionsRequest versions) {
-            software = Software.of(versions);
+        peer.onRequest(request);
+        if (request instanceof ApiVersionsRequest) {
             return (login.needsCredentials() ? completedFuture(null) : login.principal())
                     .thenApply(any -> exchange.encode(Apis.versions()));
         } else if (request instanceof SaslHandshakeRequest handshake) {
@@ -386,7 +380,7 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
             if (exchange.frame.pass() == null) {
                 lane.users().onReadBeforeLogin(user(), exchange.frame.bytes().capacity());
             }
-            CompletableFuture<ByteBuf> answered = producer.produce(caller(exchange, principal), produce)
+            CompletableFuture<ByteBuf> answered = producer.produce(peer.caller(exchange.header, principal), produce)
                     .thenApply(response ->
                             produce.acks() == 0 ? silence(response) : exchange.encodeProduce(response, lane, user()));
             if (produce.acks() != 0 && produce.timeoutMs() > 0) {
@@ -401,18 +395,7 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
             framer.resume();
             return answered;
         }
-        return dispatcher.answer(caller(exchange, principal), request, exchange::encode);
-    }
-
-    private Caller caller(Exchange exchange, Principal principal) {
-        return new Caller(
-                principal,
-                software,
-                exchange.header.apiVersion(),
-                exchange.header.clientId(),
-                "/" + host(),
-                connectedNs,
-                channel::close);
+        return dispatcher.answer(peer.caller(exchange.header, principal), request, exchange::encode);
     }
 
     private ByteBuf silence(ProduceResponseData response) {
@@ -426,7 +409,7 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
         if (request.data() instanceof ProduceRequestData produce) {
             producer.onRefused(produce);
         }
-        ApiMessage response = Refusals.of(request, cause, software);
+        ApiMessage response = Refusals.of(request, cause, peer.software());
         if (response == null) {
             throw new CompletionException(cause);
         }
@@ -466,6 +449,7 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
             int bytes = response.readableBytes();
             long sinceNs = lane.loop().nowNs();
             producer.onAnswer();
+            peer.onAnswer();
             responses.write(response, written -> {
                 if (exchange.header.apiKey() == ApiKeys.FETCH) {
                     fetchHandler.onSent(bytes, lane.loop().nowNs() - sinceNs);

@@ -50,6 +50,7 @@ final class Control {
     final Listeners listeners;
     final ClusterLiveness liveness;
     final HangUps hangUps = new HangUps();
+    final Tools tools = new Tools();
 
     private final Loop loop;
     private final Discovery discovery;
@@ -75,7 +76,8 @@ final class Control {
                 weft.groups(),
                 listeners,
                 options.history(),
-                options.memory().share(MemoryUse.KAFKA_GROUPS));
+                options.memory().share(MemoryUse.KAFKA_GROUPS),
+                tools::dismissSilent);
         offsets = new Offsets(
                 weft.groups(),
                 coordinator,

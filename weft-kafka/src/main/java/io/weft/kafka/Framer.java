@@ -121,6 +121,11 @@ final class Framer {
         return !unread.isEmpty();
     }
 
+    /** Whether no part of a further request has arrived. */
+    boolean isEmpty() {
+        return unread.isEmpty() && headBytes == 0;
+    }
+
     long unreadBytes() {
         return unread.bytesInMemory();
     }

@@ -1,6 +1,7 @@
 package io.weft.kafka.common;
 
 import io.weft.protocol.net.Principal;
+import java.util.OptionalLong;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -8,6 +9,7 @@ import org.apache.kafka.common.protocol.Errors;
  * Who sent a request, and in which version of its API.
  *
  * @param connectedNs when its connection was accepted, by {@link System#nanoTime}
+ * @param silentSinceNs when the silence began that this request ends. The network may have held it since. It is empty if the request follows an answer closely
  * @param hangUp closes that connection, from any thread
  */
 public record Caller(
@@ -17,9 +19,11 @@ public record Caller(
         String clientId,
         String host,
         long connectedNs,
+        OptionalLong silentSinceNs,
         Runnable hangUp) {
     /** The listener itself. */
-    public static final Caller SELF = new Caller(Principal.TRUSTED, Software.UNNAMED, (short) 0, "", "", 0, () -> {});
+    public static final Caller SELF =
+            new Caller(Principal.TRUSTED, Software.UNNAMED, (short) 0, "", "", 0, OptionalLong.empty(), () -> {});
 
     public Quirks quirks() {
         return software.quirks();

@@ -9,7 +9,6 @@ import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.FencedOffsets;
 import io.weft.kafka.common.Futures;
 import io.weft.kafka.common.Listeners;
-import io.weft.kafka.common.Software;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
@@ -74,6 +73,7 @@ final class ClassicGroup {
     private final FencedOffsets register;
     private final Idleness idleness;
     private final CommitOrder order;
+    private final Runnable onEmptied;
     private final Map<String, ClassicMember> members = new LinkedHashMap<>();
     private final int resumedGeneration;
     private State state;
@@ -86,7 +86,8 @@ final class ClassicGroup {
     private boolean assigned;
     private boolean deposed;
 
-    ClassicGroup(Loop loop, long process, Listeners listeners, FencedOffsets.Taken taken) {
+    ClassicGroup(Loop loop, long process, Listeners listeners, FencedOffsets.Taken taken, Runnable onEmptied) {
+        this.onEmptied = onEmptied;
         this.loop = loop;
         this.listeners = listeners;
         this.register = taken.register();
@@ -189,12 +190,8 @@ final class ClassicGroup {
 
     /** Sets or removes offsets, unless the request may have been sent before a later one for them. */
     CompletableFuture<Void> store(Caller caller, Map<String, Offset> offsets) {
-        // Only Java's admin client is known to try again. Another would fail for having connected before the members
-        // left.
-        boolean mayPrecedeMembers = isEmpty()
-                && caller.software() == Software.JAVA
-                && order.mayPrecedeLastGeneration(offsets.keySet(), caller.connectedNs());
-        if (mayPrecedeMembers || !order.admit(offsets, caller.connectedNs())) {
+        if ((isEmpty() && order.mayPrecedeLastGeneration(offsets.keySet(), caller))
+                || !order.admit(offsets, caller.connectedNs())) {
             throw caller.refuseAsLate();
         }
         return write(KafkaGroups.withReadScope(offsets, caller.principal().readScope()))
@@ -364,6 +361,7 @@ final class ClassicGroup {
         order.onNewGeneration();
         if (members.isEmpty()) {
             state = State.EMPTY;
+            onEmptied.run();
             write(new GroupRoster(protocolType, "", List.of()).toOffsets(generation));
             return;
         }

@@ -1,7 +1,9 @@
 package io.weft.kafka.group;
 
 import io.weft.client.GroupInfo.Offset;
+import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.Listeners;
+import io.weft.kafka.common.Software;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -107,12 +109,21 @@ final class CommitOrder {
     }
 
     /** Whether a request for these offsets may have been sent before the last commit, which an earlier generation made. */
-    boolean mayPrecedeLastGeneration(Set<String> names, long connectedNs) {
+    boolean mayPrecedeLastGeneration(Set<String> names, Caller caller) {
+        long connectedNs = caller.connectedNs();
         return newestNs.isEmpty()
+                && isChecked(caller)
                 && !followsLastCommit(connectedNs)
                 && names.stream()
                         .map(latest::get)
                         .anyMatch(known -> known != null && !known.writerNs.equals(OptionalLong.of(connectedNs)));
+    }
+
+    /** Java's client tries again. Others may not, so they are refused only after a silence, and those with no name never. */
+    private boolean isChecked(Caller caller) {
+        return caller.software() == Software.JAVA
+                || (caller.software().isNamed()
+                        && caller.silentSinceNs().stream().anyMatch(sinceNs -> sinceNs - committedNs < 0));
     }
 
     /** About what it takes on the heap. */

@@ -62,12 +62,21 @@ public final class KafkaCoordinator {
     private final MemoryShare memory;
     private final Listeners listeners;
     private final MemberIds memberIds;
+    private final Runnable onResettable;
     private final long process;
     private final Map<String, ClassicGroup> groups = new HashMap<>();
     private final Map<String, CompletableFuture<Void>> loading = new HashMap<>();
     private List<Node> seenListeners = List.of();
 
-    public KafkaCoordinator(Loop loop, Groups store, Listeners listeners, HistoryGate history, MemoryShare memory) {
+    /** @param onResettable runs when a group may have become empty here: its last member has gone, or groups have moved */
+    public KafkaCoordinator(
+            Loop loop,
+            Groups store,
+            Listeners listeners,
+            HistoryGate history,
+            MemoryShare memory,
+            Runnable onResettable) {
+        this.onResettable = onResettable;
         this.memberIds = new MemberIds(history);
         this.memory = memory;
         this.loop = loop;
@@ -311,7 +320,7 @@ public final class KafkaCoordinator {
         }
         // Its size shows only now, so one group at most passes the limit.
         reserve(ClassicGroup.OBJECT_BYTES, false, name);
-        ClassicGroup group = new ClassicGroup(loop, process, listeners, taken);
+        ClassicGroup group = new ClassicGroup(loop, process, listeners, taken, onResettable);
         groups.put(name, group);
         memory.take(group.bytes() - ClassicGroup.OBJECT_BYTES);
     }
@@ -320,6 +329,9 @@ public final class KafkaCoordinator {
         List<Node> now = listeners.all();
         boolean moved = !now.equals(seenListeners);
         seenListeners = now;
+        if (moved) {
+            onResettable.run();
+        }
         for (Map.Entry<String, ClassicGroup> entry : List.copyOf(groups.entrySet())) {
             ClassicGroup group = entry.getValue();
             boolean idle = group.isEmpty() && loop.nowNs() - group.usedNs() > IDLE_NS;

@@ -275,9 +275,6 @@ class KafkaLateRequestsTest extends OnThreeListeners {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/kafka-late-reset-by-librdkafka-undoes-commits.md",
-            withExceptions = AssertionError.class)
     void norDoesOneByLibrdkafkasAdminClient() throws Exception {
         String group = cluster.create("late-reset-by-librdkafka", 1).get(0).topic();
         int node = coordinator(coordinator(1, 0, group), 0, group);

@@ -8,6 +8,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
@@ -47,6 +49,16 @@ abstract class OnThreeListeners {
 
     static Line line(int node) throws IOException {
         return new Line(cluster.port(node));
+    }
+
+    /** A connection whose client has named its library. */
+    static Line named(int node, String software, String version) throws IOException {
+        Line line = line(node);
+        line.call(
+                new ApiVersionsRequestData().setClientSoftwareName(software).setClientSoftwareVersion(version),
+                3,
+                ApiVersionsResponseData.class);
+        return line;
     }
 
     /** The listener that leads a topic's first partition, once all three are listed. */

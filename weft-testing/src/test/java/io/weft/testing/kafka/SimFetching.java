@@ -38,6 +38,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -150,7 +151,8 @@ public final class SimFetching {
                 weft.groups(),
                 new Listeners(loop, weft, 0),
                 host.historyGate(),
-                host.memory().share(MemoryUse.KAFKA_GROUPS));
+                host.memory().share(MemoryUse.KAFKA_GROUPS),
+                () -> {});
         Offsets offsets =
                 new Offsets(weft.groups(), coordinator, context.topics(), context.extents(), context.epochs());
         OffsetFetchRequestData request = new OffsetFetchRequestData()
@@ -203,7 +205,7 @@ public final class SimFetching {
         private final FetchHandler fetchHandler = new FetchHandler(context);
 
         Connection(Principal principal, String clientId) {
-            caller = new Caller(principal, Software.JAVA, (short) 7, clientId, "", 0, () -> {});
+            caller = new Caller(principal, Software.JAVA, (short) 7, clientId, "", 0, OptionalLong.empty(), () -> {});
         }
 
         public CompletableFuture<List<Fetched>> fetch(

@@ -30,6 +30,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
@@ -108,7 +109,8 @@ final class SimListener {
                 new Producer(context, writers, new BatchOrigin(() -> logEnd, () -> logEnd, () -> retired = true));
 
         private Connection(Software software) {
-            caller = new Caller(Principal.TRUSTED, software, (short) 7, "test", "", 0, () -> closed = true);
+            caller = new Caller(
+                    Principal.TRUSTED, software, (short) 7, "test", "", 0, OptionalLong.empty(), () -> closed = true);
         }
 
         /** The batch's offset, or its error. */
