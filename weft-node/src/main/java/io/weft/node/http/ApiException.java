@@ -41,9 +41,9 @@ final class ApiException extends RuntimeException {
         this.from = from;
     }
 
-    static ApiException trimmed(TrimmedException loss, long position) {
+    static ApiException trimmed(TrimmedException loss, long position, long keptFrom) {
         return new ApiException(
-                Problem.TRIMMED, String.valueOf(loss.getMessage()), position, ReadRequest.KEPT + loss.start());
+                Problem.TRIMMED, String.valueOf(loss.getMessage()), position, ReadRequest.KEPT + keptFrom);
     }
 
     static ApiException of(Throwable thrown) {
@@ -52,7 +52,7 @@ final class ApiException extends RuntimeException {
         if (cause instanceof ApiException known) {
             return known;
         } else if (cause instanceof TrimmedException trimmed) {
-            return trimmed(trimmed, trimmed.clearPosition());
+            return trimmed(trimmed, trimmed.clearPosition(), trimmed.start());
         } else if (cause instanceof WeftException failure) {
             return Problem.of(failure).because(message);
         } else if (cause instanceof IllegalArgumentException) {

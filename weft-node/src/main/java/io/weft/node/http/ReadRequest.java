@@ -57,6 +57,10 @@ final class ReadRequest implements Throttle.Waiter {
     private long wanted;
     private boolean follow;
     private boolean endsWithBookmark;
+
+    /** Whether it began at a position that came with no accepted losses. */
+    private boolean isBare;
+
     private @Nullable LossSearch afterLoss;
 
     /** What {@code Weft-End} says, if the answer has it. */
@@ -122,10 +126,10 @@ final class ReadRequest implements Throttle.Waiter {
         return switch (from) {
             case "start", "" + ReadBounds.ANEW -> builder.fromStart();
             case "end" -> builder.fromEnd();
-            default ->
-                from.contains(".")
-                        ? builder.from(Bookmark.parse(from))
-                        : builder.from(query.number("from").orElseThrow());
+            default -> {
+                isBare = !from.contains(".");
+                yield isBare ? builder.from(query.number("from").orElseThrow()) : builder.from(Bookmark.parse(from));
+            }
         };
     }
 
@@ -168,7 +172,7 @@ final class ReadRequest implements Throttle.Waiter {
         due = false;
         exchange.attempt(() -> {
             Reader source = Objects.requireNonNull(reader);
-            if (afterLoss == null && (wanted == 0 || source.isFinished() || stopsAtStatedEnd(source))) {
+            if (wanted == 0 || (afterLoss == null && (source.isFinished() || stopsAtStatedEnd(source)))) {
                 finish(source);
             } else {
                 api.readQuota().inTurn(caller.name(), this);
@@ -179,7 +183,9 @@ final class ReadRequest implements Throttle.Waiter {
     private void finish(Reader source) {
         if (endsWithBookmark) {
             String whole = source.bookmark().toString();
-            String bookmark = whole.length() <= MAX_BOOKMARK_CHARS ? whole : Long.toString(source.position());
+            String bookmark = afterLoss == null && whole.length() <= MAX_BOOKMARK_CHARS
+                    ? whole
+                    : Long.toString(source.position());
             exchange.stream(Unpooled.copiedBuffer("{\"from\":\"" + bookmark + "\"}\n", StandardCharsets.UTF_8));
         }
         exchange.endStream();
@@ -252,11 +258,10 @@ final class ReadRequest implements Throttle.Waiter {
             try {
                 return source.poll(Duration.ZERO, 1, print);
             } catch (TrimmedException loss) {
-                afterLoss = new LossSearch(source, loss);
+                afterLoss = new LossSearch(source, loss, isBare);
             }
         }
-        afterLoss.poll();
-        return 0;
+        return afterLoss.poll(print);
     }
 
     private void print(MessageView message, MessagePrinter printer) {

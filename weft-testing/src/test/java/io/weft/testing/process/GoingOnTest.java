@@ -152,6 +152,40 @@ class GoingOnTest {
     }
 
     @Test
+    void barePositionsLeadToAllThatAKeptTopicHasAmongAnothersLosses() throws IOException {
+        weft.admin()
+                .topics()
+                .create("deeds", Map.of("retention.time", "unlimited"))
+                .join();
+        long first = publish("deeds", "a", "v");
+        publish("clicks", "lost", "v");
+        publish("deeds", "b", "v");
+        publish("deeds", "c", "v");
+        publish("clicks", "lost", "v");
+        trim(publish("deeds", "d", "v") + 1);
+        publish("clicks", "e", "v");
+
+        for (String page : List.of("", "&count=1", "&count=1&bookmark=true")) {
+            StringBuilder got = new StringBuilder();
+            for (long from = first; got.indexOf("e") < 0 && got.length() < 10; ) {
+                for (JsonNode line : parse(overHttp10("topic=deeds&topic=clicks&from=" + from + page)
+                        .split("\r\n\r\n")[1])) {
+                    if (line.has("position")) {
+                        got.append(line.path("key").asText("!"));
+                        from = line.get("position").asLong() + (line.has("error") ? 0 : 1);
+                    }
+                }
+            }
+            assertThat(got).as(page).hasToString("a!bc!de");
+        }
+        List<JsonNode> before = get("topic=deeds&topic=clicks&count=1&bookmark=true&from=" + first);
+        assertThat(get("topic=deeds&topic=clicks&from="
+                        + before.get(1).get("from").asText()))
+                .as("a page before a loss accepts nothing")
+                .anyMatch(line -> line.has("error"));
+    }
+
+    @Test
     void aMalformedStartIsRefused() {
         assertThat(List.of("1.5", "0.AAAA", "0._____w", "-1.", "kept:", "kept:-1", "kept:999999999"))
                 .allSatisfy(from ->
@@ -274,9 +308,11 @@ class GoingOnTest {
     }
 
     private static List<JsonNode> get(String query) throws IOException {
-        return JSON.readerFor(JsonNode.class)
-                .<JsonNode>readValues(user.get(query).body())
-                .readAll();
+        return parse(user.get(query).body());
+    }
+
+    private static List<JsonNode> parse(String body) throws IOException {
+        return JSON.readerFor(JsonNode.class).<JsonNode>readValues(body).readAll();
     }
 
     private static List<String> keys(List<JsonNode> lines) {
