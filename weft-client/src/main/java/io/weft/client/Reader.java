@@ -43,7 +43,7 @@ public final class Reader implements AutoCloseable {
     private final Inbox inbox = new Inbox(() -> onNews.run());
     private final Cursor cursor;
     private final AssignedSlots owned;
-    private final Floors floors;
+    final Floors floors;
     private final AcceptedLosses accepted;
     private final Delivery delivery;
     private final @Nullable Commits commits;

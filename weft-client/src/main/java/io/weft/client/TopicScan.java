@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** For Weft's own use: one read of a range of some slots of a topic, which runs on a client's loop and never blocks it. */
 public final class TopicScan {
@@ -21,6 +22,7 @@ public final class TopicScan {
     private final ReadLoop home;
     private final CompletableFuture<Boolean> done = new CompletableFuture<>();
     private final AtomicBoolean woken = new AtomicBoolean();
+    private LongSupplier compactedTo = () -> 0;
     private boolean asStored;
     private boolean pausing;
 
@@ -56,6 +58,11 @@ public final class TopicScan {
         builder.moveEndWithCompaction();
     }
 
+    /** By what it has read so far, compaction may have dropped messages below this position. Call it on its loop. */
+    public long compactedTo() {
+        return compactedTo.getAsLong();
+    }
+
     public void readOnly(byte[] key) {
         builder.key(key);
     }
@@ -89,6 +96,7 @@ public final class TopicScan {
     }
 
     private void follow(Reader reader, Consumer<MessageView> onMessage, Executor pace) {
+        compactedTo = reader.floors::compactedTo;
         // A handler may cancel the scan, and a reader cannot close within its poll.
         done.whenComplete((finished, thrown) -> home.loop().execute(reader::closeAsync));
         reader.onNews(() -> {

@@ -18,8 +18,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +40,11 @@ final class ConditionalPublish {
     private final @Nullable Header mark;
 
     /** A message that has the value and the headers of this request {@code looksOwn}. */
-    private record Found(long position, boolean looksOwn, boolean isTagged) {}
+    private record Found(long position, boolean looksOwn, boolean isTagged, boolean mayFollowCompacted) {
+        boolean isOwn() {
+            return looksOwn && isTagged;
+        }
+    }
 
     ConditionalPublish(Weft weft, Loop loop, List<Line> lines, long unchangedSince, IdempotencyKey.@Nullable Use once) {
         Line first = lines.get(0);
@@ -59,6 +65,47 @@ final class ConditionalPublish {
 
     /** Gives the position of the first message. */
     CompletableFuture<Long> start() {
+        return mark == null
+                ? publish()
+                : records()
+                        .thenComposeAsync(this::ownInDeleted, loop)
+                        .thenCompose(own ->
+                                own.map(CompletableFuture::completedFuture).orElseGet(this::publish));
+    }
+
+    /** A deleted topic's messages conflict with nothing, so an attempt among them is sought for as long as the log has them. */
+    private CompletableFuture<Optional<Long>> ownInDeleted(List<Topic> records) {
+        long end = records.stream()
+                .mapToLong(record -> record.isDeleted() ? record.deleted() : record.hasForebear() ? record.origin() : 0)
+                .reduce(0, Math::max);
+        if (end <= unchangedSince) {
+            return completedFuture(Optional.empty());
+        }
+        return weft.log()
+                .boundsAsync()
+                .thenComposeAsync(
+                        bounds -> bounds.start() >= end
+                                ? completedFuture(Optional.<Found>empty())
+                                : search(
+                                        Math.max(unchangedSince, bounds.start()),
+                                        end - 1,
+                                        TopicScan::readAsStored,
+                                        Found::isOwn),
+                        loop)
+                .handle((own, thrown) -> {
+                    if (thrown != null) {
+                        throw Problem.UNKNOWN_OUTCOME.because(
+                                "a deleted topic of this name could not be searched for an earlier attempt: try again");
+                    }
+                    return own.map(Found::position);
+                });
+    }
+
+    private CompletableFuture<List<Topic>> records() {
+        return weft.admin().topics().records(List.of(topic));
+    }
+
+    private CompletableFuture<Long> publish() {
         ConditionalBatch batch = new ConditionalBatch(topic, key, unchangedSince);
         if (mark != null) {
             batch.tag(tag());
@@ -117,10 +164,7 @@ final class ConditionalPublish {
 
     /** The key's first message from the condition's position on. An earlier attempt can be nowhere else. */
     private CompletableFuture<Found> winner(long last) {
-        return weft.admin()
-                .topics()
-                .records(List.of(topic))
-                .thenComposeAsync(found -> winner(found.get(0), last), loop);
+        return records().thenComposeAsync(found -> winner(found.get(0), last), loop);
     }
 
     /** Only the log itself shows that compaction has not dropped an earlier one. */
@@ -128,7 +172,7 @@ final class ConditionalPublish {
         long from = Math.max(unchangedSince, record.origin());
         return firstIn(from, last, scan -> {})
                 .exceptionallyCompose(thrown -> isTooOld(thrown) ? ownAmongKept(from, last) : failedFuture(thrown))
-                .thenCompose(kept -> record.settings().compact()
+                .thenCompose(kept -> record.settings().compact() || kept.mayFollowCompacted()
                         ? firstIn(from, kept.position(), TopicScan::readAsStored)
                                 .exceptionallyCompose(thrown -> ifOwn(kept))
                         : completedFuture(kept));
@@ -140,9 +184,7 @@ final class ConditionalPublish {
     }
 
     private CompletableFuture<Found> ifOwn(Found found) {
-        return found.looksOwn() && found.isTagged()
-                ? completedFuture(found)
-                : failedFuture(new NoSuchElementException());
+        return found.isOwn() ? completedFuture(found) : failedFuture(new NoSuchElementException());
     }
 
     /** The mark alone would not do, since a client that changes a message may keep its headers. */
@@ -164,24 +206,30 @@ final class ConditionalPublish {
     }
 
     private CompletableFuture<Found> firstIn(long from, long last, Consumer<TopicScan> manner) {
+        return search(from, last, manner, any -> true).thenApply(Optional::orElseThrow);
+    }
+
+    private CompletableFuture<Optional<Found>> search(
+            long from, long last, Consumer<TopicScan> manner, Predicate<Found> isSought) {
         int ownSlot = Message.slotOf(key);
         TopicScan scan = new TopicScan(weft, topic, Slots.where(slot -> slot == ownSlot), from, last + 1);
         scan.readOnly(key);
         manner.accept(scan);
-        CompletableFuture<Found> first = new CompletableFuture<>();
-        Runnable giveUp = () -> first.cancel(false);
-        Loop.Timer timer = loop.schedule(Deadline.PATIENCE.multipliedBy(3).toNanos(), giveUp);
+        CompletableFuture<Optional<Found>> first = new CompletableFuture<>();
+        Loop.Timer timer = loop.schedule(Deadline.PATIENCE.multipliedBy(3).toNanos(), () -> first.cancel(false));
         Runnable cancel = scan.start(
                 message -> {
-                    if (message.position() >= from && !first.isDone()) {
-                        first.complete(new Found(
-                                message.position(),
-                                looksOwn(message.toMessage()),
-                                ConditionalBatch.hasTag(message, tag())));
+                    Found found = new Found(
+                            message.position(),
+                            looksOwn(message.toMessage()),
+                            ConditionalBatch.hasTag(message, tag()),
+                            scan.compactedTo() > from);
+                    if (found.position() >= from && isSought.test(found)) {
+                        first.complete(Optional.of(found));
                     }
                 },
                 loop,
-                giveUp,
+                () -> first.complete(Optional.empty()),
                 cause -> first.completeExceptionally(new WeftException(cause)));
         return first.whenComplete((message, thrown) -> {
             timer.cancel();

@@ -85,6 +85,38 @@ class HttpRepeatsTest {
         assertThat(post("k").statusCode()).isEqualTo(504);
     }
 
+    @Test
+    void norIsOneThatWasCompactedBeforeThatWasSwitchedOff() throws IOException {
+        weft.admin()
+                .topics()
+                .create("t", Map.of("conditional", "true", "compact", "true", "retention.time", "unlimited"))
+                .join();
+        assertThat(post("k").statusCode()).isEqualTo(200);
+        weft.publishIf("t", "k".getBytes(UTF_8), 1, new byte[1]).join();
+        while (user.get("topic=t").body().lines().count() > 1) {
+            Drill.sleep(ofMillis(200));
+        }
+        Cli.at(cluster.servers()).run("admin trim", 2).expect(0);
+        weft.admin().topics().set("t", Map.of("compact", "false")).join();
+        restart();
+
+        assertThat(post("k").statusCode()).isEqualTo(504);
+    }
+
+    @Test
+    void aRepeatFindsItsFirstAttemptInADeletedTopic() {
+        weft.admin().topics().create("t", Map.of("conditional", "true")).join();
+        String answer = post("k").body();
+
+        weft.admin().topics().delete("t").join();
+        assertThat(post("k").body()).isEqualTo(answer);
+        assertThat(post("other").statusCode()).isEqualTo(404);
+
+        weft.admin().topics().create("t", Map.of("conditional", "true")).join();
+        assertThat(post("k").body()).isEqualTo(answer);
+        assertThat(post("other").body()).contains("\"position\":1");
+    }
+
     private HttpResponse<String> post(String key) {
         return user.post(
                 "topic=t&if_unchanged_since=0",
