@@ -14,19 +14,20 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 | [bucket-unnoticed-copy-deletes-objects](bucket-unnoticed-copy-deletes-objects.md) | A copy of an idle cluster's folders can delete that cluster's objects |
 | [floor-hides-tombstone-in-other-partition](floor-hides-tombstone-in-other-partition.md) | A deleted key comes back when a size or `DeleteRecords` hides its tombstone, and its value is in another partition |
 | [forced-trim-past-every-sample-resets-commits](forced-trim-past-every-sample-resets-commits.md) | A forced trim almost to the log's end, or a recovery that loses all counts, puts Kafka commits out of range that have lost nothing |
+| [forgotten-leader-of-replaced-voters](recovery/forgotten-leader-of-replaced-voters.md) | After a rollback with clocks behind, nodes can look for a forgotten leader for good |
 | [groups-crash-at-first-delivery-misses-tombstones](groups-crash-at-first-delivery-misses-tombstones.md) | A new group whose member crashes right after its first poll misses tombstones untold |
 | [groups-key-or-until-reader-told-falsely](groups-key-or-until-reader-told-falsely.md) | A reader of one key, or with an end, can be stopped by a trim of messages that it would never return |
 | [groups-share-told-of-message-hidden-before](groups-share-told-of-message-hidden-before.md) | A reader of a share of the keys gets `TrimmedException` for a message that was hidden before it began |
+| [kafka-held-change-on-open-connection](kafka-held-change-on-open-connection.md) | A Kafka admin call that the network holds up can undo later changes, unless its client is Java's or has closed the connection |
 | [kafka-held-up-request-lands-late](kafka-held-up-request-lands-late.md) | Without idempotence, librdkafka's request that a failure held up is stored after later records, even with `max.in.flight=1` |
 | [kafka-short-lived-producers-use-up-names](kafka-short-lived-producers-use-up-names.md) | Thirty runs of a short job with an idempotent Kafka producer use up the names, and new producers are refused for hours |
 | [name-with-lost-count-repeats-messages](name-with-lost-count-repeats-messages.md) | After a recovery that loses a name's records, its publisher resumes too early and repeats messages |
+| [old-conditions-stall-after-takeover](publishing/old-conditions-stall-after-takeover.md) | After a takeover, conditions with old positions wait for seconds |
 | [recovery-reader-told-of-false-loss](recovery-reader-told-of-false-loss.md) | After a recovery, a reader below the brokers' first position is told of a loss that it did not have |
 | [retention-lags-through-constant-restarts](retention-lags-through-constant-restarts.md) | Retention lags by several seconds while reads are slow and the leader restarts every second |
 | [rights-describe-names-topics-of-own-groups](rights-describe-names-topics-of-own-groups.md) | `weft groups describe` of a group of Weft's own readers names topics that the user may not see |
 | [rights-kafka-flood-fails-stored-records](rights-kafka-flood-fails-stored-records.md) | Under a lasting flood over its quota, Kafka's producer reports many stored records as failed |
 | [rights-one-user-takes-all-groups](rights-one-user-takes-all-groups.md) | One user's groups can take all the room, and another user's first group is refused |
-| [forgotten-leader-of-replaced-voters](recovery/forgotten-leader-of-replaced-voters.md) | After a rollback with clocks behind, nodes can look for a forgotten leader for good |
-| [old-conditions-stall-after-takeover](publishing/old-conditions-stall-after-takeover.md) | After a takeover, conditions with old positions wait for seconds |
 
 ## Limits, and other programs' behaviour
 
@@ -237,6 +238,9 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [order-one-large-batch-jams-all-brokers](order-one-large-batch-jams-all-brokers.md) | One batch that took over 10 s to copy stopped publishing on all brokers |
 | [order-reshard-returns-early](order-reshard-returns-early.md) | Amid an earlier reshard, `admin reshard` can return before the shards are equal |
 | [order-sequencer-cut-from-brokers-keeps-shards](order-sequencer-cut-from-brokers-keeps-shards.md) | A sequencer that no broker can reach keeps its shards, so their publishers stall while the status says ready |
+| [peers-late-commit-revives-deleted-group](peers-late-commit-revives-deleted-group.md) | A standalone Kafka consumer's late commit brings its deleted group back |
+| [peers-late-kafka-admin-call-erases-topic](peers-late-kafka-admin-call-erases-topic.md) | A Kafka admin call that lay in a paused listener erases newer records |
+| [peers-late-kafka-delete-erases-weft-group](peers-late-kafka-delete-erases-weft-group.md) | A late `DeleteGroups` erases the commits of a newer group of Weft's readers |
 | [reader-of-many-topics-told-falsely](reader-of-many-topics-told-falsely.md) | A reader of thousands of topics was told of a trim that had taken nothing of its own |
 | [readers-delete-records-leaves-older-files](readers-delete-records-leaves-older-files.md) | After a forced trim, `DeleteRecords` succeeded and readers still got the deleted records |
 | [readers-lag-omits-files-before-forced-trim](readers-lag-omits-files-before-forced-trim.md) | After a forced trim, a Kafka group's exact lag left out archived records that it had yet to read |

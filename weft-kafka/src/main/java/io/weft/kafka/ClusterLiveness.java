@@ -53,7 +53,7 @@ public final class ClusterLiveness {
     }
 
     /** From any thread. Whether what is read or accepted now may have waited out a pause of this process. */
-    private boolean hasJustWoken() {
+    boolean hasJustWoken() {
         return isLate() || ticksSincePause < SETTLING_TICKS;
     }
 

@@ -119,7 +119,7 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
                         lane.control().liveness::settledEnd,
                         () -> lane.loop().execute(this::onLateBatch)));
         this.fetchHandler = new FetchHandler(lane.fetching());
-        this.dispatcher = new Dispatcher(lane, producer, fetchHandler);
+        this.dispatcher = new Dispatcher(lane, peer, producer, fetchHandler);
     }
 
     @Override

@@ -22,13 +22,15 @@ import org.jspecify.annotations.Nullable;
 /** Hands one connection's requests, other than logins and produce requests, to whatever answers them. It has one at a time. */
 final class Dispatcher {
     private final Lane lane;
+    private final LateChanges lateChanges;
     private final Producer producer;
     private final FetchHandler fetchHandler;
     private @Nullable CompletableFuture<?> inControl;
     private boolean closed;
 
-    Dispatcher(Lane lane, Producer producer, FetchHandler fetchHandler) {
+    Dispatcher(Lane lane, Peer peer, Producer producer, FetchHandler fetchHandler) {
         this.lane = lane;
+        this.lateChanges = new LateChanges(lane, peer);
         this.producer = producer;
         this.fetchHandler = fetchHandler;
     }
@@ -50,9 +52,11 @@ final class Dispatcher {
             return producer.newId(caller, init).thenApply(encode);
         }
         int lookupBytes = Apis.lookupBytes(request.apiKey());
-        return lookupBytes == 0
-                ? askControl(caller, request, encode)
-                : lane.lookups().holding(lookupBytes, () -> askControl(caller, request, encode));
+        return lateChanges
+                .screen(caller, request)
+                .thenCompose(timely -> lookupBytes == 0
+                        ? askControl(caller, request, encode)
+                        : lane.lookups().holding(lookupBytes, () -> askControl(caller, request, encode)));
     }
 
     boolean waitsForControl() {

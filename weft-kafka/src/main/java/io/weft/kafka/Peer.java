@@ -51,6 +51,20 @@ final class Peer {
         return ((InetSocketAddress) channel.remoteAddress()).getHostString();
     }
 
+    boolean isConnected() {
+        return channel.isOpen();
+    }
+
+    /** Whether it has never had all its requests answered. */
+    boolean isNew() {
+        return quietNs == connectedNs;
+    }
+
+    /** How long ago it last had all its requests answered, or else connected. */
+    long unansweredNs() {
+        return System.nanoTime() - quietNs;
+    }
+
     void onRequest(AbstractRequest request) {
         switch (request.apiKey()) {
             case API_VERSIONS -> {

@@ -114,6 +114,7 @@ public final class GroupAdmin {
                 .thenCompose(seen -> seen.filter(KafkaCoordinator::isWeftsOwn).isPresent()
                         ? store.deleteAsync(name)
                         : coordinator.with(caller, name, false, group -> group.delete(caller)))
+                .thenRun(() -> coordinator.onDeleted(name))
                 .exceptionallyCompose(thrown -> failedFuture(
                         Futures.is(thrown, Failure.Code.INVALID) ? Errors.NON_EMPTY_GROUP.exception() : thrown));
     }

@@ -66,6 +66,7 @@ public final class KafkaCoordinator {
     private final long process;
     private final Map<String, ClassicGroup> groups = new HashMap<>();
     private final Map<String, CompletableFuture<Void>> loading = new HashMap<>();
+    private final DeletedGroups deleted = new DeletedGroups();
     private List<Node> seenListeners = List.of();
 
     /** @param onResettable runs when a group may have become empty here: its last member has gone, or groups have moved */
@@ -223,6 +224,10 @@ public final class KafkaCoordinator {
                 : failedFuture(thrown);
     }
 
+    void onDeleted(String name) {
+        deleted.add(name);
+    }
+
     boolean coordinates(String name) {
         return listeners.coordinates(name);
     }
@@ -248,6 +253,8 @@ public final class KafkaCoordinator {
         ClassicGroup group = groups.get(name);
         if (!listeners.coordinates(name)) {
             throw Errors.NOT_COORDINATOR.exception();
+        } else if (create && deleted.mayFollow(caller, name)) {
+            throw caller.refuseAsLate();
         } else if (group != null && !group.isDeposed()) {
             return completedFuture(null);
         } else if (loading.containsKey(name)) {

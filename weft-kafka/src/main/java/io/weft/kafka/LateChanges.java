@@ -1,0 +1,72 @@
+package io.weft.kafka;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.weft.kafka.common.Caller;
+import io.weft.kafka.common.Software;
+import io.weft.protocol.time.Times;
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.AbstractRequest;
+
+/**
+ * Lets one connection's change of a topic or group begin only while its sender still waits for it. Such a request names no
+ * revision, so one that was held up would undo whatever has been done since.
+ *
+ * <p>One that may have waited out a pause of this listener is refused. One that ends a silence may have been held by the network.
+ * Java's client is made to send that again. Others would not, so theirs waits to see if the end of its connection follows.
+ */
+final class LateChanges {
+    private static final Set<ApiKeys> CHANGES = EnumSet.of(
+            ApiKeys.CREATE_TOPICS,
+            ApiKeys.CREATE_PARTITIONS,
+            ApiKeys.DELETE_TOPICS,
+            ApiKeys.DELETE_RECORDS,
+            ApiKeys.ALTER_CONFIGS,
+            ApiKeys.INCREMENTAL_ALTER_CONFIGS,
+            ApiKeys.DELETE_GROUPS,
+            ApiKeys.OFFSET_DELETE);
+
+    private final Lane lane;
+    private final Peer peer;
+
+    LateChanges(Lane lane, Peer peer) {
+        this.lane = lane;
+        this.peer = peer;
+    }
+
+    /** Completes on the lane when the request may begin. It throws or fails if it may not. */
+    CompletableFuture<Void> screen(Caller caller, AbstractRequest request) {
+        if (!CHANGES.contains(request.apiKey())) {
+            // A commit must not wait. Its group orders it, but that may have been deleted during a pause.
+            boolean mayCreateGroup =
+                    request.data() instanceof OffsetCommitRequestData commit && commit.generationIdOrMemberEpoch() < 0;
+            refuseIf(mayCreateGroup && mayHaveWaitedOutPause(), caller);
+            return completedFuture(null);
+        }
+        boolean endsSilence = endsSilence();
+        refuseIf(mayHaveWaitedOutPause() || (endsSilence && caller.software() == Software.JAVA), caller);
+        CompletableFuture<Void> waited = new CompletableFuture<>();
+        lane.loop().schedule(endsSilence ? Times.SHORT_CALL_NS : 0, () -> waited.complete(null));
+        // A listener that is cut off from the root waits here, where it can still drop the request.
+        return waited.thenCompose(done -> lane.after(lane.control().topics.refresh()))
+                .thenRun(() -> refuseIf(!peer.isConnected() || mayHaveWaitedOutPause(), caller));
+    }
+
+    private boolean endsSilence() {
+        return peer.unansweredNs() > Times.CALL_NS;
+    }
+
+    private boolean mayHaveWaitedOutPause() {
+        return lane.control().liveness.hasJustWoken() && (endsSilence() || peer.isNew());
+    }
+
+    private static void refuseIf(boolean mayBeLate, Caller caller) {
+        if (mayBeLate) {
+            throw caller.refuseAsLate();
+        }
+    }
+}
