@@ -1,13 +1,15 @@
-# A group that has never committed misses tombstones untold if it sought first, or read before any topic was kept
+# A group that had never committed missed tombstones untold if it sought first, or read before any topic was kept
 
-**Open.** An independent test of [the fix for such groups](model-group-without-commit-misses-tombstones.md) found three cases that it missed. One is fixed.
+**Fixed.** An independent test of [the fix for such groups](model-group-without-commit-misses-tombstones.md) found three cases that it missed. Reading the code gave the last two.
 
-| The first member | Cause | State |
-| --- | --- | --- |
-| Its handler threw | The group was told only after the poll's delivery | Fixed: that commit is now sent before the first message is handed over |
-| It sought before its first poll | Sought slots are left out of that commit, since it would store the seek | Open |
-| It read before the cluster had a kept topic | That commit is sent only in a cluster with an archive | Open |
+| The member | Cause |
+| --- | --- |
+| Its handler threw | The group was told only after the poll's delivery |
+| It sought before its first poll | Sought slots were left out of the commit that told the group, since it would store the seek |
+| It read before the cluster had a kept topic | That commit was sent only in a cluster with an archive |
+| Its group had committed, but before the topic was created | That commit was sent only for new groups |
+| It committed a `seek(e.start())` to position 0 | A group at 0 counted as new |
 
-**A fix to try.** A request of its own that only marks the group, and that any new group's member awaits. It would also end [the crash's window](groups-crash-at-first-delivery-misses-tombstones.md), but must not stop reading on full disks.
+**Fix.** [A request of its own](../first-deliveries.md) replaces that commit. A seek past a loss keeps a mark of how far the reader had seen.
 
-**Tests.** `LaterLossesTest.aGroupWhoseHandlerThrewIsNotNew` fails without the fix. The two after it are expected to fail.
+**Tests.** `LaterLossesTest`: `aGroupWhoseHandlerThrewIsNotNew` and the two after it, `aGroupThatStandsBeforeATopicsCreationHasSeenWhatItWasHanded` and `norDoesACommittedSeekThere`.

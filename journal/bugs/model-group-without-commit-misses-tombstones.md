@@ -6,9 +6,8 @@
 
 **Cause.** A group's [marks](../accepted-losses.md) say that it has read nothing, and only a commit changes them.
 
-**Fix.** When a new group's member hands over its first message, it commits the unchanged positions with a mark that says so.
+**Fix.** A member [tells its group](../first-deliveries.md) before it hands over the first message.
 
-**Cost.** One commit for each new group. A group that never commits is now told at its next start if tombstones have gone since: it needs `seek(e.start())`, or no group.
-The member does not wait for that commit, or full disks would stop its reading. So a crash within that moment [still leaves the group new](groups-crash-at-first-delivery-misses-tombstones.md).
+**Cost.** One request for each new group. A group that never commits is now told at its next start if tombstones have gone since: it needs `seek(e.start())`, or no group.
 
 **Test.** `LaterLossesTest.aGroupThatWasHandedValuesIsNotNewThoughItHasNotCommitted`.

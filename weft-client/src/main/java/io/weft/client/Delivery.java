@@ -2,10 +2,13 @@ package io.weft.client;
 
 import io.weft.client.read.AcceptedLosses;
 import io.weft.client.read.AssignedSlots;
+import io.weft.client.read.FirstDeliveries;
 import io.weft.client.read.Floors;
 import io.weft.client.read.Floors.Fate;
 import io.weft.client.read.Inbox;
+import io.weft.client.read.ReadBounds;
 import io.weft.client.read.ReadChunk;
+import io.weft.client.read.ReadFailure;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
@@ -15,11 +18,20 @@ import java.util.function.Predicate;
  * @param onLost hears where to go on, just before a {@link TrimmedException} for a hidden message
  */
 record Delivery(
-        Inbox inbox, Cursor cursor, AssignedSlots owned, Floors floors, AcceptedLosses accepted, LongConsumer onLost) {
+        Inbox inbox,
+        Cursor cursor,
+        AssignedSlots owned,
+        Floors floors,
+        AcceptedLosses accepted,
+        FirstDeliveries first,
+        LongConsumer onLost) {
     /** A poll returns once it has gone through about this much of the log, or has copied as much, even if there is more. */
     static final int POLL_BYTES = 4 << 20;
 
-    /** {@code taker} says whether it has room for another message. */
+    /** In place of a count: the next message waits for the group. */
+    static final int HELD = -1;
+
+    /** Returns how many it has handed over, or {@link #HELD}. {@code taker} says whether it has room for another message. */
     int deliver(int maxMessages, Predicate<MessageView> taker) {
         int count = 0;
         int bytes = 0;
@@ -35,6 +47,10 @@ record Delivery(
                 } else if (fate == Fate.LOST) {
                     break;
                 } else if (fate == Fate.KEPT) {
+                    if (!first.admitsAll() && !first.admits(cursor.topic(), cursor.position())) {
+                        count = count == 0 ? HELD : count;
+                        break;
+                    }
                     room = taker.test(cursor);
                     count++;
                 }
@@ -52,6 +68,23 @@ record Delivery(
             floors.onDelivered();
         }
         return count;
+    }
+
+    /** Throws if nothing more will come. A loss waits for a message before it that is {@link #HELD}. */
+    void checkEnding(boolean held) {
+        ReadFailure failure = inbox.failure();
+        if (failure instanceof ReadFailure.Failed failed) {
+            throw new WeftException(failed.cause());
+        } else if (failure instanceof ReadFailure.Lost lost && !held) {
+            onLost.accept(lost.position());
+            throw new TrimmedException(lost.what(), lost.position(), lost.clear());
+        } else if (failure instanceof ReadFailure.Outside outside && !held) {
+            ReadBounds bounds = outside.bounds();
+            if (outside.position() < bounds.start()) {
+                onLost.accept(bounds.start());
+            }
+            new Bounds(bounds.start(), bounds.end()).check(outside.position(), bounds.clearOfTrim());
+        }
     }
 
     private Fate fate(long hiddenEnd) {

@@ -5,15 +5,18 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.weft.client.read.Floors;
 import io.weft.client.read.ReadLoop;
+import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages.Attempt;
 import io.weft.protocol.group.GroupMessages.GroupState;
 import io.weft.protocol.group.GroupMessages.Offset;
 import io.weft.protocol.group.GroupMessages.ResetGroup;
 import io.weft.protocol.group.PassedFloors;
 import io.weft.protocol.group.PendingReset;
+import io.weft.protocol.group.SlotMarks;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Guarded;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -24,12 +27,21 @@ import org.jspecify.annotations.Nullable;
  * member knows. So a reset leaves a {@link PendingReset}, which a member with other topics completes before it joins.
  */
 record GroupStarts(Weft weft, ReadLoop home, Log log, Groups groups) {
-    /** Goes to a time if there is one, or else to a position. Returns where the group's present topics resume. */
-    CompletableFuture<Long> reset(String group, long position, @Nullable Instant time) {
-        return groups.stateOf(group)
-                .thenCompose(state -> look(state.map(GroupState::topics).orElse(List.of())))
-                .thenCompose(own ->
-                        lookBeyond(own.topics()).thenCompose(others -> reset(group, position, time, own, others)));
+    /** A group that is being reset, with the floors of its own topics and of those that it may name next. */
+    private record Target(String group, Floors own, Floors others, long seenTo) {}
+
+    /**
+     * Goes to a time if there is one, or else to a position. Returns where the group's present topics resume.
+     *
+     * @param forgets whether only the new position says what the group has seen
+     */
+    CompletableFuture<Long> reset(String group, long position, @Nullable Instant time, boolean forgets) {
+        return groups.stateOf(group).thenCompose(state -> {
+            long seenTo = forgets ? 0 : state.map(GroupStarts::seenTo).orElse(0L);
+            return look(state.map(GroupState::topics).orElse(List.of()))
+                    .thenCompose(own -> lookBeyond(own.topics())
+                            .thenCompose(others -> reset(new Target(group, own, others, seenTo), position, time)));
+        });
     }
 
     /** Readies a group for a member's join. A new one first notes what it passes over, for all its readers and its lag. */
@@ -45,27 +57,39 @@ record GroupStarts(Weft weft, ReadLoop home, Log log, Groups groups) {
         });
     }
 
-    private CompletableFuture<Long> reset(
-            String group, long position, @Nullable Instant time, Floors own, Floors others) {
-        return find(position, time, own)
-                .thenCompose(from -> find(position, time, others)
+    /** The group may have been handed messages of the topics that were created below this position. */
+    private static long seenTo(GroupState state) {
+        SlotMarks marks = SlotMarks.in(state.offsets());
+        return state.generation() == 0
+                ? 0
+                : Slots.ALL.stream()
+                        .mapToLong(slot -> marks.of(slot).unseenFrom(state.positions()[slot]))
+                        .reduce(0, Math::max);
+    }
+
+    private CompletableFuture<Long> reset(Target target, long position, @Nullable Instant time) {
+        return find(position, time, target.own)
+                .thenCompose(from -> find(position, time, target.others)
                         .thenCombine(
                                 log.boundsAsync(),
                                 (theirs, whole) -> new PendingReset(theirs, time, whole.start(), whole.end()))
-                        .thenCompose(pending -> store(group, from, pending, own, others)));
+                        .thenCompose(pending -> store(target, from, pending)));
     }
 
-    private CompletableFuture<Long> store(String group, long from, PendingReset pending, Floors own, Floors others) {
+    private CompletableFuture<Long> store(Target target, long from, PendingReset pending) {
+        Floors own = target.own;
         long start = own.bounds().start();
         long position = new Bounds(start, pending.end()).check(Math.max(from, start));
         return beginsAnew(pending, from, start, own).thenCompose(anew -> {
-            PassedFloors gone = anew ? own.gone().newAt(position) : own.gone();
+            PassedFloors gone = anew && target.seenTo == 0
+                    ? own.gone().newAt(position)
+                    : own.gone().withHandedTo(target.seenTo);
             List<Offset> marks = pending.marks(
                     own.topics(),
                     gone.forGroup(),
-                    others.topics(),
-                    others.gone().marks());
-            return groups.change(revision -> new ResetGroup(group, position, revision, marks, false))
+                    target.others.topics(),
+                    target.others.gone().marks());
+            return groups.change(revision -> new ResetGroup(target.group, position, revision, marks, false))
                     .thenApply(done -> position);
         });
     }
@@ -93,13 +117,16 @@ record GroupStarts(Weft weft, ReadLoop home, Log log, Groups groups) {
         PassedFloors gone = new PassedFloors(
                 pending.marksFor(floors.topics(), state.offsets(), floors.gone().marks()));
         long start = Math.min(pending.logStart(), floors.lowestUnder(gone));
+        long seenTo = Collections.disjoint(state.topics(), floors.topics())
+                ? 0
+                : new PassedFloors(state.offsets()).handedTo();
         return find(pending.from(), pending.time(), floors).thenCompose(found -> {
             // What has gone since the reset may have moved the time's position up.
             long from =
                     pending.time() == null ? found : Math.min(found, Math.min(pending.from(), state.positions()[0]));
             long position = Math.min(pending.end(), Math.max(from, start));
             return beginsAnew(pending, pending.beginsAnew(from, start) ? from : found, start, floors)
-                    .thenApply(anew -> anew ? gone.newAt(position) : gone)
+                    .thenApply(anew -> anew && seenTo == 0 ? gone.newAt(position) : gone.withHandedTo(seenTo))
                     .thenCompose(passed -> groups.ask(new ResetGroup(
                             group, position, revision, passed.above(position).forGroup(), false)));
         });

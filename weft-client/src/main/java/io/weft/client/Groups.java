@@ -157,7 +157,7 @@ public final class Groups {
     }
 
     public CompletableFuture<Long> resetToKeptAsync(String group, long from) {
-        return turns.take(checkName(group), () -> starts().reset(group, from, null));
+        return turns.take(checkName(group), () -> starts().reset(group, from, null, false));
     }
 
     /** The same from the first message that was ordered at or after a time. */
@@ -166,7 +166,19 @@ public final class Groups {
     }
 
     public CompletableFuture<Long> resetToKeptAsync(String group, Instant from) {
-        return turns.take(checkName(group), () -> starts().reset(group, 0, from));
+        return turns.take(checkName(group), () -> starts().reset(group, 0, from, true));
+    }
+
+    /**
+     * The same from the start, for a group that builds its state anew. Unlike after {@code resetToKept(group, 0)}, it counts as having seen
+     * nothing, so it does not need the tombstones that are dropped before it reads again.
+     */
+    public long resetToStart(String group) {
+        return weft.await(resetToStartAsync(group));
+    }
+
+    public CompletableFuture<Long> resetToStartAsync(String group) {
+        return turns.take(checkName(group), () -> starts().reset(group, 0, null, true));
     }
 
     /** Forgets a group, if there is one. It must have no members. Commits under its last fence or a lower one stay fenced. */

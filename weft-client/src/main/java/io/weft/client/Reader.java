@@ -2,11 +2,10 @@ package io.weft.client;
 
 import io.weft.client.read.AcceptedLosses;
 import io.weft.client.read.AssignedSlots;
+import io.weft.client.read.FirstDeliveries;
 import io.weft.client.read.Floors;
 import io.weft.client.read.Inbox;
 import io.weft.client.read.Membership;
-import io.weft.client.read.ReadBounds;
-import io.weft.client.read.ReadFailure;
 import io.weft.client.read.ReadLoop;
 import io.weft.client.read.ReadOptions;
 import io.weft.protocol.feed.Slots;
@@ -34,8 +33,6 @@ import org.jspecify.annotations.Nullable;
  * sees no message that another such member sees, unless one of them fails between its work and its commit.
  */
 public final class Reader implements AutoCloseable {
-    private static final long NOWHERE = -1;
-
     private final Weft weft;
     private final ReadLoop home;
     private final ReadOptions options;
@@ -50,15 +47,7 @@ public final class Reader implements AutoCloseable {
     private final SlotAnnouncer announcer;
     private final @Nullable Membership membership;
     private final Supply supply;
-
-    /** Where the last seek went. That may be past the end of the log, until something beyond it has been read. */
-    private long soughtPosition = NOWHERE;
-
-    /** What {@link #position} has returned since the last poll. */
-    private long toldPosition = NOWHERE;
-
-    /** Where the log began, if the last poll threw because the next position had been deleted. */
-    private long keptPosition = NOWHERE;
+    private final Seeker seeker;
 
     /** Whether {@link #position} has been called since the last poll. */
     private boolean watched;
@@ -67,12 +56,6 @@ public final class Reader implements AutoCloseable {
     private boolean polling;
     private boolean closing;
     private boolean closed;
-
-    private enum Seek {
-        TO_EVERY_MESSAGE,
-        TO_KEPT,
-        PAST_LOSS
-    }
 
     private Reader(
             Weft weft,
@@ -89,13 +72,14 @@ public final class Reader implements AutoCloseable {
         this.options = options;
         this.owned = new AssignedSlots(options.slots());
         this.cursor = new Cursor(owned);
-        this.delivery = new Delivery(inbox, cursor, owned, floors, accepted, kept -> keptPosition = kept);
         this.announcer = new SlotAnnouncer(this, listener);
         this.membership = options.group().isEmpty() ? null : new Membership(home, options, inbox, until);
+        FirstDeliveries first = new FirstDeliveries(home, owned, accepted, floors, membership);
+        this.delivery = new Delivery(inbox, cursor, owned, floors, accepted, first, this::onLost);
         this.supply = new Supply(home, options, delivery, membership, until);
-        this.commits = membership == null
-                ? null
-                : new Commits(owned, accepted, cursor, home, membership, () -> soughtPosition);
+        this.seeker = new Seeker(delivery, supply);
+        this.commits =
+                membership == null ? null : new Commits(owned, accepted, cursor, home, membership, seeker::sought);
     }
 
     static CompletableFuture<Reader> open(
@@ -188,14 +172,13 @@ public final class Reader implements AutoCloseable {
         }
         long startNs = home.loop().nowNs();
         if (!supply.isRunning() && isActive()) {
-            supply.subscribe(cursor.position(), cursor.position() <= soughtPosition);
+            supply.subscribe(cursor.position(), cursor.position() <= seeker.sought());
         }
         polling = true;
         polled = true;
         long goal = watched && weft.lastEnd.get() > cursor.position() ? weft.lastEnd.get() : Long.MAX_VALUE;
         watched = false;
-        keptPosition = NOWHERE;
-        toldPosition = NOWHERE;
+        seeker.forgetTold();
         try {
             while (true) {
                 adoptAssignment();
@@ -204,16 +187,17 @@ public final class Reader implements AutoCloseable {
                 if (membership != null && !isActive() && membership.groupHasFinished() && cursor.position() < end()) {
                     supply.stop(end());
                 }
-                boolean held = membership != null && !membership.hasLease();
-                boolean waits = held || floors.isAwaited();
-                int count = waits ? 0 : supply.deliver(maxMessages, taker);
+                boolean leaseless = membership != null && !membership.hasLease();
+                boolean waits = leaseless || floors.isAwaited();
+                int count = waits ? 0 : delivery.deliver(maxMessages, taker);
+                boolean held = count == Delivery.HELD;
                 if (supply.noteEnd() || count > 0 || cursor.position() >= goal) {
-                    return count;
+                    return held ? 0 : count;
                 }
-                checkEnding();
+                delivery.checkEnding(held);
                 long leftNs = timeoutNs - (home.loop().nowNs() - startNs);
-                long patienceNs = supply.checkGroupAnswers(held);
-                if (leftNs <= 0 || !inbox.await(Math.min(leftNs, patienceNs), waits)) {
+                long patienceNs = supply.checkGroupAnswers(leaseless, held);
+                if (leftNs <= 0 || !inbox.await(Math.min(leftNs, patienceNs), waits || held)) {
                     return 0;
                 }
             }
@@ -226,7 +210,7 @@ public final class Reader implements AutoCloseable {
     public long position() {
         owned.tell(cursor.position());
         watched = !polling;
-        toldPosition = polled && !polling ? cursor.position() : NOWHERE;
+        seeker.onTold(polled && !polling ? cursor.position() : Seeker.NOWHERE);
         return cursor.position();
     }
 
@@ -284,13 +268,11 @@ public final class Reader implements AutoCloseable {
      * committed. The same holds for a seek to what is kept after a {@link TrimmedException}.
      */
     public void seek(long position) {
-        if (toldPosition != NOWHERE && position == toldPosition && position != keptPosition) {
+        if (seeker.isToldPosition(position)) {
             checkIdle();
-            owned.repeatUncommitted(position);
-            supply.subscribe(position, true);
+            seeker.repeatFrom(position);
         } else {
-            seek(owned.slots(), position, position == keptPosition ? Seek.PAST_LOSS : Seek.TO_EVERY_MESSAGE);
-            owned.tell(position);
+            idleSeeker().seek(position);
         }
     }
 
@@ -300,7 +282,7 @@ public final class Reader implements AutoCloseable {
         if (moved.size() != slots.size()) {
             throw new IllegalArgumentException("this reader does not have all of those slots: see slots()");
         }
-        seek(moved, position, Seek.TO_EVERY_MESSAGE);
+        idleSeeker().seek(moved, position);
     }
 
     /** Goes on from the first message that was ordered at or after a time. */
@@ -310,7 +292,7 @@ public final class Reader implements AutoCloseable {
 
     /** Goes on with whatever its topics keep from a position, and is not told what they have dropped there. */
     public void seekToKept(long position) {
-        seek(owned.slots(), position, Seek.TO_KEPT);
+        idleSeeker().seekToKept(position);
     }
 
     /**
@@ -410,33 +392,17 @@ public final class Reader implements AutoCloseable {
         return left.handle((done, failure) -> true);
     }
 
-    private void seek(Slots moved, long position, Seek kind) {
+    /** A listener may seek, though it is called in a poll. */
+    private Seeker idleSeeker() {
         checkOpen();
         if (!announcer.isCalling()) {
             checkNotPolling();
         }
-        Bounds.checkPosition(position);
-        toldPosition = NOWHERE;
-        keptPosition = NOWHERE;
-        if (!moved.isEmpty()) {
-            ReadFailure told = inbox.failure();
-            supply.stop(cursor.position());
-            switch (kind) {
-                case TO_KEPT -> accepted.acceptGone(moved, position);
-                case PAST_LOSS -> accepted.acceptTold(moved, told);
-                case TO_EVERY_MESSAGE -> {
-                    accepted.acceptNothing(moved);
-                    floors.refresh(inbox);
-                }
-            }
-            soughtPosition = moved.equals(owned.slots()) ? position : Math.max(soughtPosition, position);
-            if (kind == Seek.PAST_LOSS) {
-                owned.resume(position, cursor.position());
-            } else {
-                owned.seek(moved, position, cursor.position());
-            }
-            supply.subscribe(owned.lowest(), true);
-        }
+        return seeker;
+    }
+
+    private void onLost(long kept) {
+        seeker.onLost(kept);
     }
 
     private void adoptAssignment() {
@@ -450,25 +416,11 @@ public final class Reader implements AutoCloseable {
         announcer.revoke(owned.revokedBy(next));
         if (owned.adopt(next, cursor.position())) {
             supply.stop(cursor.position());
-            accepted.acceptAsGroup(owned.gained(), options.group());
-            supply.subscribe(owned.lowest(), owned.lowest() <= soughtPosition);
+            accepted.acceptAsGroup(owned.gained(), options.group(), next.positions());
+            supply.subscribe(owned.lowest(), owned.lowest() <= seeker.sought());
         }
         if (!next.revoked().isEmpty()) {
             Weft.start(home.loop(), membership.release(next));
-        }
-    }
-
-    private void checkEnding() {
-        ReadFailure readFailure = inbox.failure();
-        if (readFailure instanceof ReadFailure.Failed failed) {
-            throw new WeftException(failed.cause());
-        } else if (readFailure instanceof ReadFailure.Lost lost) {
-            keptPosition = lost.position();
-            throw new TrimmedException(lost.what(), lost.position(), lost.clear());
-        } else if (readFailure instanceof ReadFailure.Outside outside) {
-            ReadBounds bounds = outside.bounds();
-            keptPosition = outside.position() < bounds.start() ? bounds.start() : NOWHERE;
-            new Bounds(bounds.start(), bounds.end()).check(outside.position(), bounds.clearOfTrim());
         }
     }
 

@@ -264,13 +264,15 @@ public final class ReaderBuilder {
         CompletableFuture<Reader> opened = new CompletableFuture<>();
         Floors floors = new Floors(home, asStored ? List.of() : topics);
         log.boundsFor(floors.topics())
-                .thenCombine(Weft.start(home.loop(), floors.load()), (found, loaded) -> {
-                    floors.beginWithin(
-                            filesFirst && found.hasArchive()
-                                    ? new ReadBounds(found.start(), found.end(), found.end(), found.gone(), true)
-                                    : found);
-                    return new Bounds(found.start(), found.end());
-                })
+                .thenCombine(
+                        Weft.start(home.loop(), floors.load(!options.group().isEmpty())), (found, loaded) -> {
+                            floors.beginWithin(
+                                    filesFirst && found.hasArchive()
+                                            ? new ReadBounds(
+                                                    found.start(), found.end(), found.end(), found.gone(), true)
+                                            : found);
+                            return new Bounds(found.start(), found.end());
+                        })
                 .thenCompose(bounds -> first.find(log, options.group(), floors.topics(), bounds)
                         .thenCompose(asked -> begin(home, options, floors, asked, end.applyAsLong(bounds), kept, given))
                         .thenCompose(begun -> options.group().isEmpty()

@@ -10,11 +10,7 @@ import io.weft.client.read.ReadLoop;
 import io.weft.client.read.ReadOptions;
 import io.weft.client.read.Subscription;
 import io.weft.protocol.feed.Filter;
-import io.weft.protocol.group.GroupMessages.Progress;
 import io.weft.protocol.net.Principal;
-import java.util.List;
-import java.util.Objects;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Starts and stops the subscriptions that feed a reader's {@link Delivery}, up to the reader's end. It belongs to the application's thread. */
@@ -34,8 +30,6 @@ final class Supply {
 
     /** The pass whose end the group has been told of. */
     private Pass finishedPass = Pass.NONE;
-    /** The last pass that has handed over a message. */
-    private Pass handingPass = Pass.NONE;
 
     Supply(ReadLoop home, ReadOptions options, Delivery delivery, @Nullable Membership membership, long until) {
         this.home = home;
@@ -91,33 +85,6 @@ final class Supply {
         return atEnd;
     }
 
-    /** A new group hears of its first message before the application does, since it needs tombstones from then on. */
-    int deliver(int maxMessages, Predicate<MessageView> taker) {
-        Membership member = membership;
-        if (member == null
-                || handingPass == owned.pass()
-                || !floors.hasArchive()
-                || floors.topics().isEmpty()) {
-            return delivery.deliver(maxMessages, taker);
-        }
-        return delivery.deliver(maxMessages, message -> {
-            if (handingPass != owned.pass()) {
-                handingPass = owned.pass();
-                endNewness(member);
-            }
-            return taker.test(message);
-        });
-    }
-
-    private void endNewness(Membership member) {
-        List<Progress> begun = accepted.endNewness(owned.unmoved());
-        if (!begun.isEmpty()) {
-            Weft.start(
-                    home.loop(),
-                    member.commit(Objects.requireNonNull(owned.assignment()), begun, accepted.toCommit(begun), false));
-        }
-    }
-
     /** A read up to the present follows messages that compaction has replaced with later ones. */
     void moveEnd() {
         if (options.endMoves() && cursor.position() == until && floors.compactedTo() > until && !closed) {
@@ -127,13 +94,14 @@ final class Supply {
     }
 
     /** Throws if the reader has had to wait for its group for too long. Otherwise returns when to look again. */
-    long checkGroupAnswers(boolean held) {
+    long checkGroupAnswers(boolean leaseless, boolean noting) {
         if (membership == null) {
             return Long.MAX_VALUE;
         }
-        long leftNs = options.stallTimeoutNs() - membership.unansweredNs();
-        if (leftNs < 0 && (held || owned.slots().isEmpty())) {
-            throw Groups.unanswered(options.group(), membership.unansweredNs());
+        long waitedNs = noting ? delivery.first().heldNs() : membership.unansweredNs();
+        long leftNs = options.stallTimeoutNs() - waitedNs;
+        if (leftNs < 0 && (leaseless || noting || owned.slots().isEmpty())) {
+            throw Groups.unanswered(options.group(), waitedNs);
         }
         return leftNs < 0 ? options.stallTimeoutNs() : leftNs;
     }

@@ -46,7 +46,7 @@ public final class LogPlace {
                     ReaderBuilder::fromStart,
                     log -> log.bounds().start(),
                     Instant.MIN,
-                    (groups, group) -> groups.resetToKept(group, 0));
+                    (groups, group) -> groups.resetToStart(group));
         }
         if (text.equals("end")) {
             return new LogPlace(ReaderBuilder::fromEnd, log -> log.bounds().end());

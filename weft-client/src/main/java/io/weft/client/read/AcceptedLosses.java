@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,8 +37,13 @@ public final class AcceptedLosses {
     /** The answers that commits wait for, by their question's number. */
     private final Map<Long, CompletableFuture<SlotMarks>> forCommits = new HashMap<>();
 
-    /** The slots whose last question was a seek's. The group has the marks of the others already. */
-    private Slots sought = Slots.NONE;
+    /** The marks and positions that the group had when it gave the reader each slot. */
+    private final SlotMarks asGiven = new SlotMarks(PassedFloors.NONE);
+
+    private final long[] givenAt = new long[Slots.COUNT];
+
+    /** The slots that any seek has moved since then. */
+    private Slots moved = Slots.NONE;
 
     private long questions;
     private volatile boolean settled = true;
@@ -73,7 +79,7 @@ public final class AcceptedLosses {
         long[] positions = new long[Slots.COUNT];
         Progress.copy(progress, positions);
         Slots all = Progress.slotsOf(progress);
-        Slots slots = Slots.where(slot -> all.has(slot) && (awaited[slot] == ANSWERED || sought.has(slot)));
+        Slots slots = Slots.where(slot -> all.has(slot) && (awaited[slot] == ANSWERED || moved.has(slot)));
         SlotMarks then = new SlotMarks(PassedFloors.NONE);
         then.copy(slots, marks);
         CompletableFuture<?>[] answers = slots.stream()
@@ -89,20 +95,35 @@ public final class AcceptedLosses {
                         slots.stream().anyMatch(slot -> then.of(slot).isNew(positions[slot])))));
     }
 
-    /** Notes that slots at these positions have been handed messages. Returns those that were new until now. */
-    public synchronized List<Progress> endNewness(List<Progress> standing) {
-        List<Progress> ended = standing.stream()
-                .map(some -> new Progress(
-                        Slots.where(slot -> some.slots().has(slot) && of(slot).isNew(some.position())),
-                        some.position()))
-                .filter(some -> !some.slots().isEmpty())
-                .toList();
-        ended.forEach(some -> marks.update(some.slots(), own -> own.handedFrom(some.position())));
-        return ended;
+    /** See {@link PassedFloors#unseenFrom}. It holds both for what the group had stored of some slots, and for a commit of them. */
+    synchronized long unseenFrom(Slots slots, IntToLongFunction done) {
+        return slots.stream()
+                .mapToLong(slot -> Math.min(
+                        asGiven.of(slot).unseenFrom(givenAt[slot]), of(slot).unseenFrom(done.applyAsLong(slot))))
+                .reduce(Long.MAX_VALUE, Math::min);
+    }
+
+    /** What the group must store before some slots hand over a message of a topic that was created at a position. */
+    synchronized FirstDeliveries.Note noteFor(Slots slots, IntToLongFunction done, long created) {
+        Slots unread = Slots.where(slot -> slots.has(slot) && asGiven.of(slot).isNew(givenAt[slot]));
+        long highest = LongStream.concat(
+                        unread.stream().mapToLong(slot -> givenAt[slot]),
+                        slots.stream()
+                                .filter(slot -> of(slot).isNew(done.applyAsLong(slot)))
+                                .mapToLong(done))
+                .reduce(created, Math::max);
+        return new FirstDeliveries.Note(
+                highest + 1, slots, moved, PassedFloors.NONE.withTombstonesOf(common(slots, done)));
+    }
+
+    synchronized void onNoted(Slots slots, long handedTo) {
+        marks.update(slots, own -> own.withHandedTo(handedTo));
+        asGiven.update(slots, own -> own.withHandedTo(handedTo));
     }
 
     /** For a seek that asks for every message. */
     public synchronized void acceptNothing(Slots slots) {
+        moved = moved.with(slots);
         marks.update(slots, any -> PassedFloors.NONE);
         await(slots, ANSWERED);
     }
@@ -122,17 +143,26 @@ public final class AcceptedLosses {
     }
 
     /** For a seek to where an exception has said that reading goes on. It goes by what is known, since an answer could cover later losses. */
-    public synchronized void acceptTold(Slots slots, @Nullable ReadFailure failure) {
+    public synchronized void acceptTold(Slots slots, IntToLongFunction reached, @Nullable ReadFailure failure) {
         ReadBounds told = failure == null ? null : failure.bounds();
-        marks.update(slots, own -> told == null ? own.and(floors.hidden()) : floors.gone(told));
+        // It may go on from its topics' start, but keeps what it has seen.
+        long seenTo = slots.stream()
+                .mapToLong(slot -> of(slot).unseenFrom(reached.applyAsLong(slot)))
+                .reduce(0, Math::max);
+        moved = moved.with(slots);
+        marks.update(slots, own -> (told == null ? own.and(floors.hidden()) : floors.gone(told)).withHandedTo(seenTo));
         await(slots, ANSWERED);
         floors.refresh(inbox);
     }
 
     /** For slots that begin where their group stands. */
-    public synchronized void acceptAsGroup(Slots slots, String group) {
-        sought = sought.without(slots);
+    public synchronized void acceptAsGroup(Slots slots, String group, long[] positions) {
         acceptNothing(slots);
+        moved = moved.without(slots);
+        slots.stream().forEach(slot -> givenAt[slot] = positions[slot]);
+        // They count as new until the group has answered, which a seek does not wait for.
+        PassedFloors unknown = PassedFloors.NONE.newAt(LongStream.of(positions).reduce(0, Math::max));
+        asGiven.update(slots, any -> unknown);
         if (!floors.topics().isEmpty()) {
             ask(
                     slots,
@@ -186,7 +216,7 @@ public final class AcceptedLosses {
 
     /** What is known to be hidden counts at once, since a bookmark cannot wait. */
     private synchronized void askForSeek(Slots slots, Call<SlotMarks> question) {
-        sought = Slots.where(slot -> sought.has(slot) || slots.has(slot));
+        moved = moved.with(slots);
         marks.update(slots, floors.hidden()::and);
         ask(slots, question);
     }
@@ -221,6 +251,7 @@ public final class AcceptedLosses {
     private synchronized void take(long number, SlotMarks passed) {
         Slots slots = awaiting(number);
         marks.copy(slots, passed);
+        asGiven.copy(slots.without(moved), passed);
         await(slots, ANSWERED);
     }
 

@@ -3,9 +3,7 @@ package io.weft.client.read;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages.Assignment;
 import io.weft.protocol.group.GroupMessages.Progress;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
@@ -18,14 +16,12 @@ import org.jspecify.annotations.Nullable;
  * It belongs to the application's thread.
  *
  * <p>It keeps true that no commit passes a message that the application has not said it has dealt with, unless a seek
- * left it out. * A commit that can mean two things stores neither.
+ * left it out. A commit that can mean two things stores neither.
  */
 public final class AssignedSlots {
     private final long[] floors = new long[Slots.COUNT];
     /** Below these, the application has said that all is dealt with, or the slot was another's. */
     private final long[] done = new long[Slots.COUNT];
-    /** What it has last committed, by slot. The assignment does not follow that. */
-    private final Map<Integer, Long> committed = new HashMap<>();
     /** Where seeks have sent the slots. That is done as soon as all that was handed over is. */
     private final long[] sought = new long[Slots.COUNT];
     /** The end of each slot's highest message that the application was handed, and that no seek has taken back. */
@@ -281,19 +277,12 @@ public final class AssignedSlots {
 
     private List<Progress> commit(Slots of, IntToLongFunction upTo) {
         of.stream().forEach(slot -> setDone(slot, Math.max(done[slot], upTo.applyAsLong(slot))));
-        of.stream().forEach(slot -> committed.put(slot, done[slot]));
         return byPosition(of, done);
     }
 
-    /** Those of its slots that stand where their group gave them. */
-    public List<Progress> unmoved() {
-        Assignment given = assignment;
-        return byPosition(
-                Slots.where(slot -> given != null
-                        && slots.has(slot)
-                        && committed.getOrDefault(slot, done[slot]) == done[slot]
-                        && done[slot] == given.positions()[slot]),
-                done);
+    /** Where a commit of no further work would leave a slot. */
+    long doneTo(int slot) {
+        return done[slot];
     }
 
     /** Its slots that begin above a position. */

@@ -40,7 +40,7 @@ public final class Floors {
         LOST
     }
 
-    /** The topics that have floors. Nothing from {@code end} on is hidden. */
+    /** At least the topics that have floors. Nothing from {@code end} on is hidden. */
     private record Table(Map<String, Topic> topics, long end) {
         static final Table NONE = new Table(Map.of(), 0);
     }
@@ -51,9 +51,15 @@ public final class Floors {
         this.topics = topics;
     }
 
-    /** The first question, on the reader's loop. */
-    public Call<Floors> load() {
-        return (onLoaded, onFailure) -> ask(() -> onLoaded.accept(this), onFailure);
+    /** The first question, on the reader's loop. A member also finds out where its topics were {@link #created}. */
+    public Call<Floors> load(boolean inGroup) {
+        return (onLoaded, onFailure) -> ask(!inGroup, () -> onLoaded.accept(this), onFailure);
+    }
+
+    /** Where a topic's messages begin, or {@link Long#MAX_VALUE} if that is not known. */
+    long created(String name) {
+        Topic topic = latest.topics.get(name);
+        return topic == null ? Long.MAX_VALUE : topic.firstCreated();
     }
 
     /** No message from this position on is hidden. */
@@ -140,7 +146,7 @@ public final class Floors {
     }
 
     PassedFloors hidden() {
-        return PassedFloors.of(latest.topics.values());
+        return PassedFloors.of(latest.topics.values()).above(0);
     }
 
     /** Asks for the floors, and then for the bounds. */
@@ -179,14 +185,18 @@ public final class Floors {
         }
     }
 
-    /** While a node of release 0.3 runs, no topic has a floor. */
     private void ask(Runnable onAnswered, Consumer<Failure> onFailure) {
+        ask(true, onAnswered, onFailure);
+    }
+
+    /** While a node of release 0.3 runs, no topic has a floor. */
+    private void ask(boolean onlyWithFloors, Runnable onAnswered, Consumer<Failure> onFailure) {
         if (topics.isEmpty()) {
             onAnswered.run();
             return;
         }
         home.askFront(
-                new DescribeTopics(topics, true),
+                new DescribeTopics(topics, onlyWithFloors),
                 described -> {
                     take(described.topics());
                     onAnswered.run();

@@ -16,6 +16,7 @@ import io.weft.protocol.group.GroupMessages.Joined;
 import io.weft.protocol.group.GroupMessages.KeepMember;
 import io.weft.protocol.group.GroupMessages.LeaveGroup;
 import io.weft.protocol.group.GroupMessages.News;
+import io.weft.protocol.group.GroupMessages.NoteDelivery;
 import io.weft.protocol.group.GroupMessages.Progress;
 import io.weft.protocol.group.GroupMessages.ReleaseSlots;
 import io.weft.protocol.group.PassedFloors;
@@ -31,6 +32,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -84,6 +86,9 @@ public final class Membership {
 
     /** The last commit with marks, if those are known to hold for its slots from there on. */
     private @Nullable CommitPassing stored;
+
+    /** What the group could not be told of handed messages, since an upgrade had not ended. */
+    private long owedHandedTo;
 
     /** A commit replaces what an earlier one stores, and fares as that would, if both agree in all of this. */
     private record Subject(long member, long generation, Slots slots, boolean check) {}
@@ -146,6 +151,24 @@ public final class Membership {
                 .start(onDone, onFailure);
         return (onDone, onFailure) ->
                 steps.add(subject, after(losses, check ? ifInLog(progress, store) : store), onDone, onFailure);
+    }
+
+    /** Completes with the note's position, or after a pause with 0 if it failed. Reading does not wait for an upgrade's end. */
+    CompletableFuture<Long> note(Assignment under, FirstDeliveries.Note note) {
+        CompletableFuture<Long> noted = new CompletableFuture<>();
+        LongConsumer end = handedTo -> {
+            noted.complete(handedTo);
+            inbox.signal();
+        };
+        loop.execute(() -> send(under, note, done -> end.accept(note.handedTo()), failure -> {
+            if (failure.equals(Request.TOO_NEW)) {
+                owe(note.handedTo());
+                end.accept(note.handedTo());
+            } else {
+                loop.schedule(MAX_BEAT_NS, () -> end.accept(0));
+            }
+        }));
+        return noted;
     }
 
     /** Says that the application has stopped reading an assignment's revoked slots. */
@@ -212,6 +235,40 @@ public final class Membership {
                         .above(lowest)
                         .forGroup()
                         .equals(losses.passed().forGroup());
+    }
+
+    private void send(Assignment under, FirstDeliveries.Note note, Consumer<Done> onDone, Consumer<Failure> onFailure) {
+        MemberSteps.Action step = (leftNs, onReply, onRefusal) -> home.client()
+                .ask(
+                        new NoteDelivery(
+                                options.group(),
+                                under.member(),
+                                ++sequence,
+                                under.generation(),
+                                note.handedTo(),
+                                note.slots(),
+                                note.sought(),
+                                note.tombstones().forGroup()),
+                        beatTimeoutNs(),
+                        onReply,
+                        onRefusal);
+        steps.add(null, step, onDone, onFailure);
+    }
+
+    private void owe(long handedTo) {
+        owedHandedTo = Math.max(owedHandedTo, handedTo);
+    }
+
+    private void sendOwedNote() {
+        long owed = owedHandedTo;
+        if (owed > 0 && latest != null && !leaving) {
+            owedHandedTo = 0;
+            send(
+                    latest,
+                    new FirstDeliveries.Note(owed, Slots.NONE, Slots.NONE, PassedFloors.NONE),
+                    done -> {},
+                    failure -> owe(owed));
+        }
     }
 
     /** A report that fails, as all do until an upgrade has ended, is made again after the next heartbeat. */
@@ -346,6 +403,7 @@ public final class Membership {
             askIfGroupHasFinished();
         }
         reportFinish();
+        sendOwedNote();
         beatLater();
     }
 

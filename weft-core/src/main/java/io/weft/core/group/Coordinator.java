@@ -1,5 +1,6 @@
 package io.weft.core.group;
 
+import io.weft.protocol.group.PassedFloors;
 import io.weft.client.KafkaGroups;
 import io.weft.core.cluster.ShardRouter;
 import io.weft.core.root.Refusal;
@@ -27,6 +28,7 @@ import io.weft.protocol.group.GroupMessages.Joined;
 import io.weft.protocol.group.GroupMessages.KeepMember;
 import io.weft.protocol.group.GroupMessages.LeaveGroup;
 import io.weft.protocol.group.GroupMessages.News;
+import io.weft.protocol.group.GroupMessages.NoteDelivery;
 import io.weft.protocol.group.GroupMessages.Offset;
 import io.weft.protocol.group.GroupMessages.ReadFence;
 import io.weft.protocol.group.GroupMessages.ReleaseSlots;
@@ -138,12 +140,13 @@ public final class Coordinator implements Tenant<GroupTable> {
             checkRights(bucket, passing.group(), passing.commit().member(), passing.readScope());
             // A commit never fails for want of room. Without the marks, the next member is told again.
             List<Offset> marks = existingOrNew(bucket, passing.group()).marksAfter(passing);
-            boolean fits = GroupQuota.refusal(bucket, passing.group(), false, List.of(), marks) == null;
+            boolean fits = GroupQuota.fits(bucket, passing.group(), marks);
             return commit(
                     bucket,
                     passing.commit(),
                     new CommitPassing(passing.commit(), passing.slots(), fits ? passing.passed() : List.of(), 0));
         });
+        route(routes, lane, NoteDelivery.class, this::note);
         route(routes, lane, ReleaseSlots.class, this::release);
         route(routes, lane, FinishMember.class, this::finish);
         route(routes, lane, LeaveGroup.class, Coordinator::leave);
@@ -211,7 +214,7 @@ public final class Coordinator implements Tenant<GroupTable> {
             if (!group.admits(join)) {
                 throw new Refusal(
                         Failure.Code.INVALID,
-                        "the members of group " + join.group() + " " + group.describeTerms()
+                        "the members of group " + join.group() + " " + describeTerms(group.state())
                                 + ": join on the same terms, or stop them first");
             }
             if (!group.admitsRights(join)) {
@@ -244,6 +247,11 @@ public final class Coordinator implements Tenant<GroupTable> {
         }
         heardFrom(bucket, join.group(), join.member());
         return existing(bucket, join.group()).assignment(join.member());
+    }
+
+    private static String describeTerms(GroupState group) {
+        return (group.shared() ? "share " : "take turns on ")
+                + (group.topics().isEmpty() ? "all topics" : "the topics " + group.topics());
     }
 
     /** Only a join notes the topics that a group drops, so a member cannot go on under other rights than it joined with. */
@@ -293,6 +301,18 @@ public final class Coordinator implements Tenant<GroupTable> {
                             removals,
                             bucket.state().revision()));
         }
+    }
+
+    /** Unlike a commit it is taken on full disks, since reading waits for it. */
+    private Done note(Owned<GroupTable> bucket, NoteDelivery note) {
+        if (note.sequence() > heardFrom(bucket, note.group(), note.member()).sequence) {
+            Group group = existing(bucket, note.group());
+            List<Offset> marks = group.marksAfter(note);
+            if (!new PassedFloors(marks).equals(new PassedFloors(group.state().offsets()))) {
+                record(bucket, GroupQuota.fits(bucket, note.group(), marks) ? note : note.withoutTombstones());
+            }
+        }
+        return DONE;
     }
 
     private Done release(Owned<GroupTable> bucket, ReleaseSlots release) {

@@ -4,7 +4,6 @@ import static io.weft.core.group.SlotTables.packed;
 import static io.weft.core.group.SlotTables.whole;
 
 import io.netty.buffer.ByteBufUtil;
-import io.weft.client.KafkaGroups;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages;
 import io.weft.protocol.group.GroupMessages.Assignment;
@@ -14,6 +13,7 @@ import io.weft.protocol.group.GroupMessages.CommitSlots;
 import io.weft.protocol.group.GroupMessages.FinishMember;
 import io.weft.protocol.group.GroupMessages.GroupState;
 import io.weft.protocol.group.GroupMessages.JoinGroup;
+import io.weft.protocol.group.GroupMessages.NoteDelivery;
 import io.weft.protocol.group.GroupMessages.Offset;
 import io.weft.protocol.group.GroupMessages.Progress;
 import io.weft.protocol.group.GroupMessages.ReleaseSlots;
@@ -226,10 +226,7 @@ final class Group {
 
     /** Whether storing an offset would replace or remove one, other than by the steps that delete a Kafka topic. */
     boolean wouldChange(Offset offset) {
-        Offset old = offsets.getOrDefault(offset.name(), offset);
-        boolean same = old.offset() == offset.offset()
-                && KafkaGroups.withoutDeletionMark(old.note()).equals(KafkaGroups.withoutDeletionMark(offset.note()));
-        return !same && !(offset.offset() < 0 && KafkaGroups.hasDeletionMark(old.note()));
+        return KafkaUse.changes(offsets.getOrDefault(offset.name(), offset), offset);
     }
 
     Collection<GroupMember> members() {
@@ -273,10 +270,6 @@ final class Group {
         return Arrays.stream(positions).min().orElseThrow();
     }
 
-    String describeTerms() {
-        return (shared ? "share " : "take turns on ") + (topics.isEmpty() ? "all topics" : "the topics " + topics);
-    }
-
     Assignment assignment(long member) {
         Slots read = Slots.where(slot -> owners[slot] == member && targets[slot] == member);
         long[] told = new long[Slots.COUNT];
@@ -294,9 +287,13 @@ final class Group {
     }
 
     boolean isCurrent(CommitSlots commit) {
-        return commit.progress().stream()
-                .flatMapToInt(progress -> progress.slots().stream())
-                .allMatch(slot -> owners[slot] == commit.member() && since[slot] <= commit.generation());
+        return commit.slots()
+                .without(ownedSince(commit.member(), commit.generation()))
+                .isEmpty();
+    }
+
+    private Slots ownedSince(long member, long known) {
+        return Slots.where(slot -> owners[slot] == member && since[slot] <= known);
     }
 
     void join(JoinGroup join) {
@@ -328,16 +325,22 @@ final class Group {
     }
 
     void commit(CommitPassing passing) {
-        List<Offset> marks = marksAfter(passing);
+        setMarks(marksAfter(passing));
         commit(passing.commit());
-        forgetPassedFloors(Long.MAX_VALUE);
-        marks.forEach(mark -> setOffset(mark, changedAt));
+    }
+
+    void note(NoteDelivery note) {
+        setMarks(marksAfter(note));
+        Objects.requireNonNull(members.get(note.member())).sequence = note.sequence();
     }
 
     List<Offset> marksAfter(CommitPassing passing) {
-        return SlotMarks.in(List.copyOf(offsets.values())).after(passing, whole(positions)).stream()
-                .map(mark -> new Offset(mark.name(), mark.offset(), OlderMarks.COMMITTED))
-                .toList();
+        return OlderMarks.vouchedFor(SlotMarks.in(offsets.values()).after(passing, whole(positions)));
+    }
+
+    List<Offset> marksAfter(NoteDelivery note) {
+        Slots owned = ownedSince(note.member(), note.generation());
+        return OlderMarks.vouchedFor(SlotMarks.in(offsets.values()).after(note, owned, positions));
     }
 
     List<Offset> marksOfTombstones() {
@@ -364,8 +367,7 @@ final class Group {
     }
 
     void reset(long position, List<Offset> passed) {
-        forgetPassedFloors(Long.MAX_VALUE);
-        passed.forEach(mark -> setOffset(mark, changedAt));
+        setMarks(passed);
         Arrays.fill(positions, position);
         resetAt = changedAt;
         List.copyOf(offsets.values()).stream()
@@ -381,12 +383,7 @@ final class Group {
 
     /** Whether a program has stored offsets of which only it knows the meaning. */
     boolean hasOwnOffsets() {
-        boolean isKafkas = has(KafkaGroups.IDLE) || has(KafkaGroups.ROSTER);
-        return offsets.size()
-                > LogOffsets.among(offsets.values()).size()
-                        + offsets.values().stream()
-                                .filter(offset -> isKafkas && offset.name().startsWith("#") && !Dropped.isMark(offset))
-                                .count();
+        return LogOffsets.hasOthers(offsets);
     }
 
     /** Brings back to a position all that is beyond it, and Kafka's offsets to the highest of their topics. */
@@ -406,6 +403,11 @@ final class Group {
 
     private List<Offset> takenBack(JoinGroup join) {
         return changesTopics(join) ? Dropped.takenBack(join, topics, offsets.values()) : List.of();
+    }
+
+    private void setMarks(List<Offset> marks) {
+        forgetPassedFloors(Long.MAX_VALUE);
+        marks.forEach(mark -> setOffset(mark, changedAt));
     }
 
     private void forgetPassedFloors(long upTo) {

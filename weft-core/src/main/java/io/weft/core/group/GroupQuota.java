@@ -29,7 +29,11 @@ final class GroupQuota {
         }
     }
 
-    static @Nullable Refusal refusal(
+    static boolean fits(Owned<GroupTable> bucket, String name, List<Offset> marks) {
+        return refusal(bucket, name, false, List.of(), marks) == null;
+    }
+
+    private static @Nullable Refusal refusal(
             Owned<GroupTable> bucket, String name, boolean join, List<String> topics, List<Offset> offsets) {
         Group group = bucket.state().existingOrNew(name);
         boolean isNew = bucket.state().get(name) == null;

@@ -24,6 +24,7 @@ import io.weft.protocol.group.GroupMessages.KeepMember;
 import io.weft.protocol.group.GroupMessages.LeaveGroup;
 import io.weft.protocol.group.GroupMessages.ListGroups;
 import io.weft.protocol.group.GroupMessages.News;
+import io.weft.protocol.group.GroupMessages.NoteDelivery;
 import io.weft.protocol.group.GroupMessages.ReadFence;
 import io.weft.protocol.group.GroupMessages.ReleaseSlots;
 import io.weft.protocol.group.GroupMessages.ResetGroup;
@@ -70,6 +71,7 @@ public final class GroupRoutes {
         front.onRequest(CommitPassing.class, routes::commitPassing);
         routes.forward(ReleaseSlots.class);
         routes.forward(FinishMember.class);
+        routes.forward(NoteDelivery.class);
         routes.forward(LeaveGroup.class);
         routes.forward(ResetGroup.class);
         routes.forward(DeleteGroup.class);

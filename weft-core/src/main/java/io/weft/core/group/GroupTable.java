@@ -15,6 +15,7 @@ import io.weft.protocol.group.GroupMessages.DeleteGroup;
 import io.weft.protocol.group.GroupMessages.FinishMember;
 import io.weft.protocol.group.GroupMessages.JoinGroup;
 import io.weft.protocol.group.GroupMessages.LeaveGroup;
+import io.weft.protocol.group.GroupMessages.NoteDelivery;
 import io.weft.protocol.group.GroupMessages.ReleaseSlots;
 import io.weft.protocol.group.GroupMessages.ResetGroup;
 import io.weft.protocol.group.GroupMessages.ShareFences;
@@ -199,6 +200,8 @@ public final class GroupTable implements Tenant.State<GroupTable> {
             group.release(release);
         } else if (change instanceof FinishMember finish) {
             group.finish(finish);
+        } else if (change instanceof NoteDelivery note) {
+            group.note(note);
         } else if (change instanceof LeaveGroup leave) {
             group.leave(leave.member());
             leftAt = leftAt == null ? new long[LEAVE_MARKS] : leftAt;

@@ -3,6 +3,7 @@ package io.weft.core.group;
 import io.weft.client.KafkaGroups;
 import io.weft.core.root.Refusal;
 import io.weft.protocol.group.GroupMessages;
+import io.weft.protocol.group.GroupMessages.Offset;
 import io.weft.protocol.wire.Failure;
 
 /** Keeps Weft's own groups and those that a Kafka listener has stored apart. */
@@ -38,5 +39,12 @@ final class KafkaUse {
 
     private static boolean isKafkas(Group group) {
         return group.has(KafkaGroups.IDLE) || group.has(KafkaGroups.ROSTER);
+    }
+
+    /** The steps that delete a Kafka topic are no change. */
+    static boolean changes(Offset old, Offset next) {
+        boolean same = old.offset() == next.offset()
+                && KafkaGroups.withoutDeletionMark(old.note()).equals(KafkaGroups.withoutDeletionMark(next.note()));
+        return !same && !(next.offset() < 0 && KafkaGroups.hasDeletionMark(old.note()));
     }
 }

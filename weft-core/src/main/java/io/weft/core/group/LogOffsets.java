@@ -22,6 +22,15 @@ final class LogOffsets {
                 .toList();
     }
 
+    /** Whether there are any besides these, and the notes of a Kafka listener. */
+    static boolean hasOthers(Map<String, Offset> offsets) {
+        boolean isKafkas = offsets.containsKey(KafkaGroups.IDLE) || offsets.containsKey(KafkaGroups.ROSTER);
+        long notes = offsets.values().stream()
+                .filter(offset -> isKafkas && offset.name().startsWith("#") && !Dropped.isMark(offset))
+                .count();
+        return offsets.size() > among(offsets.values()).size() + notes;
+    }
+
     /** The new values of those that are beyond a position, or beyond the highest offset of their topic. */
     static List<Offset> lowered(Collection<Offset> offsets, long position, ToLongFunction<String> highestOffset) {
         List<Offset> lowered = new ArrayList<>();

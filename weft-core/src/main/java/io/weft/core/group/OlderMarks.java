@@ -17,10 +17,17 @@ import java.util.Optional;
  * Marks of tombstones hold only until the log is read. A commit without marks does not say whether it was, so above the log's start they lapse.
  */
 final class OlderMarks {
-    /** The note of a mark that came with a commit. */
-    static final String COMMITTED = "c";
+    /** The note of a mark that came from a member. */
+    private static final String COMMITTED = "c";
 
     private OlderMarks() {}
+
+    /** Marks as a group stores them if they came from a member, which knows whether it has read the log. */
+    static List<Offset> vouchedFor(List<Offset> marks) {
+        return marks.stream()
+                .map(mark -> new Offset(mark.name(), mark.offset(), COMMITTED))
+                .toList();
+    }
 
     /** The marks that a commit without any ends. {@code logStart} is from when its member joined. */
     static List<Offset> lapsedBy(CommitSlots commit, Group group, long logStart) {

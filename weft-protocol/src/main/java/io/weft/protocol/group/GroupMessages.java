@@ -182,6 +182,43 @@ public final class GroupMessages {
         }
     }
 
+    /**
+     * Says that a member is about to hand over messages whose tombstones the group needs from then on, even if it never commits them.
+     * It moves no position and accepts no loss.
+     *
+     * @param handedTo see {@link PassedFloors#handedTo}
+     * @param slots those that {@code tombstones} are of. They count only if the member has owned them since the generation
+     * @param sought those whose marks may accept a loss, which only a commit stores. They count only if they had read nothing
+     * @param tombstones the marks of the tombstones whose values it has not been given
+     */
+    @Sized
+    @Tag(0x71C3D58E)
+    public record NoteDelivery(
+            String group,
+            long member,
+            long sequence,
+            long generation,
+            long handedTo,
+            Slots slots,
+            Slots sought,
+            List<Offset> tombstones)
+            implements GroupRequest<Done>, Change {
+        public NoteDelivery {
+            check(handedTo > 0
+                    && tombstones.stream()
+                            .allMatch(mark -> SlotMarks.isPlainMark(mark) && PassedFloors.isOfTombstones(mark)));
+        }
+
+        public NoteDelivery withoutTombstones() {
+            return new NoteDelivery(group, member, sequence, generation, handedTo, slots, sought, List.of());
+        }
+
+        @Override
+        public int release() {
+            return 5;
+        }
+    }
+
     /** All wanted messages of these slots, below the position, have been dealt with. */
     public record Progress(Slots slots, long position) {
         public Progress {

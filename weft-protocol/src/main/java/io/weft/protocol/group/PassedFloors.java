@@ -187,16 +187,21 @@ public final class PassedFloors {
 
     /** Whether a reader at a position has read nothing yet. It then needs no tombstone that has gone so far. */
     public boolean isNew(long position) {
-        return !needsAllTombstones() && !wasHanded(position) && (position == 0 || position < get(NEW));
+        return !needsAllTombstones() && position >= handedTo() && (position == 0 || position < get(NEW));
     }
 
-    /** Whether a group that stands where it began has been handed messages, which it has not committed. */
-    public boolean wasHanded(long position) {
-        return position < get(HANDED);
+    /** A reader at a position has seen nothing of the topics that were created from here on, so it needs none of their tombstones. */
+    public long unseenFrom(long position) {
+        return isNew(position) ? 0 : Math.max(position, handedTo());
     }
 
-    public PassedFloors handedFrom(long position) {
-        return with(new Offset(HANDED, position + 1, ""));
+    /** Whatever its position says, it may have been handed messages of the topics that were created below this one. */
+    public long handedTo() {
+        return get(HANDED);
+    }
+
+    public PassedFloors withHandedTo(long position) {
+        return position > handedTo() ? with(new Offset(HANDED, position, "")) : this;
     }
 
     public boolean hasReadOnlyFiles(long position) {
@@ -261,10 +266,12 @@ public final class PassedFloors {
                         .toList();
     }
 
-    /** As many as a group stores. The highest matter for longest. */
+    /** As many as a group stores. The highest matter for longest, and that of handed messages is never left out. */
     public List<Offset> forGroup() {
         return marks().stream()
-                .sorted(Comparator.comparingLong(Offset::offset).reversed())
+                .sorted(Comparator.comparingLong(
+                                (Offset mark) -> mark.name().equals(HANDED) ? Long.MAX_VALUE : mark.offset())
+                        .reversed())
                 .limit(MOST_IN_GROUP)
                 .toList();
     }

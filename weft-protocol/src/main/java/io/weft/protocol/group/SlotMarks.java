@@ -2,11 +2,13 @@ package io.weft.protocol.group;
 
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages.CommitPassing;
+import io.weft.protocol.group.GroupMessages.NoteDelivery;
 import io.weft.protocol.group.GroupMessages.Offset;
 import io.weft.protocol.group.GroupMessages.Progress;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +31,7 @@ public final class SlotMarks {
         Arrays.fill(bySlot, ofAll);
     }
 
-    public static SlotMarks in(List<Offset> offsets) {
+    public static SlotMarks in(Collection<Offset> offsets) {
         SlotMarks marks = new SlotMarks(new PassedFloors(
                 offsets.stream().filter(mark -> !isOfShare(mark)).toList()));
         Map<String, List<Offset>> shares = new HashMap<>();
@@ -76,6 +78,20 @@ public final class SlotMarks {
         long[] positions = before.clone();
         Progress.copy(passing.commit().progress(), positions);
         accept(passing.slots(), new PassedFloors(passing.passed()));
+        return toStore(positions);
+    }
+
+    /** The same for a delivery by a member that owns some slots. */
+    public List<Offset> after(NoteDelivery note, Slots owned, long[] positions) {
+        Slots named = Slots.where(slot -> note.slots().has(slot) && owned.has(slot));
+        Slots doubtful = Slots.where(slot -> note.sought().has(slot) && !of(slot).isNew(positions[slot]));
+        accept(named.without(doubtful), new PassedFloors(note.tombstones()));
+        // Other members' slots that are still new take over the marks of tombstones, and all take over this one.
+        update(named.isEmpty() ? Slots.ALL : named, own -> own.withHandedTo(note.handedTo()));
+        return toStore(positions);
+    }
+
+    private List<Offset> toStore(long[] positions) {
         PassedFloors all = common(Slots.ALL, slot -> positions[slot]);
         List<Offset> offsets = new ArrayList<>(all.forGroup());
         for (PassedFloors own : Arrays.stream(bySlot).distinct().toList()) {

@@ -10,7 +10,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a reader has accepted, by a seek or by being new, covers no loss that comes afterwards. */
 class LaterLossesTest extends OnKeptLog {
@@ -71,7 +72,6 @@ class LaterLossesTest extends OnKeptLog {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/away-handed-group-still-misses-tombstones.md")
     void aGroupThatSoughtBeforeItsFirstPollIsNotNew() {
         log.create("t", BRIEF_TOMBSTONES);
         log.send("t", "first", 10);
@@ -86,7 +86,6 @@ class LaterLossesTest extends OnKeptLog {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/away-handed-group-still-misses-tombstones.md")
     void aGroupThatReadBeforeAnyTopicWasKeptIsNotNew() {
         log.create("t", Map.of());
         List<Long> values = publish("t", 10);
@@ -97,25 +96,116 @@ class LaterLossesTest extends OnKeptLog {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/away-reset-to-kept-hides-later-tombstones.md")
     void aResetThatAcceptsALossAtPositionZeroAcceptsNoLaterOne() {
         log.create("t", BRIEF_TOMBSTONES);
         List<Long> values = publish("t", 10);
         read(member("t")).assertIs(values);
-        log.send("t", "key-1", 0);
-        log.send("t", "last", 10);
-        run(60);
-        log.trimAll();
+        dropTombstoneOf("key-1");
         await(log.weft.groups().resetToKeptAsync("g", 0));
 
         assertToldOfALaterDeletion();
     }
 
-    private void assertToldOfALaterDeletion() {
-        log.send("t", "key-0", 0);
+    @Test
+    void norDoesOneOfAGroupThatHasCommitted() {
+        log.create("t", BRIEF_TOMBSTONES);
+        publish("t", 10);
+        consume(member("t"), 10);
+        dropTombstoneOf("key-1");
+
+        await(log.weft.groups().resetToKeptAsync("g", read(member("t")).told().start()));
+
+        assertToldOfALaterDeletion();
+    }
+
+    @Test
+    void norDoesACommittedSeekThere() {
+        log.create("t", BRIEF_TOMBSTONES);
+        publish("t", 10);
+        consume(member("t"), 10);
+        dropTombstoneOf("key-1");
+        Reader reader = open(member("t"));
+
+        reader.seek(take(reader).told().start());
+        await(reader.commitAsync());
+        await(reader.closeAsync());
+
+        assertToldOfALaterDeletion();
+    }
+
+    @Test
+    void aResetToTheStartBeginsAnew() {
+        log.create("t", BRIEF_TOMBSTONES);
+        publish("t", 10);
+        consume(member("t"), 10);
+
+        await(log.weft.groups().resetToStartAsync("g"));
+        dropTombstoneOf("key-1");
+
+        assertGetsLiveKeysUntold();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aGroupThatStandsBeforeATopicsCreationHasSeenWhatItWasHanded(boolean opensFirst) {
+        log.create("older", Map.of());
+        publish("older", 10);
+        consume(member("older", "t"), 10);
+        Reader early = opensFirst ? open(member("older", "t")) : null;
+        log.create("t", BRIEF_TOMBSTONES);
+        List<Long> values = publish("t", 10);
+        Reader reader = opensFirst ? early : open(member("older", "t"));
+        take(reader).assertIs(values);
+        await(reader.closeAsync());
+
+        dropTombstoneOf("key-0");
+
+        read(member("older", "t")).assertTold();
+    }
+
+    @Test
+    void aGroupNeedsNoTombstoneThatWentBeforeItsFirstMessage() {
+        log.create("t", BRIEF_TOMBSTONES);
+        publish("t", 10);
+        Reader idle = open(member("t"));
+        run(2);
+        await(idle.closeAsync());
+        dropTombstoneOf("key-1");
+
+        assertGetsLiveKeysUntold();
+        assertGetsLiveKeysUntold();
+    }
+
+    @Test
+    void aLossThatASeekHasAcceptedIsToldAgainUntilThatIsCommitted() {
+        log.create("t", BRIEF_TOMBSTONES);
+        List<Long> values = publish("t", 10);
+        read(member("t")).assertIs(values);
+        dropTombstoneOf("key-1");
+        Reader reader = open(member("t"));
+
+        reader.seek(take(reader).told().start());
+        assertThat(take(reader).messages()).hasSize(10);
+        await(reader.closeAsync());
+
+        read(member("t")).assertTold();
+    }
+
+    private void assertGetsLiveKeysUntold() {
+        Got got = read(member("t"));
+        assertThat(got.told()).isNull();
+        assertThat(got.messages()).hasSize(10);
+    }
+
+    private void dropTombstoneOf(String key) {
+        log.send("t", key, 0);
         log.send("t", "last", 10);
         run(60);
         log.trimAll();
+    }
+
+    private void assertToldOfALaterDeletion() {
+        dropTombstoneOf("key-0");
 
         read(member("t")).assertTold();
     }
@@ -125,18 +215,12 @@ class LaterLossesTest extends OnKeptLog {
         log.create("t", Map.of("compact", "true", "delete.retention.ms", "1000"));
         List<Long> values = publish("t", 10);
         read(member("t")).assertIs(values);
-        log.send("t", "key-0", 0);
-        log.send("t", "last", 10);
-        run(60);
-        log.trimAll();
+        dropTombstoneOf("key-0");
 
         read(member("t")).assertTold();
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/groups-crash-at-first-delivery-misses-tombstones.md",
-            withExceptions = AssertionError.class)
     void norIsOneWhoseMemberCrashedRightAfterItsFirstPoll() {
         log.create("t", Map.of("compact", "true", "delete.retention.ms", "1000"));
         publish("t", 10);
@@ -146,10 +230,7 @@ class LaterLossesTest extends OnKeptLog {
         log.world.network().partition(List.of(doomed), log.cluster.machines());
         List<Long> handed = take(first, 1).positions();
         doomed.cutPower();
-        log.send("t", "key-0", 0);
-        log.send("t", "last", 10);
-        run(60);
-        log.trimAll();
+        dropTombstoneOf("key-0");
 
         Got next = read(member("t"));
 

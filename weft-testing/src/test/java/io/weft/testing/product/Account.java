@@ -25,8 +25,6 @@ final class Account {
     private final NavigableMap<Long, Long> gotNs = new TreeMap<>();
 
     private final List<Notice> notices = new ArrayList<>();
-    /** Positions that a member has got, and its group may not have committed. */
-    private final Set<Long> uncommitted = new HashSet<>();
 
     private Predicate<Sent> alarms;
     private int storedNotices;
@@ -77,11 +75,6 @@ final class Account {
                 throw violation("got %s after %s", sent, ledger.removalsOf(sent, path));
             }
         });
-    }
-
-    /** Such values excuse a missed tombstone if their member ended before its group heard of them. */
-    Set<Long> uncommitted() {
-        return uncommitted;
     }
 
     void onTold(long position, Claim claim, String text) {
@@ -138,7 +131,6 @@ final class Account {
                     .filter(any -> gotNs.containsKey(any.position()) || any.position() > sent.position())
                     .reduce((earlier, later) -> later)
                     .filter(last -> last.position() < sent.position() && !last.isTombstone())
-                    .filter(last -> !uncommitted.contains(last.position()))
                     .ifPresent(last -> {
                         throw violation(
                                 "got %s at %d ms, and has missed %s untold",

@@ -13,9 +13,7 @@ import io.weft.client.WeftException;
 import io.weft.protocol.wire.Failure;
 import io.weft.testing.product.Account.Claim;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.EnumSet;
-import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 
@@ -26,7 +24,6 @@ final class WeftFollower extends Follower implements GroupListener {
 
     private final Kind kind;
     private final Function<ReaderBuilder, ReaderBuilder> filter;
-    private final List<Message> inHand = new ArrayList<>();
     private Weft weft;
     private Reader reader;
     private String bookmark;
@@ -95,7 +92,6 @@ final class WeftFollower extends Follower implements GroupListener {
 
     @Override
     public void onRevoked(Reader from, Set<Integer> slots) {
-        inHand.removeIf(message -> slots.contains(message.slot()));
         account.onResumed();
     }
 
@@ -115,7 +111,6 @@ final class WeftFollower extends Follower implements GroupListener {
     private void onOpened(Reader opened) {
         stage.note("%s opens at %d", account, opened.position());
         reader = opened;
-        inHand.clear();
         lastPosition = storedPosition - 1;
         account.onBegun();
         account.onResumed();
@@ -131,10 +126,6 @@ final class WeftFollower extends Follower implements GroupListener {
                     throw account.violation("got %d after %d", message.position(), lastPosition);
                 }
                 lastPosition = message.position();
-                if (kind != Kind.BOOKMARK) {
-                    inHand.add(message);
-                    account.uncommitted().add(message.position());
-                }
                 account.onMessage(message.position(), sent -> sent.matches(message));
             }
         } catch (TrimmedException told) {
@@ -162,8 +153,6 @@ final class WeftFollower extends Follower implements GroupListener {
         Runnable stored = () -> {
             stage.note("%s has stored %d", account, position);
             storedPosition = position;
-            inHand.forEach(message -> account.uncommitted().remove(message.position()));
-            inHand.clear();
             if (isActive) {
                 account.onStored();
             }

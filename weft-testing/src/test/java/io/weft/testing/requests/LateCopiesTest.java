@@ -33,6 +33,7 @@ import io.weft.protocol.group.GroupMessages.FinishMember;
 import io.weft.protocol.group.GroupMessages.JoinAt;
 import io.weft.protocol.group.GroupMessages.JoinGroup;
 import io.weft.protocol.group.GroupMessages.LeaveGroup;
+import io.weft.protocol.group.GroupMessages.NoteDelivery;
 import io.weft.protocol.group.GroupMessages.ReleaseSlots;
 import io.weft.protocol.group.GroupMessages.ResetGroup;
 import io.weft.protocol.publish.ClosePublisher;
@@ -230,6 +231,11 @@ class LateCopiesTest {
                         },
                         o -> o.await(o.groups.resetAsync(GROUP, 10))),
                 new Case(
+                        "a first delivery, then a reset to the start",
+                        List.of(NoteDelivery.class),
+                        LateCopiesTest::readWithoutCommit,
+                        o -> o.await(o.groups.resetToStartAsync(GROUP))),
+                new Case(
                         "a member's finish, then its leave and another member",
                         List.of(FinishMember.class),
                         o -> {
@@ -366,6 +372,20 @@ class LateCopiesTest {
 
     private static void createKafkaTopic(Operator o, int partitions) {
         o.await(o.admin.topics().create("clicks", partitions, Map.of()));
+    }
+
+    private static void readWithoutCommit(Operator o) {
+        Reader member = o.member(terms -> terms.topics("orders"));
+        o.cluster
+                .world()
+                .runUntil(
+                        "it has a message",
+                        Duration.ofSeconds(10),
+                        () -> {
+member.poll(Duration.ZERO);
+return member.position() > 0;
+});
+        o.await(member.closeAsync());
     }
 
     private static void shareAndLeave(Operator o) {

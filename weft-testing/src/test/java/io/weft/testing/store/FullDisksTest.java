@@ -82,6 +82,13 @@ class FullDisksTest {
         Reader member = cluster.await(
                 cluster.client("member").reader().group("new").from(0).openAsync());
         readAll(cluster, member);
+        readAll(
+                cluster,
+                cluster.await(cluster.client("named")
+                        .reader()
+                        .topics("t")
+                        .group("named")
+                        .openAsync()));
         cluster.machines().forEach(machine -> assertThat(machine.isRunning()).isTrue());
 
         int committed = commits.done;

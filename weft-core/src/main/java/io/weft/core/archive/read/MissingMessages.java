@@ -134,8 +134,7 @@ final class MissingMessages {
             return marks;
         }
         long furthest = standsOf(request).stream().mapToLong(Progress::position).reduce(request.from(), Math::max);
-        PassedFloors unseen = unseenTombstones(topic ->
-                given.isNew(furthest) || (furthest <= topic.firstCreated() && !given.wasHanded(request.from())));
+        PassedFloors unseen = unseenTombstones(topic -> topic.firstCreated() >= given.unseenFrom(furthest));
         long filesEnd = Math.max(listing.endOfHoleAt(request.from()), filesEnd());
         if (given.hasReadOnlyFiles(furthest)) {
             return given.and(unseen).with(PassedFloors.filesMark(filesEnd + 1)).marks();
