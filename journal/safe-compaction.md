@@ -25,7 +25,7 @@ In format 4 the time of day stays in use, since an older leader would misread an
 
 Tombstones that stay for this reason start no new period of aging, so a quiet topic is not rewritten again.
 
-A partition's own floor can still hide a tombstone while another partition keeps the older value. That is the partition's retention, as in Kafka. Where Weft moved the key, by adding partitions, [the size waits for compaction](bugs/floor-hides-tombstone-of-moved-key.md).
+Such a tombstone also [outlasts its partition's floor](bugs/floor-hides-tombstone-in-other-partition.md). Where Weft moved the key, by adding partitions, [the size waits for compaction](bugs/floor-hides-tombstone-of-moved-key.md).
 
 ## Many keys
 

@@ -8,14 +8,10 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 
 | Bug | What happened |
 | --- | --- |
-| [away-handed-group-still-misses-tombstones](away-handed-group-still-misses-tombstones.md) | A group that has never committed misses tombstones untold if it sought first, or read before any topic was kept |
-| [away-reset-to-kept-hides-later-tombstones](away-reset-to-kept-hides-later-tombstones.md) | After the advised `groups reset --to kept:0`, a group that has never committed misses later tombstones untold |
 | [backup-refused-in-upgrade-with-bucket](backup-refused-in-upgrade-with-bucket.md) | During an upgrade from 0.4, this release's command does not back up a cluster that has an object store |
 | [bucket-unnoticed-copy-deletes-objects](bucket-unnoticed-copy-deletes-objects.md) | A copy of an idle cluster's folders can delete that cluster's objects |
-| [floor-hides-tombstone-in-other-partition](floor-hides-tombstone-in-other-partition.md) | A deleted key comes back when a size or `DeleteRecords` hides its tombstone, and its value is in another partition |
 | [forced-trim-past-every-sample-resets-commits](forced-trim-past-every-sample-resets-commits.md) | A forced trim almost to the log's end, or a recovery that loses all counts, puts Kafka commits out of range that have lost nothing |
 | [forgotten-leader-of-replaced-voters](recovery/forgotten-leader-of-replaced-voters.md) | After a rollback with clocks behind, nodes can look for a forgotten leader for good |
-| [groups-crash-at-first-delivery-misses-tombstones](groups-crash-at-first-delivery-misses-tombstones.md) | A new group whose member crashes right after its first poll misses tombstones untold |
 | [groups-key-or-until-reader-told-falsely](groups-key-or-until-reader-told-falsely.md) | A reader of one key, or with an end, can be stopped by a trim of messages that it would never return |
 | [groups-share-told-of-message-hidden-before](groups-share-told-of-message-hidden-before.md) | A reader of a share of the keys gets `TrimmedException` for a message that was hidden before it began |
 | [kafka-held-change-on-open-connection](kafka-held-change-on-open-connection.md) | A Kafka admin call that the network holds up can undo later changes, unless its client is Java's or has closed the connection |
@@ -75,7 +71,9 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [archive-kafka-retention-ms-wipes-compact-topic](archive-kafka-retention-ms-wipes-compact-topic.md) | Setting `retention.ms` through Kafka wipes a topic whose `cleanup.policy` is `compact` alone |
 | [archive-key-share-not-told-after-more-partitions](archive-key-share-not-told-after-more-partitions.md) | Once a kept topic has more partitions, a reader of some keys is not told of its loss |
 | [archive-setting-compact-again-erases-topic](archive-setting-compact-again-erases-topic.md) | Setting `compact=true` on a topic that is already compacted erases it |
+| [away-handed-group-still-misses-tombstones](away-handed-group-still-misses-tombstones.md) | A group that had never committed missed tombstones untold if it sought first, or read before any topic was kept |
 | [away-poll-after-seek-rewinds-group](away-poll-after-seek-rewinds-group.md) | A poll after a seek to the start erases the group's commits, though the application commits nothing |
+| [away-reset-to-kept-hides-later-tombstones](away-reset-to-kept-hides-later-tombstones.md) | After the advised `groups reset --to kept:0`, a group missed later tombstones untold |
 | [away-standalone-async-commit-dropped](away-standalone-async-commit-dropped.md) | A standalone Java consumer's last `commitAsync` is dropped once a member has joined and left its group |
 | [backup-fails-beside-compacted-topics](backup-fails-beside-compacted-topics.md) | A backup to a slow disk does not end within minutes while many compacted topics are in use |
 | [backup-failures-fill-disk](backup-failures-fill-disk.md) | Backups that keep failing fill their disk |
@@ -155,9 +153,11 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [fixes-restored-0.4-backup-stops-archive](fixes-restored-0.4-backup-stops-archive.md) | A cluster never archives again if the eight oldest files that it lists are missing |
 | [fixes-start-of-compacted-topic-is-refused](fixes-start-of-compacted-topic-is-refused.md) | After dropped tombstones, a 410's `position` could be refused too, and the next one passed live keys |
 | [fixes-upgrade-restarts-sized-topics-retention](fixes-upgrade-restarts-sized-topics-retention.md) | After the upgrade from 0.4, topics with only `retention.bytes` stop expiring for a whole `retention.time` |
+| [floor-hides-tombstone-in-other-partition](floor-hides-tombstone-in-other-partition.md) | A deleted key comes back when a size or `DeleteRecords` hides its tombstone, and its value is in another partition |
 | [floor-hides-tombstone-of-moved-key](floor-hides-tombstone-of-moved-key.md) | A deleted key comes back when `retention.bytes` hides its tombstone in a partition that was added |
 | [forced-trim-hides-older-files-from-kafka](forced-trim-hides-older-files-from-kafka.md) | After a forced trim, a Kafka consumer cannot read the whole files that lie before the loss |
 | [forced-trim-resets-commits-that-lost-nothing](forced-trim-resets-commits-that-lost-nothing.md) | A forced trim put Kafka commits out of range that had lost nothing |
+| [groups-crash-at-first-delivery-misses-tombstones](groups-crash-at-first-delivery-misses-tombstones.md) | A new group whose member crashes right after its first poll misses tombstones untold |
 | [groups-forgotten-topic-loss-untold-in-archive](groups-forgotten-topic-loss-untold-in-archive.md) | A reader in the archive was not told of trimmed messages of a forgotten topic |
 | [groups-forgotten-topic-loss-untold-to-shares](groups-forgotten-topic-loss-untold-to-shares.md) | Shares of all topics were not told of trimmed messages of a forgotten topic |
 | [groups-gained-keys-loss-untold-after-seek](groups-gained-keys-loss-untold-after-seek.md) | After a seek to a time, a member was not told what keys that it gained had lost |

@@ -1,11 +1,23 @@
 # A deleted key comes back when a size or `DeleteRecords` hides its tombstone, and its value is in another partition
 
-**Open.** It is what [an earlier fix](floor-hides-tombstone-of-moved-key.md) left.
+**Fixed.** It is what [an earlier fix](floor-hides-tombstone-of-moved-key.md) left.
 
 **How it showed.** A writer put a value in one partition, and its tombstone in another. Before the next cleaning that one outgrew `retention.bytes`, or an admin raised its floor, as `DeleteRecords` does. New readers got the old value, also after the cleaning.
 
 **Cause.** Compaction takes a key as one in the whole topic, but each partition has its own floor. A size waits for compaction only after partitions were added, and `DeleteRecords` never waits.
 
-**Why it is not fixed.** Every floor of a compacted topic would have to wait for a cleaning, or compaction would have to read hidden tombstones. Neither has been tried. Kafka keeps such a value too.
+**Fix.** A cleaning keeps a hidden tombstone while another partition has an older value. The archive sends hidden tombstones to Weft's readers, as the log does.
+`ScatteredKeys` hands one over if it lies outside its key's own partition, or the reader has got a value that does. A mark keeps that in commits and bookmarks. Kafka's consumers see no change.
 
-**Tests.** `CompactionTest.norOneThatItsWriterPutInAnotherPartitionThanTheValue` and `CompactionTest.aKeyStaysDeletedWhenAnAdminDeletesItsTombstoneInAnotherPartition` are expected to fail.
+| Option | Why not |
+| --- | --- |
+| Every floor waits for a cleaning | The value stays through that, so the floor would wait for ever |
+| A hidden tombstone deletes the value | Kafka's consumers of its partition may rely on it |
+| Hide the value from Weft's readers | Only a cleaning could, so the key would be back until then, and in the log |
+| Hand over every hidden tombstone | Built first. The simulation of all features failed, since topics with well-placed keys showed what was hidden |
+
+**Cost.** Where keys are scattered, a reader may get hidden tombstones that it does not need. A partition with such a tombstone also keeps its last hidden message in its file, unseen, for exact counts. Readers hash the keys between the lowest floor and the highest.
+
+**Limits.** The tombstone goes with the value, and does not age first, so a reader that stands between them just then misses it. For keys that only added partitions have moved, a reader that resumes between the two passes it over.
+
+**Tests.** `HiddenTombstonesTest`, and `CompactionTest.norOneThatItsWriterPutInAnotherPartitionThanTheValue` and the two after it.

@@ -10,4 +10,4 @@
 
 **Test.** `CompactionTest.aPartitionsSizeHidesNoTombstoneBeforeItHasDeletedItsKeyInAnEarlierPartition`.
 
-**Cost.** Such a topic's size applies only at each cleaning. A key that its writers put in two partitions themselves is [still two keys to retention](floor-hides-tombstone-in-other-partition.md), as in Kafka: one partition must keep its value, and the other must keep to its size.
+**Cost.** Such a topic's size applies only at each cleaning. Keys that writers put in two partitions themselves took [another fix](floor-hides-tombstone-in-other-partition.md).

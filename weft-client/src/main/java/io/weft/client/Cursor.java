@@ -143,6 +143,10 @@ final class Cursor implements MessageView {
         return keyView.of(body().bytes(), body().keyIndex(), body().keyLength());
     }
 
+    byte @Nullable [] copyKey() {
+        return body().key();
+    }
+
     @Override
     public @Nullable ByteBuffer value() {
         return valueView.of(body().bytes(), body().valueIndex(), body().valueLength());

@@ -9,6 +9,7 @@ import io.weft.client.read.Inbox;
 import io.weft.client.read.ReadBounds;
 import io.weft.client.read.ReadChunk;
 import io.weft.client.read.ReadFailure;
+import io.weft.protocol.group.PassedFloors;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
@@ -24,6 +25,7 @@ record Delivery(
         Floors floors,
         AcceptedLosses accepted,
         FirstDeliveries first,
+        ScatteredKeys scattered,
         LongConsumer onLost) {
     /** A poll returns once it has gone through about this much of the log, or has copied as much, even if there is more. */
     static final int POLL_BYTES = 4 << 20;
@@ -92,9 +94,11 @@ record Delivery(
         if (!owned.wants(cursor.routing(), position)) {
             return Fate.PASSED;
         }
-        return position < hiddenEnd
-                ? floors.fate(
-                        cursor.topic(), position, KafkaPartitions.partitioning(cursor), accepted.of(cursor.slot()))
-                : Fate.KEPT;
+        if (position >= hiddenEnd) {
+            return Fate.KEPT;
+        }
+        PassedFloors passed = accepted.of(cursor.slot());
+        return scattered.review(
+                cursor, floors.fate(cursor.topic(), position, KafkaPartitions.partitioning(cursor), passed));
     }
 }

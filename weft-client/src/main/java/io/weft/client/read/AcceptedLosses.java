@@ -150,7 +150,12 @@ public final class AcceptedLosses {
                 .mapToLong(slot -> of(slot).unseenFrom(reached.applyAsLong(slot)))
                 .reduce(0, Math::max);
         moved = moved.with(slots);
-        marks.update(slots, own -> (told == null ? own.and(floors.hidden()) : floors.gone(told)).withHandedTo(seenTo));
+        marks.update(
+                slots,
+                own -> (told == null
+                                ? own.and(floors.hidden())
+                                : floors.gone(told).withStrayKeysOf(own))
+                        .withHandedTo(seenTo));
         await(slots, ANSWERED);
         floors.refresh(inbox);
     }
@@ -171,6 +176,11 @@ public final class AcceptedLosses {
                             state -> onFound.accept(SlotMarks.in(state.offsets())),
                             onFailure));
         }
+    }
+
+    /** See {@link PassedFloors#hasStrayKeys}. */
+    public synchronized void onStrayKey(long hiddenEnd) {
+        marks.update(Slots.ALL, own -> own.withStrayKeysTo(hiddenEnd));
     }
 
     public synchronized void close() {

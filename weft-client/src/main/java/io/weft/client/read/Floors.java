@@ -15,6 +15,7 @@ import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which messages of a reader's topics are hidden. They are still in the log, so the reader finds out what it has lost by meeting
@@ -54,6 +55,11 @@ public final class Floors {
     /** The first question, on the reader's loop. A member also finds out where its topics were {@link #created}. */
     public Call<Floors> load(boolean inGroup) {
         return (onLoaded, onFailure) -> ask(!inGroup, () -> onLoaded.accept(this), onFailure);
+    }
+
+    /** Null unless the topic has floors, or the reader is a member. */
+    public @Nullable Topic topic(String name) {
+        return latest.topics.get(name);
     }
 
     /** Where a topic's messages begin, or {@link Long#MAX_VALUE} if that is not known. */

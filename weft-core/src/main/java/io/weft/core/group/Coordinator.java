@@ -1,6 +1,5 @@
 package io.weft.core.group;
 
-import io.weft.protocol.group.PassedFloors;
 import io.weft.client.KafkaGroups;
 import io.weft.core.cluster.ShardRouter;
 import io.weft.core.root.Refusal;
@@ -34,6 +33,7 @@ import io.weft.protocol.group.GroupMessages.ReadFence;
 import io.weft.protocol.group.GroupMessages.ReleaseSlots;
 import io.weft.protocol.group.GroupMessages.ResetGroup;
 import io.weft.protocol.group.GroupMessages.ShareFences;
+import io.weft.protocol.group.PassedFloors;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.wire.Added;

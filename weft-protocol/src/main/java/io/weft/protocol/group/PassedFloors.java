@@ -30,6 +30,7 @@ public final class PassedFloors {
     private static final String FILES = PREFIX + "/files";
     private static final String NEW = PREFIX + "/new";
     private static final String HANDED = PREFIX + "/handed";
+    private static final String STRAY = PREFIX + "/stray";
     private static final String START = PREFIX + "/start";
     private static final String STRICT = PREFIX + "/strict";
     private static final String TOMBSTONES = "/tombstones";
@@ -62,6 +63,7 @@ public final class PassedFloors {
                 return mark.name().equals(FILES) ? position : Long.MAX_VALUE;
             } else if (mark.name().equals(FILES)
                     || mark.name().equals(HANDED)
+                    || mark.name().equals(STRAY)
                     || (isOfTombstones(mark) && passed.isNew(position))) {
                 return Long.MAX_VALUE;
             }
@@ -202,6 +204,19 @@ public final class PassedFloors {
 
     public PassedFloors withHandedTo(long position) {
         return position > handedTo() ? with(new Offset(HANDED, position, "")) : this;
+    }
+
+    /** Whether a reader at a position has got a value from outside its key's own partition. It then passes over no hidden tombstone. */
+    public boolean hasStrayKeys(long position) {
+        return position < get(STRAY);
+    }
+
+    public PassedFloors withStrayKeysTo(long position) {
+        return position > get(STRAY) ? with(new Offset(STRAY, position, "")) : this;
+    }
+
+    public PassedFloors withStrayKeysOf(PassedFloors other) {
+        return withStrayKeysTo(other.get(STRAY));
     }
 
     public boolean hasReadOnlyFiles(long position) {

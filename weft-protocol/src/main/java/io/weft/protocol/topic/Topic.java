@@ -178,6 +178,14 @@ public record Topic(
         return position < floor(partitionOf(position, partitioning));
     }
 
+    /**
+     * From this position on, Weft's readers may need even the tombstones that a partition's floor hides. Another partition may still show an
+     * older value of the key, which would come back.
+     */
+    public long floorOfTombstones() {
+        return settings.compact() && highestFloor() > lowestFloor() ? lowestFloor() : Long.MAX_VALUE;
+    }
+
     public boolean isDeleted() {
         return deleted != NOT_DELETED;
     }

@@ -8,6 +8,10 @@ import io.netty.buffer.Unpooled;
 import io.weft.client.TopicAdmin;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.topic.TopicChange;
+import io.weft.protocol.topicindex.AskPlaces;
+import io.weft.protocol.topicindex.AskPlaces.Question;
+import io.weft.protocol.topicindex.Lookup;
+import io.weft.protocol.topicindex.Place;
 import io.weft.testing.archive.KeptLog.Sent;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimMachine;
@@ -17,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When compaction may drop a message, and that it then does. */
 class CompactionTest {
@@ -126,9 +129,6 @@ class CompactionTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/floor-hides-tombstone-in-other-partition.md",
-            withExceptions = AssertionError.class)
     void norOneThatItsWriterPutInAnotherPartitionThanTheValue() {
         start(2, Map.of("compact", "true", "retention.bytes", "10000"));
         deleteInAnotherPartitionWhileCopiesAreHeldUp("split");
@@ -138,18 +138,48 @@ class CompactionTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/floor-hides-tombstone-in-other-partition.md",
-            withExceptions = AssertionError.class)
     void aKeyStaysDeletedWhenAnAdminDeletesItsTombstoneInAnotherPartition() {
         start(2, Map.of("compact", "true"));
         deleteInAnotherPartitionWhileCopiesAreHeldUp("split");
-        TopicAdmin topics = log.weft.admin().topics();
-        long created = cluster.await(topics.records(List.of("t"))).get(0).created();
-        long[] floors = {0, cluster.status().end()};
-        cluster.await(topics.change(List.of(new TopicChange.RaiseFloors("t", created, 0, floors)), false));
+        hide(0, cluster.status().end());
 
         assertStaysDeleted("split");
+    }
+
+    @Test
+    void aHiddenTombstoneIsShownOnlyForAsLongAsItsKeyHasAnOlderValue() {
+        start(2, Map.of("compact", "true"));
+        log.send("t", 0, "split", 10);
+        log.send("t", 1, "early", 10);
+        log.send("t", 1, "split", TOMBSTONE);
+        log.send("t", 1, "alone", TOMBSTONE);
+        log.publish("other", 10);
+        log.send("t", 1, "hidden", 10);
+        log.send("t", 1, "kept", 10);
+        log.flush();
+        List<Sent> sent = log.sent("t");
+        long kept = sent.get(5).position();
+        run(20);
+
+        hide(0, kept);
+
+        assertThat(KeptLog.live(log.read("t"))).containsExactly(sent.get(5));
+        log.trimAll();
+        run(20);
+        assertThat(log.read("t")).containsExactly(sent.get(0), sent.get(2), sent.get(5));
+        Place start = cluster.await(log.weft
+                        .log()
+                        .placesAsync(AskPlaces.FRESH, List.of(new Question("t", List.of(Lookup.start(1))))))
+                .orElseThrow()
+                .get(0)
+                .places()
+                .get(0);
+        assertThat(start.isExact()).isTrue();
+        assertThat(List.of(start.offsetAfterLast(), start.lastEnd())).containsExactly(4L, kept);
+
+        hide(1, kept);
+        run(20);
+        assertThat(log.read("t")).containsExactly(sent.get(5));
     }
 
     @Test
@@ -221,8 +251,15 @@ class CompactionTest {
         log.flush();
     }
 
+    private void hide(long... floors) {
+        TopicAdmin topics = log.weft.admin().topics();
+        long created = cluster.await(topics.records(List.of("t"))).get(0).created();
+        cluster.await(topics.change(List.of(new TopicChange.RaiseFloors("t", created, 0, floors)), false));
+    }
+
     private void assertStaysDeleted(String key) {
         run(5);
+        assertThat(KeptLog.live(log.read("t"))).extracting(Sent::key).doesNotContain(key);
         log.world.network().intercept(frame -> Verdict.DELIVER);
         run(40);
         assertThat(KeptLog.live(log.read("t"))).extracting(Sent::key).doesNotContain(key);

@@ -88,7 +88,7 @@ public final class KeptLog {
         send(topic, key, bytes, (name, value) -> publisher.publish(topic, name, value));
     }
 
-    void send(String topic, int routing, String key, int bytes) {
+    public void send(String topic, int routing, String key, int bytes) {
         send(topic, key, bytes, (name, value) -> publisher.publish(topic, routing, 0, name, List.of(), value));
     }
 

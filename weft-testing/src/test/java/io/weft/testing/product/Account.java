@@ -70,11 +70,22 @@ final class Account {
             if (sent == null || !wants.test(sent) || !isSame.test(sent)) {
                 throw violation("got something wrong at %d, where the log has %s", position, sent);
             }
-            if (ledger.removalsOf(sent, path).stream()
-                    .anyMatch(removal -> removal.effect().isCertain() && removal.atNs() < createdNs)) {
+            if (!deletesValueInHand(sent)
+                    && ledger.removalsOf(sent, path).stream()
+                            .anyMatch(removal -> removal.effect().isCertain() && removal.atNs() < createdNs)) {
                 throw violation("got %s after %s", sent, ledger.removalsOf(sent, path));
             }
         });
+    }
+
+    /** A floor hides no such tombstone, or the key would come back. */
+    private boolean deletesValueInHand(Sent sent) {
+        return sent.isTombstone()
+                && path == Path.NAMED_TOPICS
+                && ledger.ofKey(sent.topic(), sent.key()).stream()
+                        .anyMatch(value -> value.position() < sent.position()
+                                && !value.isTombstone()
+                                && gotNs.containsKey(value.position()));
     }
 
     void onTold(long position, Claim claim, String text) {

@@ -376,15 +376,10 @@ class LateCopiesTest {
 
     private static void readWithoutCommit(Operator o) {
         Reader member = o.member(terms -> terms.topics("orders"));
-        o.cluster
-                .world()
-                .runUntil(
-                        "it has a message",
-                        Duration.ofSeconds(10),
-                        () -> {
-member.poll(Duration.ZERO);
-return member.position() > 0;
-});
+        o.cluster.world().runUntil("it has a message", Duration.ofSeconds(10), () -> {
+            member.poll(Duration.ZERO);
+            return member.position() > 0;
+        });
         o.await(member.closeAsync());
     }
 

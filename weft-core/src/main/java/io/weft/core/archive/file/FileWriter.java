@@ -143,7 +143,14 @@ public final class FileWriter implements AutoCloseable {
         TopicWriter.Partition partition = topic.partitions.get(rows.partition(row));
         partition.count.add(rows, row, body);
         partition.before = partition.count.at(rows.position(row) + 1, topic.numbering);
-        topic.hide(new SlotPage.Last(rows.partition(row), Slots.ofRouting(rows.routing(row)), rows.position(row) + 1));
+        hide(rows, row);
+    }
+
+    /** Notes a hidden message of another file, which leaves a gap in this one unless it is {@linkplain #trim trimmed}. */
+    void hide(Rows rows, int row) {
+        topic(rows.topic())
+                .hide(new SlotPage.Last(
+                        rows.partition(row), Slots.ofRouting(rows.routing(row)), rows.position(row) + 1));
     }
 
     /** Whether another file's counts go on from this one's. */

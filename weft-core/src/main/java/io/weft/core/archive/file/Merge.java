@@ -10,6 +10,7 @@ import io.weft.protocol.batch.Routing;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.topic.Topic;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -39,6 +40,7 @@ public final class Merge {
     private final PartDecoder decoder = new PartDecoder();
     private final Body body = new Body();
     private final Map<String, Long> tombstoneEnds = new TreeMap<>();
+    private final Map<String, UnevenFloors> uneven = new TreeMap<>();
     private @Nullable FileWriter writer;
     private long writtenTo;
     private long cleanTo;
@@ -54,7 +56,12 @@ public final class Merge {
      * @param tableBytes the heap for keys. When that is full, only the keys in it are compacted further
      */
     public record Rules(
-            Map<String, Topic> topics, long cleanTo, long tombstonesBelow, long fileBytes, long tableBytes) {}
+            Map<String, Topic> topics, long cleanTo, long tombstonesBelow, long fileBytes, long tableBytes) {
+        /** Any other merge of a compacted topic must begin with its first file. */
+        boolean onlyJoins() {
+            return cleanTo == Long.MAX_VALUE;
+        }
+    }
 
     /**
      * How far it got.
@@ -67,12 +74,28 @@ public final class Merge {
 
     private record Pages(Topic topic, TopicPage counts, SlotPage slots) {}
 
+    /**
+     * The stretch in which some of a compacted topic's partitions hide messages, and others do not.
+     *
+     * @param lastHidden by partition, the position of its last hidden message
+     * @param withTombstone the partitions in which a hidden tombstone has stayed so far
+     */
+    private record UnevenFloors(long from, long to, long[] lastHidden, BitSet withTombstone) {
+        UnevenFloors(Topic topic) {
+            this(topic.floorOfTombstones(), topic.highestFloor(), new long[topic.mostPartitions()], new BitSet());
+        }
+    }
+
     private Merge(Loop loop, long inputBytes, Rules rules, Function<FileWriter.Written, CompletableFuture<?>> sink) {
         this.loop = loop;
         this.rules = rules;
         this.sink = sink;
-        long filterBytes = rules.tombstonesBelow == 0 ? 0 : Math.min(rules.tableBytes / 4, 2 * inputBytes);
-        this.tombstones = new NeededTombstones(filterBytes, rules.tombstonesBelow);
+        rules.topics.values().stream()
+                .filter(topic -> topic.floorOfTombstones() != Long.MAX_VALUE)
+                .forEach(topic -> uneven.put(topic.name(), new UnevenFloors(topic)));
+        long dueBelow = uneven.values().stream().mapToLong(UnevenFloors::to).reduce(rules.tombstonesBelow, Math::max);
+        long filterBytes = dueBelow == 0 || rules.onlyJoins() ? 0 : Math.min(rules.tableBytes / 4, 2 * inputBytes);
+        this.tombstones = new NeededTombstones(filterBytes, dueBelow);
         this.mostKeys = (rules.tableBytes - filterBytes) / LastPositions.KEY_BYTES;
     }
 
@@ -111,12 +134,19 @@ public final class Merge {
 
     private boolean mayNeedTombstone(String name, long position) {
         Topic topic = rules.topics.get(name);
-        return position < rules.tombstonesBelow && topic != null && topic.mostPartitions() > 1;
+        UnevenFloors floors = rules.onlyJoins() ? null : uneven.get(name);
+        return position < Math.max(rules.tombstonesBelow, floors == null ? 0 : floors.to)
+                && topic != null
+                && topic.mostPartitions() > 1;
     }
 
     private void noteKey(Rows rows, int row) {
         Topic topic = rules.topics.get(rows.topic());
         long position = rows.position(row);
+        UnevenFloors floors = uneven.get(rows.topic());
+        if (topic != null && floors != null && position < topic.floor(rows.partition(row))) {
+            floors.lastHidden[rows.partition(row)] = position;
+        }
         byte[] key = topic != null && topic.settings().compact()
                 ? rows.body(row, body).key()
                 : null;
@@ -196,10 +226,43 @@ public final class Merge {
             return;
         }
         if (rows.position(row) < topic.floor(rows.partition(row))) {
-            out.trim(rows, row);
+            copyHidden(topic, rows, row, out);
         } else if (!topic.settings().compact() || survives(topic, rows, row)) {
             out.copy(rows, row);
         }
+    }
+
+    /**
+     * A hidden tombstone stays while another partition has an older value of its key. Its partition's last hidden message then stays too,
+     * unseen, so that the count at the floor lies in no gap.
+     */
+    private void copyHidden(Topic topic, Rows rows, int row, FileWriter out) {
+        UnevenFloors floors = uneven.get(topic.name());
+        int partition = rows.partition(row);
+        if (floors == null || rows.position(row) < floors.from) {
+            out.trim(rows, row);
+        } else if (rules.onlyJoins() || isNeededTombstone(topic, rows, row)) {
+            floors.withTombstone.set(partition);
+            out.copy(rows, row);
+        } else if (!floors.withTombstone.get(partition)) {
+            out.trim(rows, row);
+        } else if (rows.position(row) == floors.lastHidden[partition]) {
+            out.copy(rows, row);
+        } else {
+            out.hide(rows, row);
+        }
+    }
+
+    private boolean isNeededTombstone(Topic topic, Rows rows, int row) {
+        byte[] key = rows.isTombstone(row, body) ? body.key() : null;
+        return key != null && !isReplaced(topic, key, rows, row) && tombstones.isNeeded(topic.name(), key);
+    }
+
+    private boolean isReplaced(Topic topic, byte[] key, Rows rows, int row) {
+        long position = rows.position(row);
+        return last.get(topic.name(), rows.partition(row), key) > position
+                || (mayHaveMoved(topic, key, rows.routing(row))
+                        && last.get(topic.name(), ANY_PARTITION, key) > position);
     }
 
     private boolean survives(Topic topic, Rows rows, int row) {
@@ -208,9 +271,7 @@ public final class Merge {
         if (key == null) {
             return true;
         }
-        if (last.get(topic.name(), rows.partition(row), key) > position
-                || (mayHaveMoved(topic, key, rows.routing(row))
-                        && last.get(topic.name(), ANY_PARTITION, key) > position)) {
+        if (isReplaced(topic, key, rows, row)) {
             return false;
         }
         if (body.valueLength() >= 0) {

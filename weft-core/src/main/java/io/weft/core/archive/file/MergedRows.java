@@ -4,6 +4,7 @@ import io.weft.protocol.feed.Slots;
 import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Walks through the messages of some blocks by position. */
@@ -11,6 +12,7 @@ public final class MergedRows {
     private final PriorityQueue<Run> waiting =
             new PriorityQueue<>((one, other) -> Long.compare(one.position, other.position));
     private @Nullable Run current;
+    private Predicate<MergedRows> wanted = any -> true;
 
     private static final class Run {
         final Rows rows;
@@ -45,8 +47,23 @@ public final class MergedRows {
         }
     }
 
+    /** From now on it passes over the messages that fail a test. */
+    public MergedRows only(Predicate<MergedRows> test) {
+        wanted = test;
+        return this;
+    }
+
     /** Moves to the next message, or returns false if there is none. */
     public boolean next() {
+        while (step()) {
+            if (wanted.test(this)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean step() {
         Run run = current;
         if (run != null && ++run.row < run.end) {
             run.position = run.rows.position(run.row);

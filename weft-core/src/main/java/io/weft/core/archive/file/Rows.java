@@ -97,6 +97,10 @@ public final class Rows {
         return reused.parse(bytes, bodyIndex(row), bodyIndex(row + 1));
     }
 
+    public boolean isTombstone(int row, Body reused) {
+        return body(row, reused).valueLength() < 0 && reused.keyLength() >= 0;
+    }
+
     public void copyBody(int row, ByteBuf out) {
         out.writeBytes(bytes, bodyIndex(row), bodyBytes(row));
     }

@@ -180,10 +180,10 @@ final class MissingMessages {
                 .toList();
     }
 
-    /** A message below this position is not delivered, though it is still in a file. */
-    long floor(String topic, int partition) {
-        Topic known = topics.get(topic);
-        return known == null ? Long.MAX_VALUE : known.floor(partition);
+    /** Which of the messages that are still in files a reader gets. */
+    ShownRows shownTo(ReadArchive request) {
+        return new ShownRows(
+                topics, request.wanted().partition() == ArchiveMessages.ALL_PARTITIONS && !request.loadsKeys());
     }
 
     /** What a reader must be told, if it has lost anything. */

@@ -258,15 +258,20 @@ final class RangeRead {
         long end =
                 count < sections.size() ? Math.min(knownEnd, sections.get(count).first()) : knownEnd;
         long bytes = taken.stream().mapToLong(Section::bytes).sum();
-        MissingMessages hiding = missing;
+        ShownRows shown = missing == null ? null : missing.shownTo(request);
         return sources.rows().with(taken, blocks -> {
             blocks.forEach(hidden::check);
             MergedRows merged = new MergedRows(
                     blocks,
                     (topic, partition) -> !wanted.hasPartition(partition, partition)
                             ? Long.MAX_VALUE
-                            : Math.max(from, hiding == null ? 0 : hiding.floor(topic, partition)));
-            return items.write(request, merged, Math.min(end, request.stop()), bytes, passed);
+                            : Math.max(from, shown == null ? 0 : shown.from(topic, partition)));
+            return items.write(
+                    request,
+                    shown == null ? merged : merged.only(shown::has),
+                    Math.min(end, request.stop()),
+                    bytes,
+                    passed);
         });
     }
 }

@@ -1,0 +1,58 @@
+package io.weft.testing.group;
+
+import io.weft.testing.archive.KeptLog;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One partition's floor hides a tombstone, and another keeps its key's value. With a plain topic too, a reader reads the log. */
+class HiddenTombstonesTest extends OnKeptLog {
+    @BeforeEach
+    void createTopics() {
+        log.create("t", Map.of("compact", "true"));
+        log.create("plain", Map.of());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, t", "1, t", "0, t plain", "1, t plain"})
+    void aGroupThatGotTheValueGetsTheTombstoneAfterARestart(int ownPartition, String topics) {
+        String key = KeptLog.keyOf(ownPartition, 3);
+        log.send("t", 0, key, 10);
+        log.send("t", 1, key, 0);
+        run(5);
+        hide("t", 0, 2);
+
+        consume(member(topics.split(" ")), 1).assertIs(List.of(0L));
+        run(20);
+
+        read(member(topics.split(" "))).assertIs(List.of(1L));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"t", "t plain"})
+    void oneOfAKeyThatKeepsToItsPartitionStaysHidden(String topics) {
+        log.send("t", KeptLog.keyOf(0, 3), 10);
+        log.send("t", KeptLog.keyOf(1, 3), 0);
+        run(5);
+        hide("t", 0, 2);
+
+        read(reader(topics.split(" "))).assertIs(List.of(0L));
+    }
+
+    @Test
+    void oneOfAKeyThatAnAddedPartitionHasMovedIsReadInTheLog() {
+        String key = KeptLog.keyOf(3, 4);
+        log.send("t", key, 10);
+        run(1);
+        await(log.weft.admin().topics().setPartitions("t", 4));
+        log.send("t", key, 0);
+        run(5);
+        hide("t", 0, 0, 0, 2);
+
+        read(reader("t", "plain")).assertIs(List.of(0L, 1L));
+    }
+}
