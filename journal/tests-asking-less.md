@@ -248,3 +248,13 @@ Another reader checked these, with the tests that were both added and changed si
 | [Retention under a leader of 0.3](bugs/upgrade-retention-goes-on-under-old-leader.md) | It required that the old leader stays, which the fix ends. Without that line it is as strict: release 0.4 leaves 0 of 100 records, and this one all. Neither form upgrades a node without a vote first, and then trims still go on |
 | [A failed trim in an upgrade](bugs/upgrade-failed-trim-deletes-later.md) | As strict with "format 5" for "format 4". The trim is refused, the upgrade ends, and 100 messages stay. Release 0.4 leaves 50 |
 | [Objects from before a recovery](bugs/bucket-recovery-never-deletes-old-objects.md) | Still **asks less.** Both objects outlast the trim, the status names their hold, and they go once it is released |
+
+### Since f7aa1dbf
+
+These were checked by a reader who had not made the change.
+
+| Test | Was the old one wrong? | Verdict |
+| --- | --- | --- |
+| `Ledger.isGivenUp` | Yes. It wanted a notice for a record that an accepted plan had named, and readers pass those | **Asks less** only of such records. The tests of seeds 227 and 268 went, since any change of timing ends their cases. `HoleInTheLogTest` has the first |
+| `Account`, `WeftFollower` | In part. It forbade a hidden tombstone even to a reader that holds the key's value | That is now allowed. Stricter for groups, whose uncommitted values no longer excuse a missed tombstone |
+| `SimFetching`, `StoredCluster`, `Site`, `KeptLog`, `OldRequestsTest`, `FormatsTest`, `UpgradeStepsTest` and `DataFolderTest`, since e084fb6b | No | As strict, by a reading of their changes that skipped the ends of long ones. Their lost lines are helpers that moved or became public, and format 5 in place of 4 |
