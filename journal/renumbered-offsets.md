@@ -31,4 +31,6 @@ The earliest offset is never given below that bound.
 
 Where a recovery has lost the counts themselves, they follow from the newest sample that is left. To keep every lower offset in range [hid earlier trims](bugs/model-recovery-hides-trim-from-kafka.md).
 
-Otherwise they are not known, and such a commit is out of range. That is so for a topic without files after [a forced trim past that sample](bugs/forced-trim-past-every-sample-resets-commits.md).
+Otherwise they are not known, and such a commit is out of range. So a forced trim [first has a sample stored](bugs/forced-trim-past-every-sample-resets-commits.md), if the indexers can.
+
+Counts lack the records that a recovery has given up, so [the most that those can be](bugs/recovery-excuses-offsets-that-lost-records.md) is added.

@@ -1,9 +1,18 @@
-# A forced trim almost to the log's end, or a recovery that loses all counts, puts Kafka commits out of range that have lost nothing
+# A forced trim almost to the log's end, or a recovery that lost all stored counts, put Kafka commits out of range that had lost nothing
 
-**Open.** It is what [the fix for other forced trims](forced-trim-resets-commits-that-lost-nothing.md) leaves. The group is told, and is reset as `auto.offset.reset` says.
+**Fixed.** It is what [the fix for other forced trims](forced-trim-resets-commits-that-lost-nothing.md) left. The group was told, and was reset as `auto.offset.reset` says.
 
-**Cause.** The index stores a sample every few thousand messages. If the trim passes the newest one that has the topic, and no file has it either, nothing stored says how many records the partition has lost. The same holds if [a recovery has lost that sample](model-recovery-hides-trim-from-kafka.md).
+**Cause.** The index stores a sample every few thousand messages. If the trim passed the newest one, or [a recovery had lost it](model-recovery-hides-trim-from-kafka.md), nothing stored said how many records the partition had lost. The indexers knew, and were not asked.
 
-**What was considered.** To keep such commits in range would hide real losses. To have the indexers store a sample first helps only where a trim needs no force.
+**Fix.** An admin's forced trim gives the indexers up to 2 s to store a sample at the log's end, which takes no read. A recovery [takes lost samples from their memory](recovery-reader-told-of-false-loss.md).
+
+| Option | Verdict |
+| --- | --- |
+| Keep every such commit in range | It would hide real losses |
+| Prepare the trim itself, and renumber nothing | Not tried. It reads old digests, and a topic's size would go on counting messages that its files lack |
+
+**Limit.** If the indexers cannot store in those 2 s, or every copy and every memory of the counts is gone, a commit is still told of a loss that it may not have had. So is one that has not moved when a later trim passes that sample.
 
 **Tests.** `RenumberedOffsetsTest.norIsOneAfterAForcedTrimPastTheNewestSample` and `afterARecoveryThatLosesTheCountsAnOlderCommitStaysInRangeUntilARecordIsLost`.
+
+**Cost.** A forced trim takes up to 2 s longer.

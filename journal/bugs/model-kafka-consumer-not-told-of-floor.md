@@ -9,3 +9,5 @@
 **Fix.** A position that a plan gives up needs no notice, whatever had hidden it before.
 
 **Test.** Both seeds pass at f7aa1dbf with the new rule. Any change of timing draws other runs.
+
+The trace also led to [a real bug](recovery-excuses-offsets-that-lost-records.md), in which the missed records lay outside the plan's range.

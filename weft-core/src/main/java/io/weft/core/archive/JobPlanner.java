@@ -82,6 +82,8 @@ final class JobPlanner {
     private long tidiedSeries;
     private long staffedNs;
     private long resumeNs;
+
+    private boolean holdsCopies;
     private long dueTrim;
     private long dueTrimNs;
     private boolean waiting;
@@ -135,6 +137,10 @@ final class JobPlanner {
     /** Whether every archiver has lately found none of the cluster's objects, so that no one node's settings are to blame. */
     boolean allMissTheStore() {
         return !archivers().isEmpty() && otherStoreNs.keySet().containsAll(archivers());
+    }
+
+    void holdCopies(boolean isHeld) {
+        holdsCopies = isHeld;
     }
 
     void pause() {
@@ -314,7 +320,9 @@ final class JobPlanner {
             return when(kind == Task.Kind.SURVEY, archive.ownership.survey());
         } else if (mustFold) {
             return when(kind == Task.Kind.FOLD, Task.of(kind));
-        } else if ((!hasRoom && kind != Task.Kind.SWEEP) || (kind.stores() && isChoosingStore())) {
+        } else if ((!hasRoom && kind != Task.Kind.SWEEP)
+                || (kind.stores() && isChoosingStore())
+                || (kind.copies() && holdsCopies)) {
             return Stream.empty();
         }
         return switch (kind) {

@@ -25,6 +25,7 @@ import io.weft.core.shard.Tenant;
 import io.weft.core.timeline.Lineage;
 import io.weft.core.timeline.Rollback;
 import io.weft.core.timeline.UnconfirmedLoss;
+import io.weft.core.topicindex.IndexSalvage;
 import io.weft.core.topicindex.TopicIndex;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.Member;
@@ -93,9 +94,14 @@ public final class Recovery implements RootPart {
     record GiveUpAndSetBack(
             GiveUp giveUp, CountsSetBack counts, @Added long firstLost) implements Request<Done>, Upgrade.Format3 {}
 
-    /** The same with a plan for the archive. {@code counts} is null if no message is given up. */
+    /** The same with plans for the topic index, and for the archive if that is used. {@code counts} is null if no message is given up. */
     @Tag(0xC4A6E504)
-    record GiveUpAndMend(GiveUp giveUp, @Nullable CountsSetBack counts, long firstLost, Mending.Mend archive)
+    record GiveUpAndMend(
+            GiveUp giveUp,
+            @Nullable CountsSetBack counts,
+            long firstLost,
+            Mending.@Nullable Mend archive,
+            IndexSalvage.Mend index)
             implements Request<Done>, Upgrade.Format5 {}
 
     /** Drops the {@link UnconfirmedLoss} fact, unless there has been another recovery since it was shown. */
@@ -140,16 +146,18 @@ public final class Recovery implements RootPart {
     @Override
     public void register(Requests requests) {
         requests.query(PlanRecovery.class, this::onAsked);
-        requests.command(GiveUp.class, command -> giveUp(command, null, state.end(), null));
+        requests.command(GiveUp.class, command -> giveUp(command, null, state.end(), null, null));
         requests.command(
-                GiveUpAndSetBack.class, command -> giveUp(command.giveUp, command.counts, command.firstLost, null));
+                GiveUpAndSetBack.class,
+                command -> giveUp(command.giveUp, command.counts, command.firstLost, null, null));
         requests.command(
                 GiveUpAndMend.class,
                 command -> giveUp(
                         command.giveUp,
                         command.counts,
                         command.counts == null ? state.end() : command.firstLost,
-                        command.archive));
+                        command.archive,
+                        command.index));
         requests.command(ConfirmLoss.class, confirm -> {
             refuseUnless(confirm.shownIn.equals(historyIn(state.view())));
             state.change(ViewChange.FactSet.of(UnconfirmedLoss.NONE));
@@ -235,7 +243,12 @@ public final class Recovery implements RootPart {
         }
     }
 
-    private Done giveUp(GiveUp command, @Nullable CountsSetBack counts, long firstLost, Mending.@Nullable Mend mend) {
+    private Done giveUp(
+            GiveUp command,
+            @Nullable CountsSetBack counts,
+            long firstLost,
+            Mending.@Nullable Mend mend,
+            IndexSalvage.@Nullable Mend samples) {
         boolean bearsOnArchive = counts != null
                 || (mend != null && !mend.isEmpty())
                 || command.cuts.stream().anyMatch(cut -> catalog.isOfArchive(cut.segment()));
@@ -243,6 +256,7 @@ public final class Recovery implements RootPart {
                 && command.cuts.stream().noneMatch(cut -> catalog.losses().isHeld(cut.segment()))
                 && log.canMend(command.epochs)
                 && (mend == null || !bearsOnArchive || archive.mending().isCurrent(mend))
+                && (samples == null || index.canMend(samples))
                 && checkpoints.canReplace(command.buckets));
         state.change(ViewChange.FactSet.of(command.unconfirmed));
         if (mend == null) {
@@ -250,6 +264,9 @@ public final class Recovery implements RootPart {
         }
         catalog.losses().cut(command.cuts);
         log.mend(command.epochs);
+        if (samples != null) {
+            index.mend(samples);
+        }
         state.change(
                 ViewChange.FactSet.of(GivenUp.of(state.view()).plus(command.cuts, state.end(), state.nextEpoch())));
         root.branchHistory(command.random);
@@ -306,6 +323,7 @@ public final class Recovery implements RootPart {
                     segments,
                     log.take(),
                     checkpoints.all(),
+                    index.firstSamples(),
                     archive.mending().take(segments));
             if (worker == null) {
                 worker = host.newLoop("recovery");

@@ -23,6 +23,7 @@ import io.weft.core.shard.CountsSetBack;
 import io.weft.core.shard.Tenant;
 import io.weft.core.timeline.Lineage;
 import io.weft.core.timeline.UnconfirmedLoss;
+import io.weft.core.topicindex.IndexSalvage;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.Member;
 import io.weft.core.writer.SegmentWriter;
@@ -30,6 +31,7 @@ import io.weft.protocol.admin.RecoveryMessages.ArchivePlan;
 import io.weft.protocol.admin.RecoveryMessages.PositionRange;
 import io.weft.protocol.admin.RecoveryMessages.RecoveryPlan;
 import io.weft.protocol.admin.RecoveryMessages.RecoveryState;
+import io.weft.protocol.index.DigestHeader;
 import io.weft.protocol.segment.RecordRef;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
@@ -66,6 +68,7 @@ final class RecoveryPlanner {
     private final GivenUp earlier;
     private final SurvivingCopies surviving;
     private final EpochSalvage epochs;
+    private final IndexSalvage index;
     private final List<PositionRange> ranges = new ArrayList<>();
     private final List<SegmentWriter> writers = new ArrayList<>();
     private List<BucketSalvage.Rebuilt> rebuilt = List.of();
@@ -84,6 +87,7 @@ final class RecoveryPlanner {
             List<Losses.Listed> segments,
             EpochSalvage.Taken log,
             Checkpoints.Latest checkpoints,
+            SortedMap<Integer, RecordRef> firstSamples,
             ArchiveSalvage.@Nullable Taken archive) {}
 
     RecoveryPlanner(Host host, Cluster cluster, Tenant<?> tenant, Taken root) {
@@ -94,6 +98,7 @@ final class RecoveryPlanner {
         this.earlier = GivenUp.of(root.view);
         this.surviving = new SurvivingCopies(cluster, root.segments, earlier);
         this.epochs = new EpochSalvage(surviving, root.log);
+        this.index = new IndexSalvage(surviving, root.firstSamples);
     }
 
     CompletableFuture<RecoveryPlan> plan() {
@@ -103,7 +108,8 @@ final class RecoveryPlanner {
             Supplier<CompletableFuture<Void>> walk =
                     () -> epochs.mend().thenCompose(mended -> epochs.walk(0, earlier, new LostPositions(buckets)));
             return (hasCuts ? walk.get() : completedFuture(null))
-                    .thenCompose(walked -> studyArchive())
+                    .thenCompose(walked -> index.findSamples())
+                    .thenCompose(found -> studyArchive())
                     .thenCompose(keptBelow -> (!hasCuts && losesMessages() ? walk.get() : completedFuture(null))
                             .thenCompose(walked -> hasCuts || losesMessages()
                                     ? buckets.rebuild(epochs, losesMessages(), keptBelow, root.nextEpoch, root.end)
@@ -151,9 +157,11 @@ final class RecoveryPlanner {
                                         .mapToObj(i -> replacement(rebuilt.get(i), checkpoints.get(i)))
                                         .toList(),
                                 unconfirmed))
-                .thenApply(giveUp -> mend != null
-                        ? new Recovery.GiveUpAndMend(giveUp, counts, firstLost(), mend)
-                        : counts == null ? giveUp : new Recovery.GiveUpAndSetBack(giveUp, counts, firstLost()));
+                .thenCombine(
+                        store(Kind.TOPIC_INDEX, index.unstored()),
+                        (giveUp, samples) -> root.view.hasFormat(5)
+                                ? new Recovery.GiveUpAndMend(giveUp, counts, firstLost(), mend, index.mendWith(samples))
+                                : counts == null ? giveUp : new Recovery.GiveUpAndSetBack(giveUp, counts, firstLost()));
     }
 
     /** After {@link #plan}, for any thread. */
@@ -291,7 +299,7 @@ final class RecoveryPlanner {
         public void onSlice(long epoch, Granted slice) {
             for (SliceEntries batch = slice.entries(); batch.next(); ) {
                 if (surviving.lacking().lacks(batch) && !earlier.lacks(batch)) {
-                    lose(batch.firstPosition(), batch.endPosition());
+                    onLost(batch.digest, batch.firstPosition(), batch.endPosition());
                 }
             }
         }
@@ -300,7 +308,7 @@ final class RecoveryPlanner {
         public void onLostSlice(long epoch, Granted slice, boolean news) {
             buckets.onLostSlice(epoch, slice);
             if (news) {
-                lose(slice.firstPosition(), slice.endPosition());
+                onLost(new DigestHeader(), slice.firstPosition(), slice.endPosition());
             }
         }
 
@@ -308,8 +316,14 @@ final class RecoveryPlanner {
         public void onGap(long endEpoch, long firstPosition, long endPosition, boolean news) {
             buckets.onGap(endEpoch);
             if (news) {
-                lose(firstPosition, endPosition);
+                onLost(new DigestHeader(), firstPosition, endPosition);
             }
+        }
+
+        private void onLost(DigestHeader topics, long first, long end) {
+            long before = lostMessages;
+            lose(first, end);
+            index.onLost(topics, lostMessages - before);
         }
     }
 }

@@ -93,6 +93,9 @@ final class Trimmer {
     /** Whether the log was stopped for lack of space when that was last checked. */
     private boolean full;
 
+    /** When it first saw the admin's forced trim that is under way. */
+    private long forcedSinceNs = Long.MAX_VALUE;
+
     private long roomCheckedNs;
     private boolean waiting;
 
@@ -180,6 +183,7 @@ final class Trimmer {
         }
         long start = root.view().start();
         boolean isRequested = RequestedTrim.positionIn(root.view()) > start;
+        trims.archive.holdCopies(trims.forcedEnd() > start);
         if (RequestedTrim.positionIn(root.view()) <= ArchiveBounds.logStart(root.view())) {
             requestMovedNs = leadership.loop().nowNs();
         }
@@ -197,8 +201,11 @@ final class Trimmer {
                 && !isRequested
                 && !Shortage.isIn(root.view())
                 && trims.catalog.lostSegments() == 0;
+        forcedSinceNs = trims.forcedEnd() > start
+                ? Math.min(forcedSinceNs, leadership.loop().nowNs())
+                : Long.MAX_VALUE;
         if (trims.forcedEnd() > start) {
-            trim(retention.reach(trims.forcedEnd()), true);
+            forceOnceSampled(retention.reach(trims.forcedEnd()));
         } else if (mayPrepareAhead && trims.index.isTrimPointOutrun(due)) {
             dropTarget();
             submit(new PrepareTrim(0, true), done -> {});
@@ -256,6 +263,15 @@ final class Trimmer {
         } else if (waitedNs() > LATE_NS) {
             // Shards may be unable to answer while the log is stopped, and then only this trim can help them.
             ifFull(() -> trim(target, false));
+        }
+    }
+
+    /** A sample at the log's end takes no read, and tells later which of Kafka's commits have lost nothing. So it is worth a moment. */
+    private void forceOnceSampled(long position) {
+        if (!trims.index.lacksSampleFrom(position) || leadership.loop().nowNs() - forcedSinceNs > DEFERRAL_NS) {
+            trim(position, true);
+        } else if (trims.index.wantedTrimPoint() < position) {
+            submit(new PrepareTrim(0, true), done -> {});
         }
     }
 

@@ -217,6 +217,7 @@ public final class Trims implements RootPart {
     private Trimmed trim(TrimLog command) {
         if (command.forced && TopicRegistry.isAdopted(root.view())) {
             index.beginOffsets();
+            index.beforeForcedTrim();
         }
         if ((command.forced || isPrepared(command.position))
                 && command.position <= Math.max(forcedEnd, archive.trimLimit())) {

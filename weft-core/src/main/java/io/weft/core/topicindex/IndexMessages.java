@@ -2,6 +2,7 @@ package io.weft.core.topicindex;
 
 import io.weft.core.topicindex.Sample.Link;
 import io.weft.core.view.Upgrade;
+import io.weft.protocol.segment.RecordRef;
 import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
@@ -20,6 +21,7 @@ final class IndexMessages {
      * @param counted none of its messages lies between its newest sample and this position
      * @param last its newest sample, if that lies above the log's start
      * @param first its sample at the log's start, unless that is empty
+     * @param givenUp recoveries have given up at most so many of its messages, which had offsets and are no longer counted
      */
     @Sized
     record Bucket(
@@ -27,13 +29,18 @@ final class IndexMessages {
             long counted,
             @Nullable Link last,
             @Nullable Link first,
-            @Added @Nullable Voided voided) {
+            @Added @Nullable Voided voided,
+            @Added long givenUp) {
         Bucket with(long newCounted, @Nullable Link newLast, @Nullable Link newFirst) {
-            return new Bucket(number, newCounted, newLast, newFirst, voided);
+            return new Bucket(number, newCounted, newLast, newFirst, voided, givenUp);
         }
 
         Bucket with(@Nullable Voided other) {
-            return new Bucket(number, counted, last, first, other);
+            return new Bucket(number, counted, last, first, other, givenUp);
+        }
+
+        Bucket without(long messages) {
+            return new Bucket(number, counted, last, first, voided, givenUp + messages);
         }
 
         @Nullable
@@ -69,6 +76,13 @@ final class IndexMessages {
     /** The leader's question to a node's indexer. It fails unless there is one whose samples the disks take. */
     @Tag(0x2B7E51C9)
     record CheckStoring() implements Request<Done> {}
+
+    /** A recovery's question to an indexer, for a sample that the disks have lost. */
+    @Tag(0x64C1A93E)
+    record CopySample(RecordRef ref) implements Request<SampleCopy> {}
+
+    /** It is empty if the sample is not in memory. */
+    record SampleCopy(byte[] payload) {}
 
     /** Ends the numbering by position that an upgrade began with. */
     @Tag(0x58E4B70C)

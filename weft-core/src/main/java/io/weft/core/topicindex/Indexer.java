@@ -13,6 +13,7 @@ import io.weft.core.topicindex.IndexMessages.IndexState;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.segment.Fetcher;
+import io.weft.protocol.segment.RecordRef;
 import io.weft.protocol.time.Times;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topicindex.AskPlaces.Answer;
@@ -123,6 +124,10 @@ final class Indexer {
 
     long memoryBytes() {
         return deltaBytes() + samples.memoryBytes();
+    }
+
+    byte[] copyOfSample(RecordRef ref) {
+        return samples.copyOf(ref);
     }
 
     boolean canStore() {

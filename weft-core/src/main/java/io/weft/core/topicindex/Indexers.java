@@ -9,7 +9,9 @@ import io.weft.core.index.LocalIndex;
 import io.weft.core.timeline.Lineage;
 import io.weft.core.topic.TopicRegistry;
 import io.weft.core.topicindex.IndexMessages.CheckStoring;
+import io.weft.core.topicindex.IndexMessages.CopySample;
 import io.weft.core.topicindex.IndexMessages.IndexState;
+import io.weft.core.topicindex.IndexMessages.SampleCopy;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.Member;
 import io.weft.core.view.ShardInfo;
@@ -108,6 +110,7 @@ public final class Indexers {
         Routes routes = new Routes()
                 .limitRequests(PendingLookups.MAX_REQUEST_BYTES, host.memory().share(MemoryUse.REQUESTS))
                 .onRequest(AskPlaces.class, this::onAsked)
+                .onRequest(CopySample.class, this::onCopyAsked)
                 .onRequest(CheckStoring.class, this::onChecked);
         host.serve(Service.TOPIC_INDEX, List.of(new Host.Lane(cluster.loop(), routes)));
         cluster.onChange(this::onChange);
@@ -122,6 +125,10 @@ public final class Indexers {
         } else {
             pendingLookups.add(request, reply, root);
         }
+    }
+
+    private void onCopyAsked(CopySample request, Reply<SampleCopy> reply) {
+        reply.send(new SampleCopy(indexer == null ? new byte[0] : indexer.copyOfSample(request.ref())));
     }
 
     private void onChecked(CheckStoring request, Reply<Done> reply) {

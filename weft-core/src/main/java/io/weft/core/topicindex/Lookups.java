@@ -79,7 +79,7 @@ final class Lookups {
         if (topic == null || !topic.name().equals(question.topic())) {
             List<Place> nothing = Collections.nCopies(question.lookups().size(), Place.ofCount(through, 0));
             return completedFuture(
-                    new Answer(-1, start, start, through, plan.countedFrom(), Numbering.DENSE, nothing, false, 0));
+                    new Answer(-1, start, start, through, plan.countedFrom(), Numbering.DENSE, nothing, false, 0, 0));
         }
         if (question.lookups().stream().anyMatch(lookup -> lookup.partition() >= 0)) {
             tail.noteRecent(recentBatches);
@@ -104,7 +104,8 @@ final class Lookups {
                                 numbering,
                                 found,
                                 false,
-                                first));
+                                first,
+                                state.bucketOf(id).givenUp()));
     }
 
     /** A forced trim or a recovery can leave no count at the log's start. But the offset that a place had follows from the newest sample of that time.
@@ -129,7 +130,10 @@ final class Lookups {
                 .thenCombine(sampled, (places, then) -> {
                     Place place = places.get(0);
                     long base = Math.max(topic.base(), numbering.baseAt(place.lastEnd() - 1));
-                    long between = places.get(1).messages() - place.messages();
+                    long uncounted = place.lastEnd() > voided.position()
+                            ? state.bucketOf(id).givenUp()
+                            : 0;
+                    long between = places.get(1).messages() - place.messages() - uncounted;
                     long range = rangeTouching(numbering, place.lastEnd());
                     boolean isKnown = range >= 0
                             && range == rangeTouching(numbering, voided.position())

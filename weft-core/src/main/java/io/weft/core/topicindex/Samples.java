@@ -2,6 +2,7 @@ package io.weft.core.topicindex;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.netty.buffer.ByteBufUtil;
 import io.weft.core.host.Steps;
 import io.weft.core.topicindex.IndexMessages.Bucket;
 import io.weft.core.topicindex.Sample.Link;
@@ -86,6 +87,12 @@ final class Samples {
                 }
             }
         }
+    }
+
+    /** As it was stored, or empty if it is not in memory. */
+    byte[] copyOf(RecordRef ref) {
+        Sample known = cached.get(ref);
+        return known == null ? new byte[0] : ByteBufUtil.getBytes(known.encode(true));
     }
 
     void put(RecordRef ref, Sample sample) {

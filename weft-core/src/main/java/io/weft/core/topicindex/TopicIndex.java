@@ -20,6 +20,7 @@ import io.weft.core.topicindex.IndexMessages.Voided;
 import io.weft.core.topicindex.Sample.Link;
 import io.weft.core.view.ViewChange;
 import io.weft.protocol.batch.Topics;
+import io.weft.protocol.segment.RecordRef;
 import io.weft.protocol.topicindex.AskIndexers;
 import io.weft.protocol.topicindex.Numbering;
 import io.weft.protocol.wire.Done;
@@ -35,6 +36,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -72,7 +74,7 @@ public final class TopicIndex implements RootPart {
         this.root = root;
         this.catalog = catalog;
         this.onNewRange = onNewRange;
-        Arrays.setAll(buckets, number -> new Bucket(number, 0, null, null, null));
+        Arrays.setAll(buckets, number -> new Bucket(number, 0, null, null, null, 0));
     }
 
     /** From a command: has the indexers store their counts at a position up to the log's end, in place of any other. */
@@ -133,6 +135,51 @@ public final class TopicIndex implements RootPart {
     public long trimPointAtOrBelow(long position) {
         long start = root.view().start();
         return isReady() && plan.trimPoint() <= position ? Math.max(start, plan.trimPoint()) : start;
+    }
+
+    /** Whether a forced trim to a position would pass every sample that could tell the offsets from before it. */
+    public boolean lacksSampleFrom(long position) {
+        return hasOffsets()
+                && mayKeepSamples(root.view().start())
+                && Arrays.stream(buckets).anyMatch(bucket -> bucket.counted() < position);
+    }
+
+    /** From a forced trim's command. The archive may lack what lies below a trim point that was named ahead, so those counts must not go on. */
+    public void beforeForcedTrim() {
+        if (plan.isAhead()) {
+            forgetTrimPoint();
+        }
+    }
+
+    /** By bucket, those at the log's start that a recovery may store again. */
+    public SortedMap<Integer, RecordRef> firstSamples() {
+        SortedMap<Integer, RecordRef> refs = new TreeMap<>();
+        for (Bucket bucket : buckets) {
+            if (bucket.first() != null && root.view().hasFormat(5)) {
+                refs.put(bucket.number(), bucket.first().ref());
+            }
+        }
+        return refs;
+    }
+
+    public boolean canMend(IndexSalvage.Mend mend) {
+        return mend.samples().stream()
+                .allMatch(moved -> catalog.isOpen(moved.to().segment()));
+    }
+
+    /** From a recovery's command, while the new samples' segments are open. */
+    public void mend(IndexSalvage.Mend mend) {
+        Map<RecordRef, RecordRef> moves =
+                mend.samples().stream().collect(Collectors.toMap(IndexSalvage.Moved::from, IndexSalvage.Moved::to));
+        for (Bucket bucket : buckets) {
+            Link first = bucket.first();
+            if (first != null && moves.containsKey(first.ref())) {
+                first = new Link(first.number(), first.position(), moves.get(first.ref()));
+                catalog.reference(first.ref(), first.position());
+            }
+            buckets[bucket.number()] =
+                    bucket.with(bucket.counted(), bucket.last(), first).without(mend.givenUp()[bucket.number()]);
+        }
     }
 
     /**
@@ -299,21 +346,20 @@ public final class TopicIndex implements RootPart {
     }
 
     private void release() {
-        long lowest = Arrays.stream(buckets)
-                .map(Bucket::first)
-                .filter(Objects::nonNull)
-                .mapToLong(Link::position)
-                .reduce(root.view().start(), Math::min);
+
         for (Bucket bucket : buckets) {
             Voided voided = bucket.voided();
-            if (voided != null
-                    && (voided.position() < root.view().start()
-                            || (voided.link() != null
-                                    && !voided.link().equals(bucket.first())
-                                    && voided.link().position() <= lowest))) {
+            if (voided != null && voided.position() < root.view().start()) {
                 buckets[bucket.number()] = bucket.with(null);
             }
         }
+        long lowest = Arrays.stream(buckets)
+                .flatMap(bucket -> Stream.of(
+                        bucket.first(),
+                        bucket.voided() == null ? null : bucket.voided().link()))
+                .filter(Objects::nonNull)
+                .mapToLong(Link::position)
+                .reduce(root.view().start(), Math::min);
         catalog.releaseBelow(SegmentInfo.Kind.TOPIC_INDEX, lowest);
     }
 

@@ -81,9 +81,10 @@ public record PartitionExtent(
         } else if (!answer.numbering().isByPosition(lastLost)) {
             return Range.NONE;
         }
-        // Before a topic's first range, its offsets counted its records.
+        // Before a topic's first range, its offsets counted its records, and any that have been given up since.
+        long earliest = start.messages() + answer.givenUp();
         return isCounted && topic.base() == 0 && answer.numbering().baseAt(lastLost) == 0
-                ? new Range(start.messages(), start.messages() + kept)
+                ? new Range(earliest, earliest + kept)
                 : Range.NONE;
     }
 

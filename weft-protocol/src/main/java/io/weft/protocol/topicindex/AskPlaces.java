@@ -48,6 +48,7 @@ public record AskPlaces(long atLeast, List<Question> questions) implements Reque
      * @param places one for each lookup
      * @param numbersFiles whether the numbering overrides the offsets in the archive's files. It does once every node applies it
      * @param firstMessage no topic of this name has had a message below this position
+     * @param givenUp the counts lack at most so many messages that had offsets, since recoveries have given them up
      */
     @Sized
     public record Answer(
@@ -59,7 +60,8 @@ public record AskPlaces(long atLeast, List<Question> questions) implements Reque
             Numbering numbering,
             List<Place> places,
             @Added boolean numbersFiles,
-            @Added long firstMessage) {
+            @Added long firstMessage,
+            @Added long givenUp) {
         public Answer with(long newStart, long newKeptFrom, List<Place> newPlaces) {
             return new Answer(
                     topicVersion,
@@ -70,12 +72,22 @@ public record AskPlaces(long atLeast, List<Question> questions) implements Reque
                     numbering,
                     newPlaces,
                     numbersFiles,
-                    firstMessage);
+                    firstMessage,
+                    givenUp);
         }
 
         public Answer numberingFiles(boolean does) {
             return new Answer(
-                    topicVersion, start, keptFrom, through, countedFrom, numbering, places, does, firstMessage);
+                    topicVersion,
+                    start,
+                    keptFrom,
+                    through,
+                    countedFrom,
+                    numbering,
+                    places,
+                    does,
+                    firstMessage,
+                    givenUp);
         }
 
         /** What to apply to offsets from files. */

@@ -14,6 +14,8 @@ import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What is known of offsets that lie below the first position on the brokers' disks. */
 class OffsetsBelowTheDisksTest {
@@ -41,8 +43,9 @@ class OffsetsBelowTheDisksTest {
         assertThat(place.offset()).isEqualTo(20);
     }
 
-    @Test
-    void aConsumerIsToldOfATrimAlthoughARecoveryHasLostTheCounts() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aConsumerIsToldOfATrimAlthoughARecoveryHasLostTheCounts(boolean indexersForgetToo) {
         SimCluster cluster = new SimCluster(1, 1);
         cluster.ids().forEach(id -> cluster.set(id, "roles", "root,sequencer"));
         List<Integer> brokers = List.of(cluster.addNode("broker"), cluster.addNode("broker"));
@@ -51,9 +54,10 @@ class OffsetsBelowTheDisksTest {
         log.publish("t", 100);
         log.trimAll();
         log.publish("other", 10);
-        brokers.forEach(id -> cluster.machine(id).cutPower());
+        List<Integer> stopped = indexersForgetToo ? cluster.ids() : brokers;
+        stopped.forEach(id -> cluster.machine(id).cutPower());
         brokers.forEach(id -> cluster.machine(id).disk().wipe());
-        brokers.forEach(cluster::start);
+        stopped.forEach(cluster::start);
         log.world.run(ofSeconds(20));
         KafkaOffsetsTest.recover(cluster);
         cluster.awaitHealthy();

@@ -19,6 +19,7 @@ import io.weft.testing.archive.KeptLog.Sent;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.kafka.SimFetching.Fetched;
 import io.weft.testing.kafka.SimFetching.Seen;
+import io.weft.testing.recovery.DamagedArchive;
 import io.weft.testing.sim.SimDisk;
 import io.weft.testing.sim.SimMachine;
 import java.io.IOException;
@@ -30,7 +31,6 @@ import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Forced trims and recoveries give records their positions as offsets. A consumer that goes on from any offset then skips nothing. */
 class RenumberedOffsetsTest {
@@ -191,7 +191,6 @@ class RenumberedOffsetsTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/forced-trim-past-every-sample-resets-commits.md")
     void norIsOneAfterAForcedTrimPastTheNewestSample() {
         start();
         create(Map.of());
@@ -253,7 +252,6 @@ class RenumberedOffsetsTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/forced-trim-past-every-sample-resets-commits.md")
     void afterARecoveryThatLosesTheCountsAnOlderCommitStaysInRangeUntilARecordIsLost() {
         start();
         create(Map.of());
@@ -272,6 +270,25 @@ class RenumberedOffsetsTest {
         cluster.await(listener.deleteRecords(PARTITION, later.get(1).offset()));
 
         assertThat(fetch(10).error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+    }
+
+    @Test
+    void afterARecoveryThatGivesUpItsRecordsAnOlderCommitIsToldOfALaterLoss() throws IOException {
+        start();
+        create(Map.of());
+        DamagedArchive damaged = new DamagedArchive(log);
+        for (String topic : List.of("other", "t", "t")) {
+            log.publish(topic, topic.equals("t") ? 20 : 200);
+            damaged.restartWithout(List.of());
+            cluster.awaitHealthy();
+        }
+        damaged.lose(damaged.batchesOf(log.sent("t").get(10)));
+        recover();
+
+        cluster.await(listener.deleteRecords(PARTITION, positions().get(30)));
+
+        assertThat(fetch(20).error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+        assertThat(consume(30)).extracting(Seen::position).isEqualTo(positions().subList(30, 40));
     }
 
     @Test

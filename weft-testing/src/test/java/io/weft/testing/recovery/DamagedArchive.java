@@ -55,7 +55,7 @@ public final class DamagedArchive {
     }
 
     /** The segments of the log that have a message. */
-    List<Long> batchesOf(KeptLog.Sent message) throws IOException {
+    public List<Long> batchesOf(KeptLog.Sent message) throws IOException {
         List<Long> files = files();
         return segmentsWith(Pattern.compile(message.value(), Pattern.LITERAL)).stream()
                 .filter(segment -> !files.contains(segment))

@@ -19,7 +19,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The topic index after a recovery and after a restore. */
 class RecoveredIndexTest {
@@ -74,7 +73,6 @@ class RecoveredIndexTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/recovery-reader-told-of-false-loss.md", withExceptions = AssertionError.class)
     void aReaderThatHadReadAllThatWasTrimmedIsToldOfNoLoss() {
         SimCluster cluster = LossRecoveryTest.cluster(1);
         KeptLog log = new KeptLog(cluster);
