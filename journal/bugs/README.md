@@ -10,7 +10,6 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 | --- | --- |
 | [backup-refused-in-upgrade-with-bucket](backup-refused-in-upgrade-with-bucket.md) | During an upgrade from 0.4, this release's command does not back up a cluster that has an object store |
 | [bucket-unnoticed-copy-deletes-objects](bucket-unnoticed-copy-deletes-objects.md) | A copy of an idle cluster's folders can delete that cluster's objects |
-| [forced-trim-past-every-sample-resets-commits](forced-trim-past-every-sample-resets-commits.md) | A forced trim almost to the log's end, or a recovery that loses all counts, puts Kafka commits out of range that have lost nothing |
 | [forgotten-leader-of-replaced-voters](recovery/forgotten-leader-of-replaced-voters.md) | After a rollback with clocks behind, nodes can look for a forgotten leader for good |
 | [groups-key-or-until-reader-told-falsely](groups-key-or-until-reader-told-falsely.md) | A reader of one key, or with an end, can be stopped by a trim of messages that it would never return |
 | [groups-share-told-of-message-hidden-before](groups-share-told-of-message-hidden-before.md) | A reader of a share of the keys gets `TrimmedException` for a message that was hidden before it began |
@@ -19,7 +18,6 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 | [kafka-short-lived-producers-use-up-names](kafka-short-lived-producers-use-up-names.md) | Thirty runs of a short job with an idempotent Kafka producer use up the names, and new producers are refused for hours |
 | [name-with-lost-count-repeats-messages](name-with-lost-count-repeats-messages.md) | After a recovery that loses a name's records, its publisher resumes too early and repeats messages |
 | [old-conditions-stall-after-takeover](publishing/old-conditions-stall-after-takeover.md) | After a takeover, conditions with old positions wait for seconds |
-| [recovery-reader-told-of-false-loss](recovery-reader-told-of-false-loss.md) | After a recovery, a reader below the brokers' first position is told of a loss that it did not have |
 | [retention-lags-through-constant-restarts](retention-lags-through-constant-restarts.md) | Retention lags by several seconds while reads are slow and the leader restarts every second |
 | [rights-describe-names-topics-of-own-groups](rights-describe-names-topics-of-own-groups.md) | `weft groups describe` of a group of Weft's own readers names topics that the user may not see |
 | [rights-kafka-flood-fails-stored-records](rights-kafka-flood-fails-stored-records.md) | Under a lasting flood over its quota, Kafka's producer reports many stored records as failed |
@@ -156,6 +154,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [floor-hides-tombstone-in-other-partition](floor-hides-tombstone-in-other-partition.md) | A deleted key comes back when a size or `DeleteRecords` hides its tombstone, and its value is in another partition |
 | [floor-hides-tombstone-of-moved-key](floor-hides-tombstone-of-moved-key.md) | A deleted key comes back when `retention.bytes` hides its tombstone in a partition that was added |
 | [forced-trim-hides-older-files-from-kafka](forced-trim-hides-older-files-from-kafka.md) | After a forced trim, a Kafka consumer cannot read the whole files that lie before the loss |
+| [forced-trim-past-every-sample-resets-commits](forced-trim-past-every-sample-resets-commits.md) | A forced trim almost to the log's end, or a recovery that lost all stored counts, put Kafka commits out of range that had lost nothing |
 | [forced-trim-resets-commits-that-lost-nothing](forced-trim-resets-commits-that-lost-nothing.md) | A forced trim put Kafka commits out of range that had lost nothing |
 | [groups-crash-at-first-delivery-misses-tombstones](groups-crash-at-first-delivery-misses-tombstones.md) | A new group whose member crashes right after its first poll misses tombstones untold |
 | [groups-forgotten-topic-loss-untold-in-archive](groups-forgotten-topic-loss-untold-in-archive.md) | A reader in the archive was not told of trimmed messages of a forgotten topic |
@@ -252,6 +251,8 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [record-one-bad-tls-address-locks-clients-out](record-one-bad-tls-address-locks-clients-out.md) | If the first server's certificate was bad, no new client got in |
 | [record-second-reader-makes-catch-up-sleep](record-second-reader-makes-catch-up-sleep.md) | With a second reader in its client, a loop that caught up slept for its poll's whole timeout |
 | [record-sized-topic-hidden-early](record-sized-topic-hidden-early.md) | With no fault, a topic keeps less than its `retention.bytes` |
+| [recovery-excuses-offsets-that-lost-records](recovery-excuses-offsets-that-lost-records.md) | After a recovery gave up a partition's records, an older Kafka commit passed a later trim untold |
+| [recovery-reader-told-of-false-loss](recovery-reader-told-of-false-loss.md) | After a recovery, a reader below the brokers' first position was told of a loss that it did not have |
 | [reset-across-releases-skips-archive](reset-across-releases-skips-archive.md) | A new group's reset to the start skipped the archive, if the command or the next member was of release 0.4 |
 | [rights-chunked-posts-pass-the-quota](rights-chunked-posts-pass-the-quota.md) | Streamed HTTP publishes passed a user's `publish.rate` many times over |
 | [rights-conditional-publish-loses-lines-to-quota](rights-conditional-publish-loses-lines-to-quota.md) | Under a quota, `weft publish --if-unchanged-since` lost lines instead of slowing its input |

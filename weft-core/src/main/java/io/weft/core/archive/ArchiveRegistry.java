@@ -191,13 +191,9 @@ public final class ArchiveRegistry implements RootPart {
         leases.onLost(lost.id());
     }
 
-    /** On the leader: no copy begins while a forced trim is under way, since that would fence it. */
-    public void holdCopies(boolean isHeld) {
-        tellPlanner(told -> told.holdCopies(isHeld));
-    }
-
     /** From a command: the log begins at a position, or as near as the brokers have trimmed, whatever has not been copied. */
     public void onForcedTrim(long position) {
+        tellPlanner(told -> told.onForcedTrim(position));
         long to = Math.min(position, root.view().start());
         if (to > Math.min(trimLimit(), kept.end())) {
             leases.fence(lease -> lease.task().kind().copies());

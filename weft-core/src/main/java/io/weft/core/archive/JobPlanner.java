@@ -83,7 +83,7 @@ final class JobPlanner {
     private long staffedNs;
     private long resumeNs;
 
-    private boolean holdsCopies;
+    private long forcedEnd;
     private long dueTrim;
     private long dueTrimNs;
     private boolean waiting;
@@ -139,8 +139,9 @@ final class JobPlanner {
         return !archivers().isEmpty() && otherStoreNs.keySet().containsAll(archivers());
     }
 
-    void holdCopies(boolean isHeld) {
-        holdsCopies = isHeld;
+    /** No copy begins until the log starts there, since the trim would fence it. */
+    void onForcedTrim(long position) {
+        forcedEnd = Math.max(forcedEnd, position);
     }
 
     void pause() {
@@ -322,7 +323,7 @@ final class JobPlanner {
             return when(kind == Task.Kind.FOLD, Task.of(kind));
         } else if ((!hasRoom && kind != Task.Kind.SWEEP)
                 || (kind.stores() && isChoosingStore())
-                || (kind.copies() && holdsCopies)) {
+                || (kind.copies() && forcedEnd > archive.root.view().start())) {
             return Stream.empty();
         }
         return switch (kind) {

@@ -183,7 +183,7 @@ final class Trimmer {
         }
         long start = root.view().start();
         boolean isRequested = RequestedTrim.positionIn(root.view()) > start;
-        trims.archive.holdCopies(trims.forcedEnd() > start);
+
         if (RequestedTrim.positionIn(root.view()) <= ArchiveBounds.logStart(root.view())) {
             requestMovedNs = leadership.loop().nowNs();
         }
