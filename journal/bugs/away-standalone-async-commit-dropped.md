@@ -10,4 +10,4 @@
 
 **Test.** `KafkaLateRequestsTest.aMemberOnAnotherTopicDoesNotMakeAStandaloneConsumersCommitLate` fails without the fix.
 
-**Cost.** Such a commit is still refused once if another connection set that partition last, or the coordinator has loaded the group anew. It then looks just like a late reset.
+**Cost.** Such a commit is still refused once if another connection set that partition last, or the coordinator has [loaded the group anew](kafka-sweep-refuses-standalone-commit.md). It then looks just like a late reset.

@@ -184,7 +184,7 @@ final class ClassicGroup {
         if (state == State.SYNCING) {
             throw Errors.REBALANCE_IN_PROGRESS.exception();
         }
-        idleness.keepFor(request.retentionTimeMs());
+        idleness.onCommit(request.retentionTimeMs());
         return store(caller, offsets);
     }
 
@@ -242,9 +242,9 @@ final class ClassicGroup {
         return write(Map.of());
     }
 
-    /** Counts a sweep if the group is empty, and lets it go, since that write may end it. */
+    /** Counts a sweep if the group is empty and unused, and lets it go, since that write may end it. */
     CompletableFuture<Void> age(long passedNs, long expiryNs) {
-        if (!isEmpty() || deposed) {
+        if (idleness.skipsSweep() || !isEmpty() || deposed) {
             return completedFuture(null);
         }
         depose();

@@ -29,6 +29,7 @@ final class Idleness {
     /** Whether a sweep has found it since its last use. */
     private boolean swept;
 
+    private boolean committed;
     private boolean hasOffsets;
     /** Empty once the group has been used here. */
     private String sum;
@@ -52,8 +53,16 @@ final class Idleness {
     }
 
     /** From the next write on, the group outlasts the cluster's expiry time if this is longer. */
-    void keepFor(long askedMs) {
+    void onCommit(long askedMs) {
+        committed = true;
         retentionMs = Math.max(retentionMs, askedMs);
+    }
+
+    /** The first sweep after a commit leaves the group alone. Loading it anew would forget which connection sets which offset. */
+    boolean skipsSweep() {
+        boolean skips = committed;
+        committed = false;
+        return skips;
     }
 
     /** Adds to a write that the group is in use. */

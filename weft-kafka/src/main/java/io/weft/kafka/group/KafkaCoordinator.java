@@ -55,7 +55,8 @@ public final class KafkaCoordinator {
     private static final int MAX_GROUPS = 10_000;
     private static final int LEAST_SESSION_MS = 1_000;
     private static final int LONGEST_SESSION_MS = 1_800_000;
-    private static final long IDLE_NS = 300_000_000_000L;
+    /** Longer than an idle connection lasts, so that none which has committed outlives what is known of it. */
+    private static final long IDLE_NS = 660_000_000_000L;
 
     private final Loop loop;
     private final Groups store;
