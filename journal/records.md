@@ -11,7 +11,7 @@ A review of release 0.4 drew 82 numbered faults from the README, the journal, th
 | 5, 53, 76 | A starved cluster stalls | Open. The README has the true length | [The bug](bugs/cluster/leaders-churn-when-starved.md) |
 | 6 | Retention stands still through restarts | Fixed | [The bug](bugs/retention/restarts-outrun-slow-trims.md) |
 | 49 | It lags through constant restarts | Open | [The bug](bugs/retention-lags-through-constant-restarts.md) |
-| 7, 36, 54 | A held Kafka request lands late | Open | [The bug](bugs/kafka-held-up-request-lands-late.md) |
+| 7, 36, 54 | A held Kafka request lands late | Fixed for librdkafka's retries. One that was given up for good [cannot be told from a neighbour's](bugs/kafka/held-request-lands-after-later-record.md) | [The bug](bugs/kafka-held-up-request-lands-late.md) |
 | 8, 35, 38, 55 | kafkajs's retries, and resends under a new epoch | No fix, by reasoning only | [Kafka's leads](leads/kafka.md) |
 | 9, 56 | Short-lived producers use up names | Open | [The bug](bugs/kafka-short-lived-producers-use-up-names.md) |
 | 10 | Nodes seek a forgotten leader | Open | [The bug](bugs/recovery/forgotten-leader-of-replaced-voters.md) |

@@ -14,7 +14,6 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 | [groups-key-or-until-reader-told-falsely](groups-key-or-until-reader-told-falsely.md) | A reader of one key, or with an end, can be stopped by a trim of messages that it would never return |
 | [groups-share-told-of-message-hidden-before](groups-share-told-of-message-hidden-before.md) | A reader of a share of the keys gets `TrimmedException` for a message that was hidden before it began |
 | [kafka-held-change-on-open-connection](kafka-held-change-on-open-connection.md) | A Kafka admin call that the network holds up can undo later changes, unless its client is Java's or has closed the connection |
-| [kafka-held-up-request-lands-late](kafka-held-up-request-lands-late.md) | Without idempotence, librdkafka's request that a failure held up is stored after later records, even with `max.in.flight=1` |
 | [kafka-short-lived-producers-use-up-names](kafka-short-lived-producers-use-up-names.md) | Thirty runs of a short job with an idempotent Kafka producer use up the names, and new producers are refused for hours |
 | [name-with-lost-count-repeats-messages](name-with-lost-count-repeats-messages.md) | After a recovery that loses a name's records, its publisher resumes too early and repeats messages |
 | [old-conditions-stall-after-takeover](publishing/old-conditions-stall-after-takeover.md) | After a takeover, conditions with old positions wait for seconds |
@@ -196,12 +195,14 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [kafka-empty-group-forgets-its-kind](kafka-empty-group-forgets-its-kind.md) | A Kafka consumer group with no members loses its protocol type when its coordinator changes |
 | [kafka-failing-partition-starves-others](kafka-failing-partition-starves-others.md) | A Kafka consumer gets no records while it keeps naming a partition that has an error |
 | [kafka-fetch-overtaken-by-trim-skips](kafka-fetch-overtaken-by-trim-skips.md) | A Kafka fetch from the archive that a trim overtakes skips records, and the consumer is not told |
+| [kafka-held-up-request-lands-late](kafka-held-up-request-lands-late.md) | Without idempotence, librdkafka's request that a failure held up is stored after later records, even with `max.in.flight=1` |
 | [kafka-idle-groups-lock-out-consumers](kafka-idle-groups-lock-out-consumers.md) | Forty Kafka groups that have no members fill a listener's memory for groups, and no consumer can join for minutes |
 | [kafka-large-group-lost-at-failover](kafka-large-group-lost-at-failover.md) | A Kafka group with large subscriptions is forgotten when its coordinator stops |
 | [kafka-late-reset-by-librdkafka-undoes-commits](kafka-late-reset-by-librdkafka-undoes-commits.md) | A late reset by librdkafka's admin client undoes what a Kafka group's members committed before they left |
 | [kafka-late-reset-undoes-commits](kafka-late-reset-undoes-commits.md) | A tool's late reset undoes what a Kafka group's members committed before they left |
 | [kafka-refused-commit-fails-others](kafka-refused-commit-fails-others.md) | A Kafka commit that finds no room fails other members' commits too |
 | [kafka-refused-commit-locks-out-consumers](kafka-refused-commit-locks-out-consumers.md) | One Kafka commit that is refused as too large keeps consumers of all other groups from joining at that listener |
+| [kafka-sweep-refuses-standalone-commit](kafka-sweep-refuses-standalone-commit.md) | Once an hour, a commit is refused if two standalone Kafka consumers share a group |
 | [kafka-trial-read-wastes-read-ahead](kafka-trial-read-wastes-read-ahead.md) | A Kafka consumer of a small topic makes the brokers serve tens of megabytes of others |
 | [kafka-waiting-fetches-starve-others](kafka-waiting-fetches-starve-others.md) | Idle Kafka consumers kept any consumer of over 16 partitions from getting a record |
 | [kafka-wide-fetch-crashes-node](kafka-wide-fetch-crashes-node.md) | One Kafka consumer of very many partitions ran its listener's node out of memory |

@@ -1,11 +1,22 @@
 # Without idempotence, librdkafka's request that a failure held up is stored after later records, even with `max.in.flight=1`
 
-**Open.** Found by an independent test of Kafka's clients.
+**Fixed.** Found by an independent test of Kafka's clients.
 
 **How it showed.** Packets to a leader were lost for 20 s, while another listener came back and took the partition. Of 2,000 records, 13 were stored after later ones.
 
 **Cause.** The partition gets another broker id, and librdkafka sends there while its request is open at the former. See [the earlier entry](kafka/librdkafka-one-in-flight-reordered.md).
 
-**What is left to do.** Give each partition a fixed broker id, and move only its address.
+**Fix.** librdkafka closes a broker's connection when its address changes, and takes the open records back in order. So `OpenRequests` lists each former leader again in a
+connection's first metadata after a move, at another address and then at its own. Consumers are spared, and so are connections that have shown idempotence, `acks=0` or several requests in flight.
 
-**Test.** `KafkaLateRequestsTest.librdkafkasRetryIsNotStoredAfterWhatItSentToTheNextLeader` is expected to fail.
+| Option, on paper | Why not |
+| --- | --- |
+| A fixed broker id for each partition, or a second id for a stand-in | librdkafka asks every broker for its groups, so two ids at one address would list them twice |
+| The new leader waits until the former's clients have left | They may be out of reach, and then take a minute |
+
+**Test.** `KafkaLateRequestsTest.librdkafkasRetryIsNotStoredAfterWhatItSentToTheNextLeader`, whose model of the client now reads the metadata, and `librdkafkaAloneIsToldOnceToLeaveThoseThatLosePartitionsToANewcomer`.
+With librdkafka 2.13.2 and 2.0.2, the first case had 8 and 10 records out of order before the fix, and none after.
+
+**Cost.** When a listener comes, such producers connect again, and a request that was open at a healthy leader can be stored twice.
+
+**Limits.** A producer that first hears of a move on a connection made since is not helped. Before 2.10, its connection to the listener that answers is left alone, so that kcat never loses all at once. Neither case has been staged.

@@ -9,7 +9,7 @@ of its partition at 3540. Both were acknowledged, and nothing was lost. librdkaf
 that have not been sent. One that joins a broker waits for the former leader's answers only if the producer is idempotent. So batch 2 goes to the new leader while batch 1 is open at the paused listener.
 Batch 1 is then refused or times out, and the client sends it to the new leader.
 
-**Open.** No answer to a batch can prevent it. The new leader gets the same bytes at the same times in these two histories, and a paused listener can tell it nothing:
+**Fixed** later, [through the metadata](../kafka-held-up-request-lands-late.md). No answer to a batch can prevent it. The new leader gets the same bytes at the same times in these two histories, and a paused listener can tell it nothing:
 
 | | At the paused listener | At the new leader |
 | --- | --- | --- |
@@ -23,10 +23,10 @@ Batch 1 is then refused or times out, and the client sends it to the new leader.
 | Name no new leader until the client has timed out | Only the client knows `socket.timeout.ms`, 60 s by default. Every failover would take that long |
 | Keep a partition's broker id for ever and move that id's address, as for kafkajs | It may work, since librdkafka closes a connection whose address has changed. It has not been built or tried: see below |
 
-The last is the one thing left to try. A request for metadata does not say whether its sender is a producer without idempotence, so it would apply to all users of librdkafka.
+The last came closest. A request for metadata does not say whether its sender is a producer without idempotence, so it would apply to all users of librdkafka.
 With one id, as kafkajs has, one listener would carry all their load. To spread it takes a fixed set of ids that are not nodes' ids, and a connection for each. The change of ids at an upgrade
 [lost kafkajs's records](../kafkajs/kafkajs-loses-after-upgrade.md), so it needs long tests with each client. The case has not been run against Kafka, whose leaders also change their ids.
 
-**Test.** `KafkaLateRequestsTest.librdkafkasRetryIsNotStoredAfterWhatItSentToTheNextLeader` sends the client's requests, and is expected to fail.
+**Test.** `KafkaLateRequestsTest.librdkafkasRetryIsNotStoredAfterWhatItSentToTheNextLeader` sends the client's requests.
 
-**Cost.** Nothing was changed. `enable.idempotence=true` avoids it.
+**Cost.** See the later entry.

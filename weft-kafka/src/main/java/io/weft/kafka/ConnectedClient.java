@@ -69,6 +69,7 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
     private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>();
     private final Runnable send = this::send;
     private final Peer peer;
+    private final OpenRequests openRequests;
     private Loop.@Nullable Timer checks;
     private @Nullable Exchange holding;
     private long usedNs;
@@ -106,6 +107,7 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
         this.login = login;
         this.framer = new Framer(channel, lane, this);
         this.peer = new Peer(channel, lane.loop(), lane.control().tools, () -> isIdle() && framer.isEmpty());
+        this.openRequests = new OpenRequests(lane.control().listeners);
         this.responses = new Responses(
                 lane.loop(),
                 channel,
@@ -355,6 +357,7 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
 
     private CompletableFuture<ByteBuf> admit(Exchange exchange, AbstractRequest request) {
         peer.onRequest(request);
+        openRequests.onRequest(request, exchanges.size() > 1);
         if (request instanceof ApiVersionsRequest) {
             return (login.needsCredentials() ? completedFuture(null) : login.principal())
                     .thenApply(any -> exchange.encode(Apis.versions()));
@@ -395,7 +398,8 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
             framer.resume();
             return answered;
         }
-        return dispatcher.answer(peer.caller(exchange.header, principal), request, exchange::encode);
+        return dispatcher.answer(
+                peer.caller(exchange.header, principal), request, body -> exchange.encode(openRequests.amend(body)));
     }
 
     private ByteBuf silence(ProduceResponseData response) {

@@ -12,7 +12,9 @@ import java.net.InetSocketAddress;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.Node;
 
@@ -34,11 +36,15 @@ public final class Listeners {
     private final Weft weft;
     private final int selfId;
     private final DisconnectedOnce disconnectedOnce = new DisconnectedOnce();
+    private final Map<Integer, Move> lastMoves = new ConcurrentHashMap<>();
     private volatile List<Node> nodes = List.of();
     private volatile OptionalLong tookOverNs = OptionalLong.empty();
     private long version;
     private long changedVersion;
     private long changedNs;
+
+    /** A listener has lost partitions, at a time by {@link System#nanoTime}. */
+    private record Move(Node from, long atNs) {}
 
     public Listeners(Loop loop, Weft weft, int selfId) {
         this.loop = loop;
@@ -72,6 +78,14 @@ public final class Listeners {
     public boolean leads(String topic, int partition, int spaced) {
         List<Node> now = nodes;
         return !now.isEmpty() && leader(now, topic, partition, spaced).id() == selfId;
+    }
+
+    /** Those that have gone since a time, or may have lost partitions to one that came. */
+    public List<Node> formerLeadersSince(long sinceNs) {
+        return lastMoves.values().stream()
+                .filter(move -> move.atNs - sinceNs > 0)
+                .map(Move::from)
+                .toList();
     }
 
     /** Whether this is the first listener, which leads every partition for {@link KafkaJs}. */
@@ -140,6 +154,7 @@ public final class Listeners {
                     if (!isHome() && (now.size() > 1 || !nodes.isEmpty())) {
                         tookOverNs = OptionalLong.of(loop.nowNs());
                     }
+                    noteMoves(now);
                     nodes = now;
                 }
                 if (!isHome()) {
@@ -147,6 +162,13 @@ public final class Listeners {
                 }
             }
         });
+    }
+
+    private void noteMoves(List<Node> now) {
+        boolean oneCame = !nodes.containsAll(now);
+        nodes.stream()
+                .filter(node -> oneCame || !now.contains(node))
+                .forEach(node -> lastMoves.put(node.id(), new Move(node, System.nanoTime())));
     }
 
     private boolean hasSelf(List<Node> among) {

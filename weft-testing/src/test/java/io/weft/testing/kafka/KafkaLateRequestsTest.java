@@ -18,7 +18,9 @@ import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -27,7 +29,6 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Requests that carry no sequence number, and are served after their senders have given up on them and gone on. */
 class KafkaLateRequestsTest extends OnThreeListeners {
@@ -87,28 +88,72 @@ class KafkaLateRequestsTest extends OnThreeListeners {
         }
     }
 
-    /** It counts requests for each broker id, so it sends on to a new leader while a batch is open at the former. */
+    /**
+     * It counts requests for each broker id, so it sends on to a new leader while a batch is open at the former. Only if the
+     * former's address changes does it give that batch up, and send it first.
+     */
     @Test
-    @ExpectedToFail("journal/bugs/kafka-held-up-request-lands-late.md")
     void librdkafkasRetryIsNotStoredAfterWhatItSentToTheNextLeader() throws Exception {
         String topic = cluster.create("overtaken", 1).get(0).topic();
         int first = leader(topic);
-        try (Line old = toLeader(topic)) {
+        boolean givenUp;
+        try (Line old = toLeader(topic);
+                Line other = named(first % 3 + 1, "librdkafka", "2.0.2")) {
+            assertThat(changesAddress(other, topic, first)).isFalse();
             greet(old);
             cluster.nodes.node(first).pause();
             try {
                 old.send(Line.produce(topic, plain("v1")), 9);
-                appendAt(leader(first % 3 + 1, 2, topic), topic, "v2");
+                int next = leader(first % 3 + 1, 2, topic);
+                givenUp = changesAddress(other, topic, first);
+                if (givenUp) {
+                    appendAt(next, topic, "v1");
+                }
+                appendAt(next, topic, "v2");
             } finally {
                 cluster.nodes.node(first).resume();
             }
             Object outcome = old.outcome();
             cluster.nodes.awaitReady();
-            if (outcome instanceof Errors error && error.exception() instanceof RetriableException) {
+            if (!givenUp && outcome instanceof Errors error && error.exception() instanceof RetriableException) {
                 appendAt(leader(first, 3, topic), topic, "v1");
             }
         }
-        assertThat(cluster.values(topic)).last().isEqualTo("v2");
+        assertThat(cluster.values(topic)).containsExactly("v1", "v2");
+    }
+
+    @Test
+    void librdkafkaAloneIsToldOnceToLeaveThoseThatLosePartitionsToANewcomer() throws Exception {
+        cluster.create("newcomer", 12);
+        cluster.nodes.node(2).kill();
+        metadata(1, 2, List.of());
+        try (Line librdkafka = named(1, "confluent-kafka-python", "2.13.2-rdkafka-2.13.2");
+                Line java = named(1, "apache-kafka-java", "4")) {
+            assertThat(changesAddress(librdkafka, "newcomer", 3)).isFalse();
+            cluster.nodes.up();
+            metadata(1, 3, List.of());
+
+            assertThat(changesAddress(librdkafka, "newcomer", 3)).isTrue();
+            assertThat(changesAddress(librdkafka, "newcomer", 3)).isFalse();
+            assertThat(changesAddress(java, "newcomer", 3)).isFalse();
+        }
+    }
+
+    /** Whether metadata gives a node another address. It must leave it with its own. */
+    private static boolean changesAddress(Line line, String topic, int node) throws IOException {
+        MetadataRequestData request =
+                new MetadataRequestData().setTopics(List.of(new MetadataRequestTopic().setName(topic)));
+        boolean changed = false;
+        int port = cluster.port(node);
+        for (MetadataResponseData.MetadataResponseBroker broker :
+                line.call(request, 9, MetadataResponseData.class).brokers()) {
+            if (broker.nodeId() == node) {
+                changed |= broker.port() != port;
+                port = broker.port();
+            }
+        }
+        assertThat(port).isEqualTo(cluster.port(node));
+        return changed;
     }
 
     @Test
