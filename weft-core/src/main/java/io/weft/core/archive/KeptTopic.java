@@ -87,33 +87,11 @@ public record KeptTopic(
     }
 
     KeptTopic reaching(long position) {
-        return new KeptTopic(
-                name,
-                series,
-                compact,
-                eager,
-                from,
-                Math.max(end, position),
-                lostTo,
-                copiedFiles,
-                copiedBytes,
-                tidied,
-                givenUpTo);
+        return withEnds(Math.max(end, position), lostTo, givenUpTo);
     }
 
     KeptTopic withLoss(long position) {
-        return new KeptTopic(
-                name,
-                series,
-                compact,
-                eager,
-                from,
-                end,
-                Math.max(lostTo, position),
-                copiedFiles,
-                copiedBytes,
-                tidied,
-                givenUpTo);
+        return withEnds(end, Math.max(lostTo, position), givenUpTo);
     }
 
     KeptTopic after(ManifestTree.Loss loss) {
@@ -142,18 +120,8 @@ public record KeptTopic(
                 tidied.seenFiles,
                 nextCopiedBytes - change.bytes(),
                 cleaned);
-        return new KeptTopic(
-                name,
-                series,
-                compact,
-                eager,
-                from,
-                nextEnd,
-                lostTo,
-                copiedFiles + change.added().size(),
-                nextCopiedBytes,
-                next,
-                Math.max(givenUpTo, change.lostTo()));
+        return withEnds(nextEnd, lostTo, Math.max(givenUpTo, change.lostTo()))
+                .withFiles(copiedFiles + change.added().size(), nextCopiedBytes, next);
     }
 
     KeptTopic with(TopicSettings settings) {
@@ -177,18 +145,7 @@ public record KeptTopic(
     }
 
     KeptTopic withFile(long bytes) {
-        return new KeptTopic(
-                name,
-                series,
-                compact,
-                eager,
-                from,
-                end,
-                lostTo,
-                copiedFiles + 1,
-                copiedBytes + bytes,
-                tidied,
-                givenUpTo);
+        return withFiles(copiedFiles + 1, copiedBytes + bytes, tidied);
     }
 
     /** Whether it has tombstones whose time the {@link TidyClock} has yet to begin. */
@@ -211,7 +168,15 @@ public record KeptTopic(
     }
 
     KeptTopic with(Tidied next) {
+        return withFiles(copiedFiles, copiedBytes, next);
+    }
+
+    private KeptTopic withEnds(long copiedTo, long lossEnd, long givenUpEnd) {
         return new KeptTopic(
-                name, series, compact, eager, from, end, lostTo, copiedFiles, copiedBytes, next, givenUpTo);
+                name, series, compact, eager, from, copiedTo, lossEnd, copiedFiles, copiedBytes, tidied, givenUpEnd);
+    }
+
+    private KeptTopic withFiles(long files, long bytes, Tidied next) {
+        return new KeptTopic(name, series, compact, eager, from, end, lostTo, files, bytes, next, givenUpTo);
     }
 }

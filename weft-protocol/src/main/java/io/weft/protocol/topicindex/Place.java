@@ -64,77 +64,31 @@ public record Place(
 
     /** The same, given an exact count that lies at or beyond it. */
     public Place notBeyond(Place later) {
-        return new Place(
-                position,
-                offset,
-                messages,
-                bytes,
-                lastEnd,
-                offsetAfterLast,
-                latestMs,
-                slotEnds,
-                Math.min(offsetBound, later.offsetAfterLast),
-                formerOffset);
+        return withBounds(latestMs, Math.min(offsetBound, later.offsetAfterLast));
     }
 
     /** The same count at another position. */
     public Place at(long other, Numbering numbering) {
-        return new Place(
-                other,
-                numbering.offsetAt(other, offsetAfterLast),
-                messages,
-                bytes,
-                lastEnd,
-                offsetAfterLast,
-                latestMs,
-                slotEnds,
-                offsetBound,
-                formerOffset);
+        return withOffsets(other, numbering.offsetAt(other, offsetAfterLast), offsetAfterLast, formerOffset);
     }
 
     /** A stored count under a numbering that may have gained ranges since. Those reach to the end of all that was stored. */
     public Place renumbered(Numbering now) {
         boolean hasMoved = lastEnd > offsetAfterLast && now.isByPosition(lastEnd - 1);
-        return new Place(
+        return withOffsets(
                 position,
                 now.offsetOfStored(position, offset),
-                messages,
-                bytes,
-                lastEnd,
                 hasMoved ? lastEnd : offsetAfterLast,
-                latestMs,
-                slotEnds,
-                offsetBound,
                 hasMoved ? offsetAfterLast : formerOffset);
     }
 
     /** For a count that lacks some of the messages below it. */
     public Place ofAnyTime() {
-        return new Place(
-                position,
-                offset,
-                messages,
-                bytes,
-                lastEnd,
-                offsetAfterLast,
-                Long.MAX_VALUE,
-                slotEnds,
-                offsetBound,
-                formerOffset);
+        return withBounds(Long.MAX_VALUE, offsetBound);
     }
 
     public Place formerly(long offsetBefore) {
-        return new Place(
-                position,
-                offset,
-                messages,
-                bytes,
-                lastEnd,
-                offsetAfterLast,
-                latestMs,
-                slotEnds,
-                offsetBound,
-                offsetBefore == 0 ? FORMERLY_0 : offsetBefore);
+        return withOffsets(position, offset, offsetAfterLast, offsetBefore == 0 ? FORMERLY_0 : offsetBefore);
     }
 
     /** One that only files could tell. Its counts are 0, and its {@code lastEnd} and {@link #mostOffset} are upper bounds. */
@@ -148,5 +102,14 @@ public record Place(
 
     public static Place ofCount(long position, long messages) {
         return new Place(position, 0, messages, 0, 0, 0, Long.MIN_VALUE);
+    }
+
+    private Place withOffsets(long at, long offsetThere, long afterLast, long former) {
+        return new Place(at, offsetThere, messages, bytes, lastEnd, afterLast, latestMs, slotEnds, offsetBound, former);
+    }
+
+    private Place withBounds(long timeMs, long bound) {
+        return new Place(
+                position, offset, messages, bytes, lastEnd, offsetAfterLast, timeMs, slotEnds, bound, formerOffset);
     }
 }
