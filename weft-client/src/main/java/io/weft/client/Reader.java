@@ -350,6 +350,7 @@ public final class Reader implements AutoCloseable {
     public void freeBuffers() {
         checkIdle();
         supply.stop(cursor.position());
+        floors.lastMessage().askNow();
     }
 
     /** Makes the poll that is waiting, or else the next one that would wait, return. Any thread may call it. */

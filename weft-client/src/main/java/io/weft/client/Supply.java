@@ -42,6 +42,7 @@ final class Supply {
         this.accepted = delivery.accepted();
         this.membership = membership;
         this.until = until;
+        floors.endAt(until);
     }
 
     long until() {
@@ -109,6 +110,7 @@ final class Supply {
     void close() {
         closed = true;
         accepted.close();
+        floors.lastMessage().cancel();
         stop(cursor.position());
     }
 }

@@ -32,6 +32,7 @@ public final class Floors {
     private volatile long dueNs;
     private volatile boolean hasArchive;
     private volatile long compactedTo;
+    private volatile LastMessage lastMessage;
     private volatile ReadBounds bounds = new ReadBounds(0, 0, 0, List.of(), false);
 
     /** What a reader must do with a message. */
@@ -50,6 +51,7 @@ public final class Floors {
     public Floors(ReadLoop home, List<String> topics) {
         this.home = home;
         this.topics = topics;
+        this.lastMessage = new LastMessage(home, topics, Long.MAX_VALUE);
     }
 
     /** The first question, on the reader's loop. A member also finds out where its topics were {@link #created}. */
@@ -110,6 +112,18 @@ public final class Floors {
     public void beginWithin(ReadBounds found) {
         bounds = found;
         hear(found);
+    }
+
+    /** Takes the position at which the reader stops. */
+    public void endAt(long until) {
+        if (!topics.isEmpty() && until > bounds.start() && until <= bounds.end()) {
+            lastMessage = new LastMessage(home, topics, until);
+            lastMessage.askLater();
+        }
+    }
+
+    public LastMessage lastMessage() {
+        return lastMessage;
     }
 
     void hear(ReadBounds found) {

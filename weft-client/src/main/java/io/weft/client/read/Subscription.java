@@ -258,7 +258,7 @@ public final class Subscription implements ChunkSource.Listener {
                         wish.filter(),
                         options.readScope(),
                         nextPosition,
-                        to,
+                        hidden == null ? to : hidden.lastMessage().endBefore(to),
                         slot -> Math.max(bySlot[slot], losses.of(slot).start()),
                         passed(losses))
                 .start(onFound, failure -> passTrimmed(bounds, goOn));

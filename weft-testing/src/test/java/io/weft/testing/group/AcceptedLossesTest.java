@@ -273,7 +273,6 @@ class AcceptedLossesTest extends OnKeptLog {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/groups-key-or-until-reader-told-falsely.md")
     void norOneWhoseRangeLiesBetweenTwoTrimmedMessages() {
         publish("t", 1);
         publish("other", 9);
@@ -284,6 +283,21 @@ class AcceptedLossesTest extends OnKeptLog {
         run(2);
 
         take(reader).assertIs(List.of());
+    }
+
+    @Test
+    void butOneIsWhoseRangeHadAMessage() {
+        publish("other", 9);
+        publish("t", 1);
+        Reader reader = open(reader("t").from(1).until(10));
+        reader.freeBuffers();
+        run(2);
+        publish("t", 1);
+
+        log.trimAll();
+        run(2);
+
+        take(reader).assertTold();
     }
 
     private List<Long> ordersAroundHiddenClicks() {
