@@ -17,5 +17,7 @@ The request also has the marks of the tombstones that had gone before, or the ne
 
 **Cost.** One round trip before a group's first message, and before that of each topic which was created beyond its commit. A member's open asks for all its topics' records, and not only those with floors.
 
+**What failed.** At first a member that had opened before its topic existed waited at every message. An overloaded benchmark showed it. `LaterLossesTest.onlyTheFirstMessageWaitsOfATopicThatIsCreatedAfterTheOpen` guards that.
+
 **Limits.** A member that ends between the request and its poll leaves the group as if it had been handed the message. Clients of 0.4 send no such request, nor do members that name no topics.
 Until an upgrade has ended, the message does not wait: the member sends the request after that, if it still runs.

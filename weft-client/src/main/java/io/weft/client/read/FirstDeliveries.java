@@ -2,6 +2,8 @@ package io.weft.client.read;
 
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.PassedFloors;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +18,9 @@ public final class FirstDeliveries {
     private final AcceptedLosses accepted;
     private final Floors floors;
     private final @Nullable Membership membership;
+
+    /** By topic, where it first met a message. That bounds the creation of one which did not exist at the open. */
+    private final Map<String, Long> firstMet = new HashMap<>();
 
     /** The fields below are of this pass. */
     private Pass pass = Pass.NONE;
@@ -60,7 +65,8 @@ public final class FirstDeliveries {
             accepted.onNoted(owned.slots(), noting.join());
             lookAtMarks();
         }
-        long created = Math.min(floors.created(topic), position);
+        firstMet.computeIfAbsent(topic, any -> position);
+        long created = created(topic);
         if (created < unseenFrom) {
             noting = null;
             return true;
@@ -78,9 +84,13 @@ public final class FirstDeliveries {
         return home.loop().nowNs() - heldSinceNs;
     }
 
+    private long created(String topic) {
+        return Math.min(floors.created(topic), firstMet.getOrDefault(topic, Long.MAX_VALUE));
+    }
+
     private void lookAtMarks() {
         noting = null;
         unseenFrom = accepted.unseenFrom(owned.slots(), owned::doneTo);
-        hasSeenAll = floors.topics().stream().allMatch(topic -> floors.created(topic) < unseenFrom);
+        hasSeenAll = floors.topics().stream().allMatch(topic -> created(topic) < unseenFrom);
     }
 }

@@ -164,6 +164,16 @@ class LaterLossesTest extends OnKeptLog {
     }
 
     @Test
+    void onlyTheFirstMessageWaitsOfATopicThatIsCreatedAfterTheOpen() {
+        Reader reader = open(member("t"));
+        publish("t", 50);
+        take(reader, 1);
+        run(1);
+
+        assertThat(reader.poll(Duration.ZERO)).hasSize(49);
+    }
+
+    @Test
     void aGroupNeedsNoTombstoneThatWentBeforeItsFirstMessage() {
         log.create("t", BRIEF_TOMBSTONES);
         publish("t", 10);
