@@ -43,6 +43,9 @@ public final class Outbox {
     private int largestRecentBytes;
     private int keylessRouting;
     private long bufferedBytes;
+    /** What the loop's budget has been charged for the open batch. */
+    private int openBytes;
+
     private long messagesAccepted;
     private long messagesDelivered;
     private int blockedCallers;
@@ -85,8 +88,9 @@ public final class Outbox {
             finishOpen();
             expectedBytes = Math.min(options.batchBytes(), filledBytes * 2);
         }
-        OpenBatch batch = open != null ? open : new OpenBatch(newBuilder(mostBytes), nextKeylessRouting(), nowNs);
+        OpenBatch batch = open != null ? open : new OpenBatch(newOpenBuilder(mostBytes), nextKeylessRouting(), nowNs);
         batch.add(topic, routing, partition, timestampMs, key, headers, value, receipt, nowNs);
+        chargeOpen(batch.builder.capacityBytes());
         if (open == null) {
             open = batch;
             wakeLoop();
@@ -122,7 +126,8 @@ public final class Outbox {
     }
 
     public synchronized boolean hasRoom() {
-        return bufferedBytes == 0 || (bufferedBytes < options.bufferBytes() && bufferedBytes < budget.freeBytes());
+        return bufferedBytes + openBytes == 0
+                || (bufferedBytes < options.bufferBytes() && bufferedBytes < budget.freeBytes());
     }
 
     /** Completes when everything added so far has had its outcome delivered. */
@@ -256,6 +261,22 @@ public final class Outbox {
             long lingeredNs = Math.min(loop.nowNs(), batch.sinceNs + options.lingerNs());
             accept(batch.builder, Math.max(batch.lastAddedNs, lingeredNs), batch);
             open = null;
+            chargeOpen(0);
+        }
+    }
+
+    /** A publisher with nothing buffered is let in even if the budget is spent, but then takes no more than it needs. */
+    private BatchBuilder newOpenBuilder(int leastBytes) {
+        if (expectedBytes > budget.freeBytes()) {
+            expectedBytes = 0;
+        }
+        return newBuilder(leastBytes);
+    }
+
+    private void chargeOpen(int bytes) {
+        if (bytes != openBytes) {
+            budget.add(bytes - openBytes);
+            openBytes = bytes;
         }
     }
 
