@@ -130,7 +130,12 @@ public final class ClientContext {
         calls.start(request, timeoutNs, attemptNs, onDoubt, onReply, onFailure);
     }
 
-    /** The same for the {@code LAG} service. */
+    /** The same, for a request whose outcome does not matter. It keeps its turn behind any number of others that are answered. */
+    public void askInTurn(Request<?> request, long timeoutNs, Runnable onEnded) {
+        calls.startInTurn(request, timeoutNs, onEnded);
+    }
+
+    /** As {@link #ask}, for the {@code LAG} service. */
     public <R> void askLag(Request<R> request, long timeoutNs, Consumer<R> onReply, Consumer<Failure> onFailure) {
         lagCalls.start(request, timeoutNs, Times.RELAYED_CALL_NS, () -> {}, onReply, onFailure);
     }

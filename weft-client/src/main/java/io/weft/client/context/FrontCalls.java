@@ -57,6 +57,7 @@ final class FrontCalls {
     private @Nullable Session session;
     private long lastHeardNs;
     private long lastSuccessNs;
+    private long successes;
     /** A connection that is never idle for long would stay with the first seed, which is a voter and has every client. */
     private long leaveSeedNs = Long.MAX_VALUE;
 
@@ -91,6 +92,18 @@ final class FrontCalls {
             Consumer<Failure> onFailure) {
         waiting.add(new Call<>(request, loop.nowNs() + timeoutNs, attemptNs, onDoubt, onReply, onFailure));
         startWaiting();
+    }
+
+    /** For a request without a deadline of its caller's. Its time begins again if it ran out in a queue that was moving. */
+    void startInTurn(Request<?> request, long timeoutNs, Runnable onEnded) {
+        long successesBefore = successes;
+        start(request, timeoutNs, Times.SHORT_CALL_NS, () -> {}, reply -> onEnded.run(), failure -> {
+            if (failure.equals(LATE) && successes > successesBefore) {
+                startInTurn(request, timeoutNs, onEnded);
+            } else {
+                onEnded.run();
+            }
+        });
     }
 
     void tryAnotherNode() {
@@ -237,6 +250,7 @@ final class FrontCalls {
         private void succeed(R reply) {
             lastHeardNs = loop.nowNs();
             lastSuccessNs = lastHeardNs;
+            successes++;
             left.clear();
             if (end()) {
                 onReply.accept(reply);

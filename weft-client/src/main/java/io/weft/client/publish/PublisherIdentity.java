@@ -79,11 +79,7 @@ final class PublisherIdentity {
 
     /** Ends it, if the cluster can be told soon. */
     void close(ClientContext context, long confirmed, Runnable then) {
-        context.ask(
-                new ClosePublisher(opened.publisher(), confirmed),
-                Times.RELAYED_CALL_NS,
-                done -> then.run(),
-                failure -> then.run());
+        context.askInTurn(new ClosePublisher(opened.publisher(), confirmed), Times.RELAYED_CALL_NS, then);
     }
 
     Opened opened() {

@@ -48,6 +48,9 @@ final class ShardLink implements Receiver {
     private int lastFrameBytes;
     private Loop.@Nullable Timer retry;
     private final Backoff backoff = new Backoff(MS, 16 * MS);
+    /** Answers on their way are lost with their connection, so each that brings none gives the next twice as long. */
+    private final Backoff patience = new Backoff(SILENT_NS, 4 * SILENT_NS);
+
     private boolean reconnecting;
     private int inRing;
     private int aside;
@@ -131,6 +134,9 @@ final class ShardLink implements Receiver {
 
     /** Notices a stall, and replaces a connection that has long been silent, since it may be dead without saying so. */
     void onTick(long nowNs) {
+        if (answered) {
+            patience.reset();
+        }
         if (answered || unanswered() == 0) {
             answered = false;
             waitingSinceNs = Long.MAX_VALUE;
@@ -147,7 +153,8 @@ final class ShardLink implements Receiver {
                 ? 0
                 : silentNs + Math.min(nowNs - tickedNs, STALLED_NS);
         tickedNs = nowNs;
-        if (stalled && connection != null && silentNs >= SILENT_NS) {
+        if (stalled && connection != null && silentNs >= patience.peekNs()) {
+            patience.nextNs();
             reconnectLater();
         }
     }
