@@ -110,6 +110,11 @@ public interface RootPart {
         return List.of();
     }
 
+    /** On the leader: the nodes on which work that goes with their shards is stuck, while another node could do it. */
+    default List<Integer> stuckNodes() {
+        return List.of();
+    }
+
     /** On the leader, for the status. It is null unless the cluster uses the archive. */
     default Status.@Nullable Archive archiveStatus() {
         return null;

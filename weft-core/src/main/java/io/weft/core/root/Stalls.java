@@ -18,17 +18,17 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The {@link ReportStall reports} that stand, on the leader. Each lapses unless it is repeated. */
+/** The {@link ReportStall reports} that stand, on the leader. Each lapses unless it is repeated. {@link RootPart#stuckNodes Stuck nodes} count as reported too. */
 final class Stalls {
     private static final Logger LOG = LoggerFactory.getLogger(Stalls.class);
 
     private final Loop loop;
-    private final RootState state;
+    private final RootMachine state;
 
     /** By the suspect's id and then the witness's: when the report lapses. */
     private final Map<Integer, Map<Integer, Long>> reports = new TreeMap<>();
 
-    Stalls(Loop loop, RootState state) {
+    Stalls(Loop loop, RootMachine state) {
         this.loop = loop;
         this.state = state;
     }
@@ -50,7 +50,7 @@ final class Stalls {
     }
 
     boolean isReported(int node) {
-        return !witnesses(node).isEmpty();
+        return !witnesses(node).isEmpty() || stuckNodes().anyMatch(stuck -> stuck == node);
     }
 
     /** Whom to list, the most reported first. A listed node bears no witness, so one broken link does not list both of its ends. */
@@ -66,7 +66,12 @@ final class Stalls {
                 found.add(node);
             }
         }
+        stuckNodes().filter(node -> !blamed.contains(node)).forEach(found::add);
         return found;
+    }
+
+    private Stream<Integer> stuckNodes() {
+        return state.parts().stream().flatMap(part -> part.stuckNodes().stream());
     }
 
     /** What publishers wait for if the work of every broker stalls at the leader or at some shard, or nothing. */
@@ -74,7 +79,7 @@ final class Stalls {
         ClusterView view = state.view();
         return Stream.concat(Stream.of(view.leader()), view.shards().stream().map(ShardInfo::node))
                 .distinct()
-                .filter(this::isReported)
+                .filter(node -> !witnesses(node).isEmpty())
                 .filter(node -> witnesses(node)
                         .containsAll(view.members().values().stream()
                                 .filter(member -> member.takes(Role.BROKER))

@@ -84,6 +84,17 @@ final class IndexMessages {
     /** It is empty if the sample is not in memory. */
     record SampleCopy(byte[] payload) {}
 
+    /** From format 5: the leader's question to a late indexer. */
+    @Tag(0x4C19A7D3)
+    record AskProgress() implements Request<Progress> {}
+
+    /** The position is how far it has read, or -1 if it has not begun. */
+    record Progress(long position, boolean awaitsDisks) {}
+
+    /** From format 5: asks a sequencer whether it can read the first digests of a range. */
+    @Tag(0x72E5086F)
+    record TryReading(long from, long to) implements Request<Done> {}
+
     /** Ends the numbering by position that an upgrade began with. */
     @Tag(0x58E4B70C)
     record BeginOffsets() implements Request<Done>, Upgrade.Format4 {}

@@ -10,6 +10,7 @@ import io.weft.core.index.DigestFeeds;
 import io.weft.core.index.LocalIndex;
 import io.weft.core.topic.TopicRegistry.ReviveTopic;
 import io.weft.core.topicindex.IndexMessages.IndexState;
+import io.weft.core.topicindex.IndexMessages.Progress;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.segment.Fetcher;
@@ -132,6 +133,10 @@ final class Indexer {
 
     boolean canStore() {
         return !sampler.isStuck();
+    }
+
+    Progress progress() {
+        return new Progress(feed.position(), !canStore() || deltaBytes() > mostDeltaBytes);
     }
 
     /** Someone waits for a position. */

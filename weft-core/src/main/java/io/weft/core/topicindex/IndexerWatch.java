@@ -32,6 +32,7 @@ final class IndexerWatch {
     private final Leadership leadership;
     private final RootState root;
     private final Supplier<IndexPlan> plan;
+    private final StuckIndexers stuck;
     private List<Integer> late = List.of();
     private long confirmedEnd;
     private int failedChecks;
@@ -42,12 +43,17 @@ final class IndexerWatch {
         this.leadership = leadership;
         this.root = root;
         this.plan = plan;
+        this.stuck = new StuckIndexers(leadership.loop(), root);
         leadership.every(Times.TICK_NS, this::onTick);
     }
 
     /** One late answer may come from a failover, so it takes two. */
     List<Integer> late() {
         return failedChecks < 2 ? List.of() : late;
+    }
+
+    List<Integer> stuck() {
+        return stuck.nodes();
     }
 
     void checkStoring(Consumer<Boolean> onChecked) {
@@ -91,10 +97,13 @@ final class IndexerWatch {
 
     private void onChecked(long end, List<Member> owners, Set<String> answered) {
         checking = false;
-        late = owners.stream()
+        List<Member> lateOwners = owners.stream()
                 .filter(owner -> !answered.contains(owner.address()))
-                .map(Member::id)
                 .toList();
+        late = lateOwners.stream().map(Member::id).toList();
+        if (root.view().hasFormat(5)) {
+            stuck.examine(lateOwners, confirmedEnd);
+        }
         failedChecks = late.isEmpty() ? 0 : failedChecks + 1;
         if (failedChecks == 2) {
             LOG.warn("The topic index on nodes {} has not reached position {}", late, end);

@@ -8,10 +8,13 @@ import io.weft.core.host.Setting;
 import io.weft.core.index.LocalIndex;
 import io.weft.core.timeline.Lineage;
 import io.weft.core.topic.TopicRegistry;
+import io.weft.core.topicindex.IndexMessages.AskProgress;
 import io.weft.core.topicindex.IndexMessages.CheckStoring;
 import io.weft.core.topicindex.IndexMessages.CopySample;
 import io.weft.core.topicindex.IndexMessages.IndexState;
 import io.weft.core.topicindex.IndexMessages.SampleCopy;
+import io.weft.core.topicindex.IndexMessages.Progress;
+import io.weft.core.topicindex.IndexMessages.TryReading;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.Member;
 import io.weft.core.view.ShardInfo;
@@ -111,6 +114,11 @@ public final class Indexers {
                 .limitRequests(PendingLookups.MAX_REQUEST_BYTES, host.memory().share(MemoryUse.REQUESTS))
                 .onRequest(AskPlaces.class, this::onAsked)
                 .onRequest(CopySample.class, this::onCopyAsked)
+                .onRequest(
+                        AskProgress.class,
+                        (ask, reply) -> reply.send(indexer == null ? new Progress(-1, false) : indexer.progress()))
+                .onRequest(
+                        TryReading.class, (range, reply) -> new TrialRead(cluster.loop(), epochs, range, reply).pull())
                 .onRequest(CheckStoring.class, this::onChecked);
         host.serve(Service.TOPIC_INDEX, List.of(new Host.Lane(cluster.loop(), routes)));
         cluster.onChange(this::onChange);

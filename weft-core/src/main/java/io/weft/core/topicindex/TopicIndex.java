@@ -220,6 +220,11 @@ public final class TopicIndex implements RootPart {
     }
 
     @Override
+    public List<Integer> stuckNodes() {
+        return watch == null ? List.of() : watch.stuck();
+    }
+
+    @Override
     public String name() {
         return "topic-index";
     }

@@ -2,6 +2,7 @@ package io.weft.testing.topicindex;
 
 import static io.weft.protocol.topicindex.Lookup.WHOLE_TOPIC;
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +12,7 @@ import io.weft.client.TopicAdmin;
 import io.weft.client.Weft;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.memory.MemoryUse;
+import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topic.TopicChange;
@@ -184,6 +186,45 @@ class TopicIndexTest {
         long trimmed = cluster.status().start() - before.start();
         assertThat(trimmed).isGreaterThan((cluster.status().end() - before.end()) * 8 / 10);
         assertThat(cluster.metric("weft.indexer.replayed") - replayedBefore).isLessThan(trimmed / 20.0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0", "600000"})
+    void theBucketsOfAStuckIndexerMove(String gatherBatches) {
+        IndexCheck check = new IndexCheck(
+                        cluster.set("shard.gather.batches", gatherBatches).start())
+                .stop();
+        MixedLoad load = new MixedLoad(cluster, 3);
+        int stuck = cluster.status().shards().get(0).node();
+        dropFetchesOf(List.of(cluster.machine(stuck)));
+        load.publish(200);
+
+        Status.Report status = cluster.awaitStatus(
+                "they have moved", report -> report.shards().stream().noneMatch(shard -> shard.node() == stuck));
+
+        assertThat(check.ask("topic-0", Lookup.end(0)).through()).isEqualTo(status.end());
+    }
+
+    @Test
+    void theyStayIfNoOtherNodeCanReadOnEither() {
+        MixedLoad load = new MixedLoad(cluster.start(), 3);
+        List<Status.Shard> before = cluster.status().shards();
+        dropFetchesOf(cluster.machines());
+        load.publish(200);
+        cluster.world().run(ofSeconds(60));
+
+        assertThat(cluster.status().lateIndexers()).isNotEmpty();
+        assertThat(cluster.status().shards()).isEqualTo(before);
+    }
+
+    private void dropFetchesOf(List<SimMachine> machines) {
+        cluster.world()
+                .network()
+                .intercept(frame -> frame.service() == Service.FETCH
+                                && frame.type() == FrameType.FETCH
+                                && machines.contains(frame.from())
+                        ? Verdict.DROP
+                        : Verdict.DELIVER);
     }
 
     @Test
