@@ -31,6 +31,7 @@ import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -74,6 +75,7 @@ public final class NodeAgent implements Agent {
     private Loop.@Nullable Timer laterLeaderDue;
     private Consumer<Leader> onHigherLeader = higher -> {};
     private long tickNs;
+    private long tickedNs;
     private boolean started;
     private boolean halting;
 
@@ -258,11 +260,22 @@ public final class NodeAgent implements Agent {
             tickNs = timeoutNs / Pinger.TICKS;
             watcher.setTimeout(timeoutNs);
             stalls.setTimeout(timeoutNs);
+            tickedNs = loop.nowNs();
             ticks = loop.every(tickNs, this::tick);
         }
     }
 
+    /** A pause of this length can cost the node its shards or its incarnation, and nothing else would show why. */
+    private void reportPause() {
+        long lateNs = loop.nowNs() - tickedNs - tickNs;
+        tickedNs = loop.nowNs();
+        if (lateNs > 2 * tickNs && knowledge.self().up()) {
+            LOG.info("Node {} did not run for {} ms", knowledge.self().id(), TimeUnit.NANOSECONDS.toMillis(lateNs));
+        }
+    }
+
     private void tick() {
+        reportPause();
         finder.setSparing(Tree.mayBeLarge(views.view()));
         follower.tick();
         if (follower.isLeading()) {

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -200,8 +201,8 @@ final class FailureDetector {
                 });
     }
 
-    /** The clearest cases first, and the condemned bear no witness, so two sides of a split do not fell each other. */
-    private List<Member> verdicts(boolean isOwnWordEnough) {
+    /** Each with its witnesses. The clearest cases come first, and the condemned bear no witness, so two sides of a split do not fell each other. */
+    private Map<Member, Set<Integer>> verdicts(boolean isOwnWordEnough) {
         reports.values()
                 .removeIf(report -> !isFresh(report) || !state.view().isUp(report.watcher(), report.incarnation()));
         Map<Long, Set<Integer>> witnesses = new TreeMap<>(Comparator.reverseOrder());
@@ -212,7 +213,7 @@ final class FailureDetector {
         List<Long> longSilent = isOwnWordEnough ? pinger.silentLong() : List.of();
         List<Map.Entry<Long, Set<Integer>>> cases = new ArrayList<>(witnesses.entrySet());
         cases.sort(Comparator.comparingInt(accusation -> -accusation.getValue().size()));
-        List<Member> dead = new ArrayList<>();
+        Map<Member, Set<Integer>> dead = new LinkedHashMap<>();
         Set<Integer> deadNodes = new HashSet<>();
         for (Map.Entry<Long, Set<Integer>> accusation : cases) {
             Member accused = up().get(accusation.getKey());
@@ -223,14 +224,14 @@ final class FailureDetector {
             }
             if (accused != null
                     && (accusation.getValue().size() >= WITNESSES || longSilent.contains(accused.incarnation()))) {
-                dead.add(accused);
+                dead.put(accused, accusation.getValue());
                 deadNodes.add(accused.id());
             }
         }
         return dead;
     }
 
-    private void condemn(Member member) {
+    private void condemn(Member member, Set<Integer> witnesses) {
         upByIncarnation.remove(member.incarnation());
         condemned.add(member.incarnation());
         leadership.submit(
@@ -238,7 +239,11 @@ final class FailureDetector {
                 done -> {
                     condemned.remove(member.incarnation());
                     deaths.increment();
-                    LOG.warn("Declared node {} at {} dead, because it does not answer", member.id(), member.address());
+                    LOG.warn(
+                            "Declared node {} at {} dead, because it does not answer the nodes {}",
+                            member.id(),
+                            member.address(),
+                            witnesses);
                 },
                 failure -> {
                     condemned.remove(member.incarnation());

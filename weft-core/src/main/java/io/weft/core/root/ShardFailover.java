@@ -56,7 +56,7 @@ final class ShardFailover {
         for (ShardInfo shard : view.shards()) {
             Member standby = view.members().get(shard.standby());
             if (shard.node() == view.leader() && shard.node() != consensus.leader() && standby != null) {
-                move(shard, standby);
+                move(shard, standby, "has lost the lead");
             }
         }
     }
@@ -97,7 +97,7 @@ final class ShardFailover {
                     && standby != null
                     && standbys.isWarm(shard)
                     && pinger.hasAnswered(standby.incarnation())) {
-                move(shard, standby);
+                move(shard, standby, "is silent");
             }
         }
     }
@@ -112,12 +112,12 @@ final class ShardFailover {
                     && shard.node() != view.leader()
                     && standby != null
                     && standbys.isWarm(shard)) {
-                move(shard, standby);
+                move(shard, standby, "is listed as slow");
             }
         }
     }
 
-    private void move(ShardInfo shard, Member standby) {
+    private void move(ShardInfo shard, Member standby, String reason) {
         if (!consensus.isChurning() && moving.add(shard.generation())) {
             Slot slot =
                     new Slot(shard.id(), shard.firstBucket(), shard.endBucket(), standby.id(), standby.incarnation());
@@ -127,10 +127,7 @@ final class ShardFailover {
                         moving.remove(shard.generation());
                         moved.add(shard);
                         leadership.loop().schedule(Times.RECENT_FAILURE_NS, () -> moved.remove(shard));
-                        LOG.info(
-                                "Moved shard {} to its standby, because node {} is silent or slow",
-                                shard.id(),
-                                shard.node());
+                        LOG.info("Moved shard {} to its standby, because node {} {}", shard.id(), shard.node(), reason);
                     },
                     failure -> moving.remove(shard.generation()));
         }
