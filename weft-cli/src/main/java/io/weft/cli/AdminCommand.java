@@ -242,21 +242,24 @@ final class AdminCommand {
         if (report.nodes().stream().noneMatch(listed -> listed.id() == node && listed.up() && !listed.draining())) {
             throw new IllegalStateException("node " + node + " can no longer take a shard: see `weft status`");
         }
-        if (shard.node() != node && isCalledOff(server, id, node)) {
+        if (shard.node() == node) {
+            return "";
+        }
+        AskPin.Pin pin = askPin(server, id, node);
+        if (pin.node() != node) {
             throw new IllegalStateException(
                     "another move, a reshard or a failure of node " + node + " has called this move off");
         }
-        return shard.node() == node ? "" : "node " + node + " to take shard " + id;
+        return "node " + node + " to take shard " + id
+                + (pin.isSlow() ? ". It is listed as slow or badly connected, and gets no shards until that ends" : "");
     }
 
-    /** False if that cannot be learned now. */
-    private static boolean isCalledOff(ServerOptions server, int shard, int node) {
+    /** The move counts as standing if that cannot be learned now. */
+    private static AskPin.Pin askPin(ServerOptions server, int shard, int node) {
         try (NodeCaller caller = server.caller()) {
-            return caller.askAny(server.servers(), new AskPin(shard), ASK_TIMEOUT)
-                            .node()
-                    != node;
+            return caller.askAny(server.servers(), new AskPin(shard), ASK_TIMEOUT);
         } catch (IOException e) {
-            return false;
+            return new AskPin.Pin(node, false);
         }
     }
 

@@ -79,9 +79,14 @@ final class Shards implements RootPart {
         requests.command(SlowNodes.DeclareSlow.class, this::declareSlow);
         requests.command(Reshard.class, this::reshard);
         requests.command(MoveShard.class, this::pin);
-        requests.query(AskPin.class, query -> new AskPin.Pin(pinOf(query.shard())));
+        requests.query(AskPin.class, this::describePin);
         requests.query(ConfirmShard.class, this::confirm);
         requests.command(FewestDescriptors.Report.class, this::onDescriptors);
+    }
+
+    private AskPin.Pin describePin(AskPin query) {
+        int node = pinOf(query.shard());
+        return new AskPin.Pin(node, SlowNodes.in(state.view()).nodes().contains(node));
     }
 
     private Done onDescriptors(FewestDescriptors.Report report) {
