@@ -25,15 +25,20 @@ final class StallWitness {
     /** What a node without a view assumes. */
     private static final int UNKNOWN_MEMBERS = 512;
 
+    private static final int MOST_DOUBLINGS = 3;
+
     private final ClusterHandle cluster;
     private final Loop loop;
     private final Set<String> suspects = new HashSet<>();
     private long timeoutNs;
+    private int acquittals;
+    private long acquittedNs;
 
     StallWitness(ClusterHandle cluster, long timeoutNs, Routes routes) {
         this.cluster = cluster;
         this.loop = cluster.loop();
         this.timeoutNs = timeoutNs;
+        this.acquittedNs = loop.nowNs() - 2 * Times.RECENT_FAILURE_NS;
         routes.onRequest(LinkTrial.Echo.class, (echo, reply) -> LinkTrial.answer(cluster, echo, reply));
         routes.onRequest(ReportStall.class, (report, reply) -> {
             reply.send(new Done());
@@ -56,11 +61,19 @@ final class StallWitness {
                 cluster.self().id() % turns() * timeoutNs,
                 () -> LinkTrial.screen(loop, address, timeoutNs, passed -> {
                     if (passed || !isInCharge(address)) {
-                        suspects.remove(address);
+                        acquit(address, timeoutNs);
                     } else {
                         tryLink(address);
                     }
                 }));
+    }
+
+    /** In an overload all work stalls, and the echoes must not add to it. So the suspect is left alone for a time that grows while acquittals recur. */
+    private void acquit(String address, long firstRestNs) {
+        acquittals =
+                loop.nowNs() - acquittedNs < 2 * Times.RECENT_FAILURE_NS ? Math.min(acquittals + 1, MOST_DOUBLINGS) : 0;
+        acquittedNs = loop.nowNs();
+        loop.schedule(firstRestNs << acquittals, () -> suspects.remove(address));
     }
 
     /** The usual cause of a stall is a node that has failed, and by now its work has moved. */
@@ -85,7 +98,7 @@ final class StallWitness {
         long beganNs = loop.nowNs();
         LinkTrial.run(loop, suspect, others, needed, timeoutNs, vouchers -> {
             if (vouchers.isEmpty()) {
-                suspects.remove(suspect);
+                acquit(suspect, voters.size() * timeoutNs);
                 return;
             }
             long pauseNs = 2L * turns() * timeoutNs;

@@ -23,10 +23,12 @@ final class DelayReports {
     private final List<Long> voters;
     private final int faults;
     private final long noiseNs;
+    private final long windowNs;
     private final Map<Long, Measured> reports = new TreeMap<>();
 
     /** {@code voters} are those that are up. A delay below {@code noiseNs} never counts. */
-    DelayReports(List<Long> voters, int faults, long noiseNs) {
+    DelayReports(List<Long> voters, int faults, long noiseNs, long windowNs) {
+        this.windowNs = windowNs;
         this.voters = voters;
         this.faults = faults;
         this.noiseNs = noiseNs;
@@ -58,7 +60,7 @@ final class DelayReports {
      */
     List<Long> badlyConnected(Collection<Long> members, long leader, boolean isLeaderLate) {
         Set<Set<Long>> links = brokenLinks();
-        links.removeIf(link -> !members.containsAll(link) || link.stream().anyMatch(this::answersNobody));
+        links.removeIf(link -> !members.containsAll(link) || !link.stream().allMatch(this::hasPromptLink));
         List<Long> chosen = new ArrayList<>();
         while (!links.isEmpty()) {
             long worst = members.stream()
@@ -73,10 +75,23 @@ final class DelayReports {
         return chosen;
     }
 
-    /** It is dead or starting, which is for the {@link FailureDetector} to tell. */
-    private boolean answersNobody(long member) {
-        return !reports.containsKey(member)
-                && reports.values().stream().allMatch(report -> report.silent().contains(member));
+    /**
+     * Only then is its silence on another link that link's fault. Otherwise it is dead or starting, which is for the {@link FailureDetector} to tell, or
+     * its queue is about as long as a round.
+     */
+    private boolean hasPromptLink(long member) {
+        return reports.entrySet().stream()
+                .anyMatch(report -> worstDelaysNs(report.getValue()).entrySet().stream()
+                        .anyMatch(delay -> (report.getKey() == member || delay.getKey() == member)
+                                && SLOWER_TIMES * delay.getValue() < windowNs));
+    }
+
+    private static Map<Long, Long> worstDelaysNs(Measured report) {
+        Map<Long, Long> delaysNs = new TreeMap<>();
+        report.windows().stream()
+                .flatMap(window -> window.delays().stream())
+                .forEach(delay -> delaysNs.merge(delay.incarnation(), delay.delayNs(), Math::max));
+        return delaysNs;
     }
 
     Set<Set<Long>> brokenLinks() {
@@ -91,11 +106,8 @@ final class DelayReports {
 
     /** The others count with their worse window, so that luck among equally noisy links makes nobody stand out. */
     private boolean standsOut(Measured report, Window window, long member) {
-        Map<Long, Long> othersNs = new TreeMap<>();
-        report.windows().stream()
-                .flatMap(each -> each.delays().stream())
-                .filter(other -> other.incarnation() != member && voters.contains(other.incarnation()))
-                .forEach(other -> othersNs.merge(other.incarnation(), other.delayNs(), Math::max));
+        Map<Long, Long> othersNs = worstDelaysNs(report);
+        othersNs.keySet().removeIf(other -> other == member || !voters.contains(other));
         return othersNs.values().stream()
                 .sorted()
                 .skip(Math.max(0, faults - 1))

@@ -262,7 +262,8 @@ final class SlowNodeDetector {
                 .toList();
         MeasureDelays request = new MeasureDelays(measured, WINDOW_TICKS * tickNs);
         long lengthNs = RoundTrips.WINDOWS * request.windowNs();
-        Round round = new Round(suspects, new DelayReports(voters, state.faults(), noiseNs), witnesses.size());
+        Round round = new Round(
+                suspects, new DelayReports(voters, state.faults(), noiseNs, request.windowNs()), witnesses.size());
         measuring = !witnesses.isEmpty();
         for (Member witness : witnesses) {
             trips.ask(

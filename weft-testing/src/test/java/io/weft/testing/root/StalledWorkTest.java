@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.Publisher;
 import io.weft.client.Weft;
+import io.weft.protocol.front.AskPin;
 import io.weft.protocol.front.Status;
+import io.weft.protocol.net.FrameType;
+import io.weft.protocol.net.Service;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimMachine;
 import io.weft.testing.sim.SimNetwork.Verdict;
@@ -132,6 +135,38 @@ class StalledWorkTest {
     }
 
     @Test
+    void aLeaderWithBrokenLinksTakesThePlaceOfANodeThatIsOnlySlow() {
+        cluster.ids().forEach(id -> cluster.set(id, "roles", "root,broker"));
+        List<SimMachine> sequencers = add(3, "sequencer");
+        start();
+        world.network().slow(sequencers.get(0), ofMillis(15));
+        publish(300);
+        assertThat(cluster.metric(FOUND)).isOne();
+        world.network().partition(List.of(leader()), sequencers);
+
+        assertPublishingGoesOn(1);
+    }
+
+    @Test
+    void aStallThatIsNoLinksFaultDrawsFewEchoes() {
+        cluster.set("shard.gather.batches", "0");
+        start();
+        long[] bytes = {0};
+        world.network().intercept(frame -> {
+            int size = frame.body().readableBytes();
+            bytes[0] += frame.from() == cluster.machine(1) && frame.service() == Service.PEER && size > PACKET_BYTES
+                    ? size
+                    : 0;
+            return frame.type() == FrameType.ANSWERS ? Verdict.DROP : Verdict.DELIVER;
+        });
+        publish(20);
+        world.run(ofSeconds(20));
+
+        assertThat(bytes[0] / 20).as("bytes a second").isBetween(1L, 25_000L);
+        assertThat(cluster.metric(FOUND)).isZero();
+    }
+
+    @Test
     void aBrokenBrokerDeposesNobody() {
         SimMachine broken = add(1, "broker").get(0);
         start();
@@ -154,7 +189,9 @@ class StalledWorkTest {
         publishInBursts();
         List<Status.Shard> relieved = cluster.status().shards();
         assertThat(relieved).noneMatch(shard -> shard.node() == 4);
+        cluster.await(cluster.client("admin").admin().move(0, 4));
         world.run(ofSeconds(30));
+        assertThat(cluster.ask(1, new AskPin(0))).isEqualTo(new AskPin.Pin(4, true));
         assertThat(cluster.status().shards()).isEqualTo(relieved);
 
         world.network().intercept(frame -> Verdict.DELIVER);
