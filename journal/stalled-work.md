@@ -26,6 +26,10 @@ The witness repeats its trial and its report until the link works. A report laps
 `BrokenLinksTest` with `-Dweft.seeds=9` cuts, thins or limits the packet size of 14 kinds of link, in three layouts, each way and both. Three of the 378 cases
 showed [another bug](bugs/order-leader-sending-no-large-packets-keeps-lead.md).
 
+## What we got wrong
+
+At first a suspicion that had ended was raised again at once. In an overload of links with 500 kB/s, the echoes then took two fifths of each link. A witness now rests after each acquittal, for up to 2 s after an echo, and that for each voter after a trial.
+
 ## The cost
 
 One broken link between a sound broker and the leader moves the lead, and takes a place on the list of slow nodes. Reports are passed on only once the cluster has format 5.

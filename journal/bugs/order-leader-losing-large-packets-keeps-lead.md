@@ -8,4 +8,4 @@
 
 **Test.** `StalledWorkTest.theLeaderGetsNoFullSizedPacket`. On processes the stall was 1.4 s.
 
-**Cost.** One such frame each way for every 250 ms of a stall.
+**Cost.** One such frame each way for every 0.5 to 2 s of a stall.
