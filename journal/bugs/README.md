@@ -17,6 +17,8 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 | [kafka-short-lived-producers-use-up-names](kafka-short-lived-producers-use-up-names.md) | Thirty runs of a short job with an idempotent Kafka producer use up the names, and new producers are refused for hours |
 | [name-with-lost-count-repeats-messages](name-with-lost-count-repeats-messages.md) | After a recovery that loses a name's records, its publisher resumes too early and repeats messages |
 | [old-conditions-stall-after-takeover](publishing/old-conditions-stall-after-takeover.md) | After a takeover, conditions with old positions wait for seconds |
+| [order-even-overload-moves-roles](order-even-overload-moves-roles.md) | On equally thin links that ordering itself fills, the lead and shards move, and running nodes are declared dead |
+| [order-moves-keep-idle-publishers](order-moves-keep-idle-publishers.md) | Dead publishers never expire while their shard moves more often than `publisher.expiry` |
 | [retention-lags-through-constant-restarts](retention-lags-through-constant-restarts.md) | Retention lags by several seconds while reads are slow and the leader restarts every second |
 | [rights-describe-names-topics-of-own-groups](rights-describe-names-topics-of-own-groups.md) | `weft groups describe` of a group of Weft's own readers names topics that the user may not see |
 | [rights-kafka-flood-fails-stored-records](rights-kafka-flood-fails-stored-records.md) | Under a lasting flood over its quota, Kafka's producer reports many stored records as failed |
@@ -232,12 +234,17 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [order-healed-node-blocks-next-handover](order-healed-node-blocks-next-handover.md) | A slow leader keeps the lead for 10, 20 and then 40 s if another node was slow shortly before |
 | [order-idle-publisher-ends-after-expiry-lowered](order-idle-publisher-ends-after-expiry-lowered.md) | After `publisher.expiry` is lowered, idle publishers that send during a failover end with unknown outcomes |
 | [order-idle-publisher-loses-place-to-newcomers](order-idle-publisher-loses-place-to-newcomers.md) | An open, idle publisher loses its place to newcomers, and its messages are then reported lost |
+| [order-late-answers-never-arrive](order-late-answers-never-arrive.md) | If a shard's answers take over 2 s, none ever arrives |
 | [order-leader-cut-from-brokers-keeps-lead](order-leader-cut-from-brokers-keeps-lead.md) | A leader that is cut off from the brokers, but not from the voters, keeps the lead and declares all brokers dead |
 | [order-leader-losing-large-packets-keeps-lead](order-leader-losing-large-packets-keeps-lead.md) | A leader that receives no full-sized packets stops all publishing, and keeps the lead and its shards |
 | [order-leader-sending-no-large-packets-keeps-lead](order-leader-sending-no-large-packets-keeps-lead.md) | A leader whose large packets reach no follower commits nothing, and keeps the lead |
+| [order-move-to-slow-node-waits-unexplained](order-move-to-slow-node-waits-unexplained.md) | `admin move` to a node that is listed as slow waits without saying why |
 | [order-one-large-batch-jams-all-brokers](order-one-large-batch-jams-all-brokers.md) | One batch that took over 10 s to copy stopped publishing on all brokers |
+| [order-open-batches-pass-the-buffer](order-open-batches-pass-the-buffer.md) | Many lingering publishers take more memory than the client's `bufferBytes` |
+| [order-queued-closes-leave-identities](order-queued-closes-leave-identities.md) | A distant client that closes thousands of publishers leaves many of their identities behind |
 | [order-reshard-returns-early](order-reshard-returns-early.md) | Amid an earlier reshard, `admin reshard` can return before the shards are equal |
 | [order-sequencer-cut-from-brokers-keeps-shards](order-sequencer-cut-from-brokers-keeps-shards.md) | A sequencer that no broker can reach keeps its shards, so their publishers stall while the status says ready |
+| [order-stuck-indexer-keeps-its-buckets](order-stuck-indexer-keeps-its-buckets.md) | A stuck indexer stops Kafka's clients until an operator moves its shards |
 | [peers-late-commit-revives-deleted-group](peers-late-commit-revives-deleted-group.md) | A standalone Kafka consumer's late commit brings its deleted group back |
 | [peers-late-kafka-admin-call-erases-topic](peers-late-kafka-admin-call-erases-topic.md) | A Kafka admin call that lay in a paused listener erases newer records |
 | [peers-late-kafka-delete-erases-weft-group](peers-late-kafka-delete-erases-weft-group.md) | A late `DeleteGroups` erases the commits of a newer group of Weft's readers |
