@@ -28,6 +28,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | --- | --- |
 | [Which Raft library?](raft-library.md) | MicroRaft, since it runs in the simulator. It needs corrections |
 | [When may a restarted voter vote?](restart-rule.md) | Only after it has caught up, since its disk may be old or empty. A cold start needs every voter |
+| [Which process speaks for a seat?](seat-holders.md) | The last that has told every voter. Messages name their process and origin |
 | [How does a cold start go on without a dead voter?](start-without.md) | On an operator's word to each waiting process, it counts as an empty disk |
 | [How soon should Weft act on a silent or slow node?](failure-detection.md) | Cheap reactions come early, on suspicion. Only the verdict waits for the whole timeout. A node that all voters find slow hands over |
 | [How does Weft notice a link that passes pings, but not work?](stalled-work.md) | The node whose work stalls tries the link with a full-sized frame, and reports through a voter |

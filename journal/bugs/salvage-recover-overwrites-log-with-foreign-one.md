@@ -12,4 +12,5 @@
 
 **Cost.** The operator has to stop the wrong node before a recovery.
 
-**Not covered.** Raft's own messages carry no origin. Two sides that are cut off from each other, but both reach the empty voter and get consent, can still both start. That has not been staged.
+**A second way.** Two sides that were cut off from each other both reached the empty voter, got consent and started. When the cut healed they elected a leader, and the longer, foreign log
+replaced the right one. Raft's messages now [name their process and origin](../seat-holders.md). All four cases of `ForeignFolderTest.norDoesOneWhoseSidesAreCutOffFromEachOther` failed before.

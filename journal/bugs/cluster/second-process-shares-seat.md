@@ -15,8 +15,8 @@ which had let two processes take the seat from each other for ever.
 
 **Test.** `SecondProcessTest.atAColdStartBeforeTheFirstProcessRuns` and `afterTheOtherProcessHasTakenTheSeat`.
 
-**Cost.** While there is no leader, a voter that restarts at another address waits up to 10 s. An address that leads to both processes in
-turn during one cold start can still seat both. Reasoned, not measured.
+**Cost.** While there is no leader, a voter that restarts at another address waits up to 10 s. Reasoned, not measured. An address that leads to both processes in
+turn was [a bug of its own](../two-processes-behind-one-address.md).
 
 **Tried and failed.** Weighed and not built: a claim that every witness must grant before a seat is taken. It adds a request and a round trip
 to every cold start, and voters of earlier releases cannot answer it.

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -261,6 +262,15 @@ final class ColdStart {
 
     static int firstTermAfter(int era) {
         return Math.multiplyExact(Math.max(era + 1, Consensus.FIRST_OWN_ERA), ERA_TERMS);
+    }
+
+    /** Something for each other witness that has answered. */
+    <T> List<T> witnessesBeside(int self, IntFunction<T> of) {
+        return answersOf(best).stream()
+                .mapToInt(Standing::node)
+                .filter(node -> node != self)
+                .mapToObj(of)
+                .toList();
     }
 
     private Collection<Standing> answersOf(Summary log) {

@@ -29,14 +29,17 @@ final class EndedVoters {
     /** Takes the operator's word, unless it contradicts the last round's answers. Returns why not, or null. */
     @Nullable
     Failure add(List<Integer> nodes, SortedMap<Integer, Standing> answers) {
+        Set<Integer> all = new TreeSet<>(ended);
+        all.addAll(nodes);
+        ColdStart start = ColdStart.of(answers, all);
+        if (answers.isEmpty() || (start != null && start.canOthersElect())) {
+            return new Failure(Failure.Code.UNAVAILABLE, "this node waits for no voter");
+        }
         for (int node : nodes) {
             if (answers.containsKey(node) || heard.contains(node) || heardBefore.contains(node)) {
                 return new Failure(Failure.Code.INVALID, "node " + node + " is running: see `weft status`");
             }
         }
-        Set<Integer> all = new TreeSet<>(ended);
-        all.addAll(nodes);
-        ColdStart start = ColdStart.of(answers, all);
         if (start == null) {
             return new Failure(Failure.Code.UNAVAILABLE, "no voter that has the root's log has answered");
         }

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.weft.core.consensus.Change.Entry;
 import io.weft.core.membership.VoterSearch;
 import io.weft.core.timeline.Origin;
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Handwritten;
 import io.weft.protocol.wire.Request;
@@ -44,15 +45,25 @@ final class Messages {
     /** A message between two identities. A node that does not run as {@code to} drops it. */
     record Envelope(Identity from, Identity to, int term, Body body) {}
 
-    /** An envelope on the wire, with the address that its sender has now. */
+    /**
+     * An envelope on the wire, with the address that its sender has now. See {@link SeatHolders} for the rest.
+     *
+     * @param origin the {@link Origin#log} of the sender's log, or 0 if it knows none
+     */
     @Tag(0x87761046)
-    record Letter(String replyTo, Envelope envelope) implements Handwritten {
+    record Letter(
+            String replyTo,
+            Envelope envelope,
+            @Added long boot,
+            @Added long origin) implements Handwritten {
         static final Reader<Letter> READER = Letter::read;
 
         private static Letter read(ByteBuf in) {
             return new Letter(
                     Wire.readString(in),
-                    new Envelope(Identity.read(in), Identity.read(in), in.readInt(), Wire.read(in, Body.class)));
+                    new Envelope(Identity.read(in), Identity.read(in), in.readInt(), Wire.read(in, Body.class)),
+                    in.isReadable() ? in.readLong() : 0,
+                    in.isReadable() ? in.readLong() : 0);
         }
 
         @Override
@@ -61,6 +72,7 @@ final class Messages {
             envelope.from.write(out);
             envelope.to.write(out);
             Wire.write(out.writeInt(envelope.term), Body.class, envelope.body);
+            out.writeLong(boot).writeLong(origin);
         }
     }
 

@@ -109,6 +109,12 @@ final class OriginCheck {
         return mine == null ? null : mine.origin();
     }
 
+    /** By the entries that have been applied, which takes no replay. */
+    @Nullable
+    Origin appliedOrigin() {
+        return Origin.of(machine.view());
+    }
+
     /**
      * Ends a round, and says why these voters must not start, even by consent, or nothing. A voter with no log would give either
      * side a majority, and both sides' seats may look alike.

@@ -3,13 +3,10 @@ package io.weft.core.consensus;
 import static io.weft.core.consensus.RaftContext.TIMEOUT_TICKS;
 
 import io.weft.core.cluster.Cluster;
-import io.weft.core.consensus.Messages.Admitted;
 import io.weft.core.consensus.Messages.Envelope;
 import io.weft.core.consensus.Messages.FetchImage;
-import io.weft.core.consensus.Messages.JoinVoters;
 import io.weft.core.consensus.Messages.Standing;
 import io.weft.core.consensus.Messages.Survey;
-import io.weft.core.consensus.Messages.Vacate;
 import io.weft.core.host.Disk;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
@@ -62,6 +59,7 @@ public final class RaftConsensus implements Consensus {
     private final Consent consent;
     private final OriginCheck origins;
     private final SeatClaims claims;
+    private final SeatHolders holders;
     private final LeadClaim leadClaim;
     private final Voter self;
     private final Settings settings;
@@ -82,7 +80,6 @@ public final class RaftConsensus implements Consensus {
     /** The image that is being written, between a restart and its replica or between two replicas. */
     private @Nullable Image starting;
 
-    private long boot;
     private boolean wasLeader;
     private int knownLeader;
     private @Nullable Members knownMembers;
@@ -100,6 +97,7 @@ public final class RaftConsensus implements Consensus {
         this.consent = new Consent(context);
         this.endedSeats = new EndedSeats(context);
         this.claims = new SeatClaims(context);
+        this.holders = links.holders();
         this.leadClaim = new LeadClaim(context, host.release(), () -> replica);
         this.origins = new OriginCheck(
                 host, context, machine, this::image, () -> restart == null ? null : restart.retiredTo());
@@ -136,10 +134,15 @@ public final class RaftConsensus implements Consensus {
                 .onRequest(
                         FaultsCheck.AskFaults.class,
                         (ask, reply) -> reply.send(new FaultsCheck.Faults(settings.get(NodeSettings.FAULTS))))
-                .onRequest(JoinVoters.class, this::onJoin)
-                .onRequest(Vacate.class, this::onVacate)
                 .onRequest(NewLog.Declare.class, this::onDeclare)
                 .onRequest(FetchImage.class, (request, reply) -> ImageCopy.serve(request, reply, this::image));
+        new Admissions(context.links(), this::leading).serve(routes);
+        holders.serve(routes);
+        context.links().onUnheeded(refusal -> {
+            if (replica != null) {
+                replica.onUnheeded(refusal);
+            }
+        });
         context.links().accept(routes, this::isReplaced, node -> {
             if (replica != null) {
                 replica.onHangUp(node);
@@ -162,12 +165,13 @@ public final class RaftConsensus implements Consensus {
             restart = null;
             run(image, identity, null);
         });
-        boot = restart.standing().boot();
+        holders.onRestart(restart.standing().boot());
         suggestLeader();
     }
 
     private void run(Image image, Identity identity, @Nullable Identity votedFor) {
         starting = image;
+        holders.onRunning(origins.origin());
         context.store().replace(image, () -> {
             LOG.info(
                     "Node {} runs the root's log as {}, from term {} and entry {}",
@@ -190,14 +194,10 @@ public final class RaftConsensus implements Consensus {
         reported = now;
         missingVoters.set(restart == null ? 0 : restart.missingVoters());
         endedSeats.askToVacate(replica);
-    }
-
-    private void onVacate(Vacate request, Reply<Done> reply) {
-        Leader leader = leading();
-        if (leader != null) {
-            leader.seats().vacate(request.seats());
+        if (replica != null) {
+            holders.onRunning(origins.appliedOrigin());
+            holders.askLeader(context, replica);
         }
-        reply.send(new Done());
     }
 
     private @Nullable Image image() {
@@ -236,7 +236,8 @@ public final class RaftConsensus implements Consensus {
             reply.fail(Failure.Code.FENCED, "node " + knownLeader + " leads the root");
         } else {
             Identity running = replica == null ? null : replica.instance().self();
-            reply.send(new Standing(self.node(), boot, runningLog(), false, running, isLeader(), consent.leftNs()));
+            reply.send(new Standing(
+                    self.node(), holders.boot(), runningLog(), false, running, isLeader(), consent.leftNs()));
         }
     }
 
@@ -252,28 +253,6 @@ public final class RaftConsensus implements Consensus {
             reply.send(new Done());
         } else {
             reply.fail(refusal);
-        }
-    }
-
-    /** A leader that has been deposed without knowing must not speak for the log. */
-    private void onJoin(JoinVoters join, Reply<Admitted> reply) {
-        Leader leader = leading();
-        if (leader == null || !leader.settle(passed -> admit(passed ? leader : null, join, reply))) {
-            admit(null, join, reply);
-        }
-    }
-
-    private void admit(@Nullable Leader leader, JoinVoters join, Reply<Admitted> reply) {
-        if (leader == null) {
-            reply.fail(Failure.Code.UNAVAILABLE, "this node does not lead the root");
-        } else if (leader.isLiveElsewhere(join.node(), join.address())) {
-            reply.fail(Failure.Code.INVALID, "another process runs as node " + join.node() + ". Check node.id");
-        } else {
-            Identity identity = leader.seats().admit(join);
-            if (identity != null) {
-                context.links().seen(join.node(), join.address());
-            }
-            reply.send(new Admitted(identity));
         }
     }
 
@@ -460,6 +439,10 @@ public final class RaftConsensus implements Consensus {
                 consent.end();
                 claims.clear();
                 endedSeats.askToVacate(replica);
+            }
+            if (replica != null && node != 0 && node != knownLeader) {
+                holders.onNewLeader(replica.instance().isVoter());
+                holders.askLeader(context, replica);
             }
             wasLeader = leads;
             knownLeader = node;

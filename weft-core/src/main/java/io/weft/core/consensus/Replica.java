@@ -116,6 +116,14 @@ final class Replica implements RaftInstance.Listener {
         }
     }
 
+    /** It gives up if its leader will not heed it, or a voter that it has asked for lack of one. A stray candidate has no say. */
+    void onUnheeded(SeatHolders.Unheeded refusal) {
+        Identity current = instance.leader();
+        if (current == null ? !refusal.wasAnswer() : current.node() == refusal.by()) {
+            owner.onUnwanted(this);
+        }
+    }
+
     /** An echo in the leader's term says that this voter had voted for no later leader when the beat came. */
     private void onBeat(Identity from, int beatTerm, Beat beat) {
         if (beatTerm > instance.term()) {

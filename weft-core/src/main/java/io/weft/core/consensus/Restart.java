@@ -69,6 +69,7 @@ final class Restart {
     private final BiConsumer<Image, Identity> onDone;
     private final Sessions sessions;
     private final Contacts contacts;
+    private final SeatTaking taking;
     private final Backoff naps;
     private final EndedVoters endedVoters = new EndedVoters();
     private List<Identity> endedSeats = List.of();
@@ -114,6 +115,7 @@ final class Restart {
         this.naps = new Backoff(TIMEOUT_TICKS * context.tickNs(), SPARE_TICKS * context.tickNs());
         this.boot = (loop.random().nextLong() ^ loop.wallMs()) | 2;
         this.sessions = new Sessions(loop, new Routes());
+        this.taking = new SeatTaking(context, ANSWER_TICKS * context.tickNs());
         this.consent = consent;
         this.origins = origins;
         this.latest = shown();
@@ -350,11 +352,18 @@ final class Restart {
             waitFor("another voter to reach it at " + self.address() + ". Check node.id and advertise");
         } else if (image == null || best.isBetterThan(image.summary())) {
             copy(start.holder());
-        } else if (start.confirms(before)) {
-            endedSeats = start.endedSeats();
-            finish(image.withTermAtLeast(start.term()), seat);
         } else {
-            loop.execute(this::nextRound);
+            Image chosen = image.withTermAtLeast(start.term());
+            List<Identity> ended = start.endedSeats();
+            taking.tell(start.witnessesBeside(self.node(), node -> session(contacts.of(node))), seat, isHeld -> {
+                if (isHeld && start.confirms(before) && successor == null) {
+                    endedSeats = ended;
+                    context.links().holders().onColdStart(seat, best.members(), heard);
+                    finish(chosen, seat);
+                } else {
+                    nextRound();
+                }
+            });
         }
     }
 
@@ -376,22 +385,13 @@ final class Restart {
                 askOthers();
                 return;
             }
-            Session own = sessions.to(Endpoint.dialed(self.address(), Service.RAFT));
-            own.call(
-                    new Survey(self.node(), self.address(), 0),
-                    ANSWER_TICKS * context.tickNs(),
-                    standing -> {
-                        if (standing.boot() == boot) {
-                            askOthers();
-                        } else {
-                            own.close();
-                            waitFor(self.address() + " to lead to this process. Check node.id and advertise");
-                        }
-                    },
-                    failure -> {
-                        own.close();
-                        askOthers();
-                    });
+            new OwnAddress(sessions, self, boot).check(ANSWER_TICKS * context.tickNs(), isTaken -> {
+                if (isTaken) {
+                    waitFor(self.address() + " to lead to this process. Check node.id and advertise");
+                } else {
+                    askOthers();
+                }
+            });
         }
 
         private void askOthers() {

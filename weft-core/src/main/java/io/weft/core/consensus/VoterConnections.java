@@ -2,6 +2,7 @@ package io.weft.core.consensus;
 
 import io.weft.core.consensus.Messages.Envelope;
 import io.weft.core.consensus.Messages.Letter;
+import io.weft.core.consensus.SeatHolders.Unheeded;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Routes;
@@ -9,6 +10,7 @@ import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
@@ -26,6 +28,8 @@ final class VoterConnections {
     private final Map<Integer, Link> links = new HashMap<>();
     private final Map<Integer, Session> askers = new HashMap<>();
     private final Map<Integer, String> addresses = new HashMap<>();
+    private final SeatHolders holders = new SeatHolders();
+    private Consumer<Unheeded> onUnheeded = refusal -> {};
     private long starvedNs;
 
     VoterConnections(Loop loop, String address, long patienceNs, Consumer<Envelope> onEnvelope) {
@@ -33,7 +37,7 @@ final class VoterConnections {
         this.ownAddress = address;
         this.patienceNs = patienceNs;
         this.onEnvelope = onEnvelope;
-        this.answers = new Routes().onNotice(Letter.class, (session, letter) -> {
+        this.answers = onLetters(new Routes(), (session, letter) -> {
             Envelope envelope = letter.envelope();
             Link link = links.get(envelope.from().node());
             if (link != null) {
@@ -43,10 +47,36 @@ final class VoterConnections {
         });
     }
 
+    private Routes onLetters(Routes routes, BiConsumer<Session, Letter> onHeeded) {
+        return routes.onNotice(Letter.class, (session, letter) -> {
+                    if (holders.heeds(letter)) {
+                        onHeeded.accept(session, letter);
+                    } else if (session.connection().isWritable()) {
+                        session.tell(new Unheeded(
+                                letter.envelope().to().node(),
+                                letter.boot(),
+                                letter.envelope().body().isAnswer()));
+                    }
+                })
+                .onNotice(Unheeded.class, (session, refusal) -> {
+                    if (refusal.boot() == holders.boot()) {
+                        onUnheeded.accept(refusal);
+                    }
+                });
+    }
+
+    SeatHolders holders() {
+        return holders;
+    }
+
+    void onUnheeded(Consumer<Unheeded> listener) {
+        onUnheeded = listener;
+    }
+
     /** Adds the routes for accepted connections. {@code onHangUp} gets a node whose connection has broken. A sender that
      * {@code isReplaced} may be a second process, and says nothing of where its node is. */
     Routes accept(Routes routes, Predicate<Identity> isReplaced, IntConsumer onHangUp) {
-        return routes.onNotice(Letter.class, (session, letter) -> {
+        return onLetters(routes, (session, letter) -> {
                     Envelope envelope = letter.envelope();
                     if (!isReplaced.test(envelope.from())) {
                         seen(envelope.from().node(), letter.replyTo());
@@ -84,10 +114,16 @@ final class VoterConnections {
         return session != null && session.isOpen() && session.connection().peerRelease() < release;
     }
 
+    /** False unless that node has connected to this one. */
+    boolean runsRelease(int node, int least) {
+        Session session = askers.get(node);
+        return session != null && session.isOpen() && session.connection().peerRelease() >= least;
+    }
+
     void send(Envelope envelope) {
         Session session = envelope.body().isAnswer() ? askers.get(envelope.to().node()) : asking(envelope.to());
         if (session != null && session.isOpen() && session.connection().isWritable()) {
-            session.tell(new Letter(ownAddress, envelope));
+            session.tell(holders.sign(ownAddress, envelope));
         }
     }
 

@@ -115,7 +115,7 @@ final class ScriptedPeers implements Replica.Owner, Consensus.StateMachine {
         peers.execute(() -> sessions.computeIfAbsent(
                         from.node(),
                         node -> Session.connect(peers, new Endpoint(SELF.address(), Service.RAFT), peerRoutes))
-                .tell(new Letter(from.address(), new Envelope(from, SELF, term, body))));
+                .tell(new Letter(from.address(), new Envelope(from, SELF, term, body), 0, 0)));
     }
 
     void onLoop(Runnable task) {

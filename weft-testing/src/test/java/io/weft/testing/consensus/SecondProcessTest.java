@@ -103,6 +103,79 @@ class SecondProcessTest {
         group.awaitHealth();
     }
 
+    /** The first process sleeps through a cold start, in which its address leads to the second. Later it leads back. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void behindAnAddressThatLeadsToBothInTurn(boolean othersRestartSince) {
+        Group group = Group.running(1, 3, 0);
+        Node real = group.nodes.get(0);
+        Node twin = twinOf(group, real, true);
+        List<Node> others = group.nodes.subList(1, 3);
+        real.machine.pause();
+        others.forEach(node -> node.machine.kill());
+        group.world.name(real.advertised, twin.machine);
+        // With the log at hand it is as quick as the others, and does not join through their leader.
+        twin.machine.disk().restore(real.machine.disk().backUp());
+        others.forEach(node -> group.world.network().slow(node.machine, Duration.ofMillis(20)));
+        twin.start();
+        others.forEach(Node::start);
+        group.world.runUntil("it votes", A_WHILE, twin::votes);
+        group.world.network().heal();
+        for (Node other : othersRestartSince ? others : List.<Node>of()) {
+            group.world.run(Duration.ofSeconds(1));
+            other.machine.kill();
+            other.start();
+            group.world.runUntil("it is back", A_WHILE, other::votes);
+        }
+        group.awaitProgress();
+
+        real.machine.resume();
+        assertOneRootThoughEachHasAPartner(group, real, twin);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+    void whenBothStartAtOnceBehindSuchAnAddress(int seed) {
+        Group group = Group.running(seed, 3, 0);
+        Node real = group.nodes.get(0);
+        Node twin = twinOf(group, real, true);
+        group.nodes.forEach(node -> node.machine.kill());
+        twin.machine.disk().restore(real.machine.disk().backUp());
+        group.world.network().partition(List.of(real.machine), List.of(twin.machine));
+        group.nodes.subList(1, 3).forEach(node -> group.world.network().slow(node.machine, Duration.ofMillis(20)));
+        group.world.name(real.advertised, twin.machine);
+        twin.start();
+        group.world.run(Duration.ofMillis(100));
+        group.nodes.forEach(Node::start);
+        for (int turn = 0; turn < 40; turn++) {
+            group.world.run(Duration.ofMillis(60L * seed));
+            group.world.name(real.advertised, (turn % 2 == 0 ? real : twin).machine);
+        }
+        group.world.network().heal();
+
+        assertOneRootThoughEachHasAPartner(group, real, twin);
+    }
+
+    private static void assertOneRootThoughEachHasAPartner(Group group, Node real, Node twin) {
+        boolean thirdLeads = group.nodes.get(2).consensus().isLeader();
+        List<Node> first = List.of(real, group.nodes.get(thirdLeads ? 1 : 2));
+        List<Node> second = List.of(twin, group.nodes.get(thirdLeads ? 2 : 1));
+        group.world
+                .network()
+                .partition(
+                        first.stream().map(node -> node.machine).toList(),
+                        second.stream().map(node -> node.machine).toList());
+        group.world.name(real.advertised, real.machine);
+        group.world.run(Duration.ofSeconds(5));
+
+        assertThat(List.of(first, second))
+                .anyMatch(
+                        side -> side.stream().noneMatch(node -> node.consensus().isLeader()));
+        twin.machine.kill();
+        group.world.network().heal();
+        group.awaitHealth();
+    }
+
     private static Node twinOf(Group group, Node real, boolean sameAddress) {
         Node twin = group.new Node(real.id, "elsewhere:7400");
         if (sameAddress) {

@@ -141,6 +141,35 @@ class ForeignFolderTest {
         assertThat(site.read()).isEqualTo(acknowledged);
     }
 
+    /** Neither side sees the other's log, so both start. They meet once the cut has healed. */
+    @ParameterizedTest
+    @CsvSource({"1, 2, 3", "1, 3, 2", "3, 1, 2", "3, 2, 1"})
+    void norDoesOneWhoseSidesAreCutOffFromEachOther(int empty, int right, int foreign) {
+        startWithRolesApart();
+        SimDisk.Backup earlier = startAfresh(foreign);
+        SortedMap<Long, String> acknowledged = site.publish("new", 50);
+        site.killAll();
+        SimDisk.Backup own = site.disk(foreign).backUp();
+        site.disk(empty).wipe();
+        site.disk(foreign).restore(earlier);
+        cluster.world().network().partition(List.of(cluster.machine(right)), List.of(cluster.machine(foreign)));
+        List.of(right, foreign).forEach(node -> cluster.machine(node).expectHalt());
+        List.of(1, 2, 3).forEach(cluster::start);
+        cluster.world().run(ofSeconds(2));
+        CompletableFuture<?> recovery = site.client().admin().recover();
+        cluster.world().run(ofSeconds(60));
+        assertThat(recovery).isDone();
+
+        cluster.world().network().heal();
+        cluster.world().run(ofSeconds(10));
+        site.killAll();
+        site.disk(empty).wipe();
+        site.disk(foreign).restore(own);
+        site.restartAll();
+
+        assertThat(site.read()).isEqualTo(acknowledged);
+    }
+
     /** The foreign folder is the only disk at fault here. */
     @Test
     void norDoesOneThatHasLaggedSinceTheClusterWasCreated() {
