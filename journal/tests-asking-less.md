@@ -102,7 +102,7 @@ An independent review read every test that changed or went since release 0.3. "T
 | `WakingTest.itStillServesTheWholeOfAnIdleLog` | Eight readers for four. Each picks a server at random, and at its seed all four missed the leaves. Over eight other seeds, 25 of 31 servers were leaves, against 26 of 32 on release 0.3 |
 | `LateCopiesTest` | `UseTopics` has no case, and no guard. A late copy creates a deleted topic again, as a late message does |
 | `KeepingTest.retentionBySizeKeepsDisksLevel` | Tried, and it fails with 773 KiB against 768. That bound was inside the noise: release 0.3 passes it at some moment in 7 of 12 seeds, with peaks up to 784. The mean has risen from 744 to 756 KiB, for a cause that is not traced, and peaks reach 792. The replacement's bound for peaks is lowered from 832 to 800 |
-| `Simulation` | A random trim no longer passes the reader that checks the index, which must see every message |
+| `Simulation` | A random trim no longer passed the reader that checks the index. It does again, since the check now also gets what the plain reader has read |
 
 **These ask less because the promise changed,** as the changelog says.
 
@@ -142,7 +142,7 @@ Each was checked by a reader who had not made the change.
 | `EarlyDeletionTest` | Counts logical bytes, since extents are shared | Weaker alone. `KeepingTest` and `DiskStoreTest` bound the space |
 | `KafkaOffsetsTest`, a producer's extra wait | 2.5 ms in place of 2.0 | The old one was wrong: over 1,501 sends the old code took 2.0 to 2.4, and the new 2.1 to 2.3 |
 | `FeedTest`, a lone replay through relays | Removed, and since restored | The system had got worse: 1.4 times the brokers' bytes. It is [within 1.2 again](what-readers-cost.md) |
-| `PeerHealthTest` | No longer checks that "full" starts no pause | Slightly weaker |
+| `PeerHealthTest` | No longer checks that "full" starts no pause | `SegmentWriterTest.aFullDiskStartsNoPause` now does |
 
 ## With quotas, and batches that share packets
 

@@ -1,5 +1,6 @@
 package io.weft.testing.cluster;
 
+import io.weft.client.TrimmedException;
 import io.weft.client.Message;
 import io.weft.client.Reader;
 import io.weft.client.Weft;
@@ -34,7 +35,7 @@ import java.util.function.Consumer;
 
 /**
  * Reads the whole log into an {@link IndexModel}, asks the topic index random questions meanwhile, and in the end holds every
- * answer against the model. Nothing may be trimmed before it has been {@link #position read}.
+ * answer against the model. Nothing may be trimmed before it has been {@link #position read} or {@linkplain #add added}.
  */
 public final class IndexCheck {
     private static final Duration PAUSE = Duration.ofMillis(20);
@@ -52,6 +53,7 @@ public final class IndexCheck {
     private final Map<Long, Topic> topicsByVersion = new HashMap<>();
     private final Set<String> names = new TreeSet<>();
     private final List<Answered> answered = new ArrayList<>();
+    private long modelled;
     private boolean running = true;
 
     private record Answered(long atLeast, Question question, Answer answer) {}
@@ -122,10 +124,25 @@ public final class IndexCheck {
         return topic == null ? 0 : answer.places().size();
     }
 
+    /** Takes a message from a reader of the whole log. It may have had it before. */
+    public void add(Message message) {
+        if (message.position() >= modelled) {
+            modelled = message.position() + 1;
+            model.add(message);
+            names.add(message.topic());
+        }
+    }
+
     private void poll() {
-        for (List<Message> got = reader.poll(Duration.ZERO); !got.isEmpty(); got = reader.poll(Duration.ZERO)) {
-            got.forEach(model::add);
-            got.forEach(message -> names.add(message.topic()));
+        try {
+            for (List<Message> got = reader.poll(Duration.ZERO); !got.isEmpty(); got = reader.poll(Duration.ZERO)) {
+                got.forEach(this::add);
+            }
+        } catch (TrimmedException e) {
+            if (e.start() > modelled) {
+                throw e;
+            }
+            reader.seek(e.start());
         }
         if (model.any(random) != null && random.nextInt(4) == 0) {
             ask(random.nextBoolean() ? AskPlaces.FRESH : position(), List.of(anyQuestion()));

@@ -1,5 +1,7 @@
 package io.weft.testing.cluster;
 
+import java.util.function.Consumer;
+import io.weft.client.Message;
 import io.weft.cli.check.Checker;
 import io.weft.cli.check.Verdict;
 import io.weft.client.GroupInfo;
@@ -28,6 +30,7 @@ public final class SimLoad implements SimClients {
     private final Checker checker = new Checker();
     private final List<Client> clients = new ArrayList<>();
     private final Duration deliveryTimeout;
+    private Consumer<Message> onDelivered = message -> {};
     private long numbers;
     private boolean publishing = true;
     private boolean reading = true;
@@ -88,6 +91,11 @@ public final class SimLoad implements SimClients {
     @Override
     public long delivered() {
         return clients.get(0).readers.get(0).position();
+    }
+
+    /** The listener gets all that readers of the whole log get, and so every message below {@link #delivered}, some more than once. */
+    public void onDelivered(Consumer<Message> listener) {
+        onDelivered = listener;
     }
 
     /** Kills the process of one of the three clients, and starts it again. */
@@ -223,7 +231,7 @@ public final class SimLoad implements SimClients {
 
         void addReader(SimReader.Kind kind) {
             readers.add(new SimReader(
-                    checker, () -> weft.reader().sessionTimeout(Duration.ofSeconds(1)), () -> numbers++, kind));
+                    checker, () -> weft.reader().sessionTimeout(Duration.ofSeconds(1)), () -> numbers++, kind, message -> onDelivered.accept(message)));
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.weft.testing.cluster;
 
+import java.util.function.Consumer;
 import io.weft.cli.check.History;
 import io.weft.client.Message;
 import io.weft.client.Reader;
@@ -23,12 +24,14 @@ final class SimReader {
     private final Supplier<ReaderBuilder> builder;
     private final LongSupplier numbers;
     private final Kind kind;
+    private final Consumer<Message> ofWholeLog;
     private @Nullable CompletableFuture<Reader> opening;
     private @Nullable Reader reader;
     private long number;
     private int polls;
 
-    SimReader(History history, Supplier<ReaderBuilder> builder, LongSupplier numbers, Kind kind) {
+    SimReader(History history, Supplier<ReaderBuilder> builder, LongSupplier numbers, Kind kind, Consumer<Message> ofWholeLog) {
+this.ofWholeLog = ofWholeLog;
         this.history = history;
         this.builder = builder;
         this.numbers = numbers;
@@ -75,6 +78,7 @@ final class SimReader {
     }
 
     private void record(Message message) {
+if (kind.group.isEmpty() && kind.tag < 0) {ofWholeLog.accept(message);}
         byte[] value = Objects.requireNonNull(message.value());
         history.read(
                 number,

@@ -237,6 +237,21 @@ class SegmentWriterTest {
         rig.verify();
     }
 
+    @Test
+    void aFullDiskStartsNoPause() {
+        StoreRig rig = new StoreRig(9, 1, 3, "disk.reserved.bytes", "64KiB");
+        rig.machine(2).disk().setCapacity(128 << 10);
+        StoreRig.Load load = rig.new Load(1);
+        rig.run(2000);
+        rig.machine(2).disk().setCapacity(1 << 30);
+        rig.run(1000);
+        load.finish();
+
+        assertThat(List.of("down", "avoided", "healthy"))
+                .map(state -> rig.machine(1).host().metrics().counter("weft.store.replica.changes", "to", state).count())
+                .containsExactly(1.0, 0.0, 1.0);
+    }
+
     /** Every closed segment takes room in the catalog, however little it holds. */
     @Test
     void aMessageEveryTwelveSecondsDoesNotTakeASegmentEach() {
