@@ -10,7 +10,6 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 | --- | --- |
 | [backup-refused-in-upgrade-with-bucket](backup-refused-in-upgrade-with-bucket.md) | During an upgrade from 0.4, this release's command does not back up a cluster that has an object store |
 | [bucket-unnoticed-copy-deletes-objects](bucket-unnoticed-copy-deletes-objects.md) | A copy of an idle cluster's folders can delete that cluster's objects |
-| [forgotten-leader-of-replaced-voters](recovery/forgotten-leader-of-replaced-voters.md) | After a rollback with clocks behind, nodes can look for a forgotten leader for good |
 | [groups-key-or-until-reader-told-falsely](groups-key-or-until-reader-told-falsely.md) | A reader of one key, or with an end, can be stopped by a trim of messages that it would never return |
 | [groups-share-told-of-message-hidden-before](groups-share-told-of-message-hidden-before.md) | A reader of a share of the keys gets `TrimmedException` for a message that was hidden before it began |
 | [kafka-held-change-on-open-connection](kafka-held-change-on-open-connection.md) | A Kafka admin call that the network holds up can undo later changes, unless its client is Java's or has closed the connection |
@@ -338,6 +337,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [topics-table-runs-nodes-out-of-memory](topics-table-runs-nodes-out-of-memory.md) | A table of topics within its stated limits runs a node of 1 GiB out of memory |
 | [topics-unlimited-bytes-deletes-messages](topics-unlimited-bytes-deletes-messages.md) | Raising a topic's `retention.bytes` to unlimited deletes its archived messages |
 | [try-publish-waits-for-room](try-publish-waits-for-room.md) | `tryPublish` can wait for room |
+| [two-processes-behind-one-address](two-processes-behind-one-address.md) | Two processes behind one address each formed a root with another voter |
 | [upgrade-failed-trim-deletes-later](upgrade-failed-trim-deletes-later.md) | An `admin trim` that had failed deleted the messages later |
 | [upgrade-forced-trim-kills-old-voters](upgrade-forced-trim-kills-old-voters.md) | A forced trim during an upgrade from 0.3 stopped the voters that still ran 0.3 |
 | [upgrade-from-0.1-full-disks-elect-no-leader](upgrade-from-0.1-full-disks-elect-no-leader.md) | Data of 0.1 on full disks elected no leader, so it could not be read |
@@ -570,6 +570,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [accepting-rollback-needs-two-starts](recovery/accepting-rollback-needs-two-starts.md) | On nodes with all roles, a rollback cannot be accepted without many restarts |
 | [backup-overwritten-after-rollback](recovery/backup-overwritten-after-rollback.md) | A backup of a cluster that had been rolled back destroyed the good backup |
 | [failed-handover-fakes-rollback](recovery/failed-handover-fakes-rollback.md) | A leader whose hand-overs had failed reported a rollback that never happened, and the log stopped |
+| [forgotten-leader-of-replaced-voters](recovery/forgotten-leader-of-replaced-voters.md) | After a rollback with clocks behind, nodes can look for a forgotten leader for good |
 | [lag-counts-given-up-messages](recovery/lag-counts-given-up-messages.md) | After a recovery, a group's lag counted the messages that were given up, and was called exact |
 | [late-recover-forces-cold-start](recovery/late-recover-forces-cold-start.md) | A late copy of an operator's consent could force a later cold start |
 | [latest-disks-of-later-era-destroyed](recovery/latest-disks-of-later-era-destroyed.md) | After a rollback to before a recovery, the voters' latest disks were overwritten |

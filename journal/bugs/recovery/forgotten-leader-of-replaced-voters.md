@@ -6,8 +6,10 @@
 
 **Cause.** Nodes keep the highest leader term that they have heard of. A leader passes that only if a node shows a view of it, or if most of its voters follow, and neither holds here.
 
-**Open.** To pass any higher term would let a root that a recovery has replaced draw the new one's nodes away. Not tried: to send each leader's history along with its term, which changes what all releases exchange.
-Stopping all nodes and starting them again ends it, since the term is only in memory.
+**Fix.** A node without news hands its view's history and term to each node that it compares leaders with. Those show it to a leader in its stead, so the proof lasts as long as the term is remembered.
+To pass any higher term would let a root that a recovery has replaced draw the new one's nodes away.
+
+**Cost.** About 70 bytes in each such question and answer. Nodes of earlier releases hand nothing on.
 
 **Considered**, and not built:
 
@@ -17,4 +19,4 @@ Stopping all nodes and starting them again ends it, since the term is only in me
 | A leader passes any term if all of its own voters follow it | So do those of a root that a recovery has replaced, if it has taken new voters since |
 | A restarted broker shows the term in its `seen.*` file | The file has no lineage to compare, and a term in which nothing was stored leaves none |
 
-**Test.** `RollbackWithClocksTest.alsoIfMostVotersWereReplaced`, which is expected to fail.
+**Test.** `RollbackWithClocksTest.alsoIfMostVotersWereReplaced`, which failed before.

@@ -21,7 +21,7 @@ For a node to show its view, it must meet the lower leader. So a leader names it
 
 A first design passed a term only if that leader's own node followed. It failed while that node was down.
 
-[One case remains](forgotten-leader-of-replaced-voters.md) in which nodes wait for the wrong leader.
+[One case](forgotten-leader-of-replaced-voters.md) in which nodes waited for the wrong leader was fixed later.
 
 **Test.** `RollbackWithClocksTest`, which has a case that fails without each part.
 

@@ -1,6 +1,7 @@
 package io.weft.core.membership;
 
 import io.weft.core.membership.PeerMessages.CompareLeaders;
+import io.weft.core.membership.PeerMessages.Compared;
 import io.weft.core.membership.PeerMessages.Leader;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.Member;
@@ -14,7 +15,6 @@ import io.weft.protocol.time.Times;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +35,7 @@ final class LeaderFinder {
     private final List<String> seeds;
     private final long timeoutNs;
     private final Runnable onChange;
-    private final Consumer<Leader> onEarlier;
+    private final LeaderTermWitness witness;
     private final Backoff backoff;
     private final AbsentNodes absent;
     private long announcedNs;
@@ -49,7 +49,7 @@ final class LeaderFinder {
     /** Until it has joined, a node cannot know how large its cluster is. */
     private boolean sparing = true;
 
-    LeaderFinder(Loop loop, List<String> seeds, long timeoutNs, Runnable onChange, Consumer<Leader> onEarlier) {
+    LeaderFinder(Loop loop, List<String> seeds, long timeoutNs, Runnable onChange, LeaderTermWitness witness) {
         this.loop = loop;
         this.seeds = seeds;
         this.absent = new AbsentNodes(seeds);
@@ -57,7 +57,7 @@ final class LeaderFinder {
         this.timeoutNs = Math.min(timeoutNs, Times.CALL_NS);
         this.backoff = new Backoff(this.timeoutNs / 8, 2 * this.timeoutNs);
         this.onChange = onChange;
-        this.onEarlier = onEarlier;
+        this.witness = witness;
         this.turn = loop.random().nextInt(1 << 16);
         this.nextRoundNs = loop.nowNs();
     }
@@ -83,8 +83,14 @@ final class LeaderFinder {
             }
             onChange.run();
         } else if (other.leaderTerm() < leader.leaderTerm()) {
-            onEarlier.accept(other);
+            witness.onHeardOf(other);
         }
+    }
+
+    Compared onCompare(CompareLeaders other) {
+        witness.onHanded(other.shown());
+        learn(other.known());
+        return new Compared(toTell(), witness.toShow());
     }
 
     void onPong(Member peer, long leaderTerm) {
@@ -131,6 +137,9 @@ final class LeaderFinder {
         if (loop.nowNs() - announcedNs >= Times.HOUSEKEEPING_NS) {
             announcedNs = loop.nowNs();
             absent.next(view).forEach(address -> compareWith(address, () -> {}));
+            if (own != null && own.leaderTerm() < leader.leaderTerm()) {
+                witness.onOutranked(own);
+            }
         }
     }
 
@@ -145,11 +154,12 @@ final class LeaderFinder {
         OneCall.send(
                 loop,
                 new Endpoint(address, Service.PEER),
-                new CompareLeaders(toTell()),
+                new CompareLeaders(toTell(), witness.toShow()),
                 4 * timeoutNs,
                 other -> {
                     onDone.run();
-                    learn(other);
+                    witness.onHanded(other.shown());
+                    learn(other.known());
                 },
                 failure -> onDone.run());
     }

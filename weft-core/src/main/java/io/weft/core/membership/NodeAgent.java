@@ -58,7 +58,6 @@ public final class NodeAgent implements Agent {
     private final OncePerTurn publish;
     private final ViewLog views;
     private final LeaderFinder finder;
-    private final LeaderTermWitness witness;
     private final ViewFollower follower;
     private final ViewServer server;
     private final Joiner joiner;
@@ -87,9 +86,8 @@ public final class NodeAgent implements Agent {
         long timeoutNs = settings.get(ClusterSettings.FAILURE_TIMEOUT);
         this.publish = new OncePerTurn(loop, this::publish);
         this.views = new ViewLog(publish::request);
-        this.witness = new LeaderTermWitness(loop);
-        this.finder = new LeaderFinder(
-                loop, settings.get(NodeSettings.SEEDS), timeoutNs, publish::request, this::onEarlierLeader);
+        LeaderTermWitness witness = new LeaderTermWitness(loop, views::view, this::hasFreshNews);
+        this.finder = new LeaderFinder(loop, settings.get(NodeSettings.SEEDS), timeoutNs, publish::request, witness);
         this.follower = new ViewFollower(
                 loop, settings.get(NodeSettings.NODE_ID), views, finder, host.historyGate(), this::haltForRecovery);
         this.server = new ViewServer(views, finder, routes);
@@ -112,10 +110,7 @@ public final class NodeAgent implements Agent {
                     }
                 })
                 .onRequest(PeerMessages.AskProcess.class, (ask, reply) -> reply.send(joiner.process()))
-                .onRequest(CompareLeaders.class, (compare, reply) -> {
-                    finder.learn(compare.known());
-                    reply.send(finder.toTell());
-                })
+                .onRequest(CompareLeaders.class, (compare, reply) -> reply.send(finder.onCompare(compare)))
                 .onRequest(Dials.Dial.class, (dial, reply) -> Dials.answer(own, dial, reply::send))
                 .onRequest(
                         RoundTrips.MeasureDelays.class,
@@ -241,11 +236,8 @@ public final class NodeAgent implements Agent {
         loop.execute(() -> stalls.suspect(address));
     }
 
-    /** A node that has news hears from a root that has its view. */
-    private void onEarlierLeader(Leader earlier) {
-        if (!follower.hasFreshNews()) {
-            witness.onHeardOf(earlier, views.view());
-        }
+    private boolean hasFreshNews() {
+        return follower.hasFreshNews();
     }
 
     private long count(Predicate<Member> condition) {

@@ -1,7 +1,9 @@
 package io.weft.core.membership;
 
+import io.weft.core.timeline.LeaderTerms;
 import io.weft.core.view.ViewChange;
 import io.weft.core.view.WholeView;
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Tag;
 import java.util.List;
@@ -30,9 +32,12 @@ public final class PeerMessages {
         public static final Leader UNKNOWN = new Leader(0, 0, 0, "", List.of());
     }
 
-    /** Both sides learn of the later of the leaders that they know. */
+    /** Both sides learn of the later of the leaders that they know, and of what the other {@linkplain LeaderTermWitness could show}. */
     @Tag(0xEAEA2805)
-    public record CompareLeaders(Leader known) implements Request<Leader> {}
+    public record CompareLeaders(Leader known, @Added LeaderTerms.@Nullable Show shown) implements Request<Compared> {}
+
+    /** Earlier releases send and read a bare {@link Leader}, which has the same bytes. */
+    public record Compared(Leader known, @Added LeaderTerms.@Nullable Show shown) {}
 
     /** A node asks this at the address that it advertises, to find out whether it is the one that answers there. */
     @Tag(0x2E94B7C3)

@@ -1,8 +1,8 @@
 package io.weft.testing.cluster;
 
-import io.weft.client.TrimmedException;
 import io.weft.client.Message;
 import io.weft.client.Reader;
+import io.weft.client.TrimmedException;
 import io.weft.client.Weft;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.net.Endpoint;

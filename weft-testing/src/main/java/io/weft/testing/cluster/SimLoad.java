@@ -1,11 +1,10 @@
 package io.weft.testing.cluster;
 
-import java.util.function.Consumer;
-import io.weft.client.Message;
 import io.weft.cli.check.Checker;
 import io.weft.cli.check.Verdict;
 import io.weft.client.GroupInfo;
 import io.weft.client.Groups;
+import io.weft.client.Message;
 import io.weft.client.Weft;
 import io.weft.testing.sim.SimMachine;
 import io.weft.testing.sim.SimWorld;
@@ -15,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -231,7 +231,11 @@ public final class SimLoad implements SimClients {
 
         void addReader(SimReader.Kind kind) {
             readers.add(new SimReader(
-                    checker, () -> weft.reader().sessionTimeout(Duration.ofSeconds(1)), () -> numbers++, kind, message -> onDelivered.accept(message)));
+                    checker,
+                    () -> weft.reader().sessionTimeout(Duration.ofSeconds(1)),
+                    () -> numbers++,
+                    kind,
+                    message -> onDelivered.accept(message)));
         }
     }
 }

@@ -1,6 +1,5 @@
 package io.weft.testing.cluster;
 
-import java.util.function.Consumer;
 import io.weft.cli.check.History;
 import io.weft.client.Message;
 import io.weft.client.Reader;
@@ -9,6 +8,7 @@ import io.weft.client.TrimmedException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +30,13 @@ final class SimReader {
     private long number;
     private int polls;
 
-    SimReader(History history, Supplier<ReaderBuilder> builder, LongSupplier numbers, Kind kind, Consumer<Message> ofWholeLog) {
-this.ofWholeLog = ofWholeLog;
+    SimReader(
+            History history,
+            Supplier<ReaderBuilder> builder,
+            LongSupplier numbers,
+            Kind kind,
+            Consumer<Message> ofWholeLog) {
+        this.ofWholeLog = ofWholeLog;
         this.history = history;
         this.builder = builder;
         this.numbers = numbers;
@@ -78,7 +83,9 @@ this.ofWholeLog = ofWholeLog;
     }
 
     private void record(Message message) {
-if (kind.group.isEmpty() && kind.tag < 0) {ofWholeLog.accept(message);}
+        if (kind.group.isEmpty() && kind.tag < 0) {
+            ofWholeLog.accept(message);
+        }
         byte[] value = Objects.requireNonNull(message.value());
         history.read(
                 number,

@@ -75,7 +75,7 @@ public final class Simulation {
         Duration deliveryTimeout = Duration.ofMillis(random.nextBoolean() ? 30_000 : 100 + random.nextInt(1000));
         SimLoad load = new SimLoad(cluster, 3 + random.nextInt(12), 50 << random.nextInt(3), deliveryTimeout);
         IndexCheck index = new IndexCheck(cluster);
-load.onDelivered(index::add);
+        load.onDelivered(index::add);
         cluster.world().run(Duration.ofMillis(random.nextInt(1000)));
         RandomFaults faults = new RandomFaults(cluster, load, () -> Long.MAX_VALUE, votersChange);
         if (seed >= FIRST_GARBLING_SEED) {

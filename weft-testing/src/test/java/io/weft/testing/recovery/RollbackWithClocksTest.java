@@ -17,7 +17,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The voters' clocks go back with their disks, so their next leader term is lower than one that a running node knows. */
 class RollbackWithClocksTest {
@@ -248,7 +247,6 @@ class RollbackWithClocksTest {
     }
 
     @Test
-    @ExpectedToFail("recovery/forgotten-leader-of-replaced-voters")
     void alsoIfMostVotersWereReplaced() {
         replaceMostVotersAndLoseThem();
 

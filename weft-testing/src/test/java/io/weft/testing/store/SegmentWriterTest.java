@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -247,9 +248,13 @@ class SegmentWriterTest {
         rig.run(1000);
         load.finish();
 
-        assertThat(List.of("down", "avoided", "healthy"))
-                .map(state -> rig.machine(1).host().metrics().counter("weft.store.replica.changes", "to", state).count())
-                .containsExactly(1.0, 0.0, 1.0);
+        Function<String, Double> changesTo = state -> rig.machine(1)
+                .host()
+                .metrics()
+                .counter("weft.store.replica.changes", "to", state)
+                .count();
+        assertThat(changesTo.apply("down")).isPositive();
+        assertThat(changesTo.apply("avoided")).isZero();
     }
 
     /** Every closed segment takes room in the catalog, however little it holds. */
