@@ -111,8 +111,7 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
         this.responses = new Responses(
                 lane.loop(),
                 channel,
-                lane.fetching().unsent(),
-                () -> abort(new IOException("it does not read its responses, and others wait for the memory")));
+                lane.fetching().unsent(), lane.fetching().largeRecords(), () -> abort(new IOException("it does not read its responses, and others wait for the memory")));
         this.producer = new Producer(
                 lane.producing(),
                 writers,
@@ -433,6 +432,7 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
             return;
         }
         exchange.response = response;
+exchange.freeRoom = exchange.header.apiKey() == ApiKeys.FETCH ? fetchHandler.handOverRoom() : null;
         lane.fetching().unsent().take(response.readableBytes());
         if (holding == exchange) {
             holding = null;
@@ -454,7 +454,7 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
             long sinceNs = lane.loop().nowNs();
             producer.onAnswer();
             peer.onAnswer();
-            responses.write(response, written -> {
+            responses.write(response, exchange.freeRoom, written -> {
                 if (exchange.header.apiKey() == ApiKeys.FETCH) {
                     fetchHandler.onSent(bytes, lane.loop().nowNs() - sinceNs);
                 }

@@ -15,7 +15,7 @@ record FetchQuota(Throttle quotas) {
 
     /** The request is cut to a turn's size, so that its debt is paid long before a client would time out. */
     CompletableFuture<ByteBuf> within(
-            String user, FetchRequestData request, Supplier<CompletableFuture<ByteBuf>> fetch) {
+            String user, FetchRequestData request, Supplier<CompletableFuture<ByteBuf>> fetch, Runnable onDropped) {
         if (user.isEmpty()) {
             return fetch.get();
         }
@@ -23,7 +23,7 @@ record FetchQuota(Throttle quotas) {
                     request.setMaxBytes((int) Math.min(request.maxBytes(), quotas.turnBytes(user)));
                     return fetch.get();
                 })
-                .thenCompose(response -> pay(user, response, () -> {
+                .thenCompose(response -> pay(user, response, onDropped, () -> {
                     request.setMaxWaitMs(0);
                     return fetch.get();
                 }));
@@ -31,14 +31,14 @@ record FetchQuota(Throttle quotas) {
 
     /** Others may have spent the quota while this one read or waited for records. It then needs a turn of its own size. */
     private CompletableFuture<ByteBuf> pay(
-            String user, ByteBuf response, Supplier<CompletableFuture<ByteBuf>> fetchAgain) {
+            String user, ByteBuf response, Runnable onDropped, Supplier<CompletableFuture<ByteBuf>> fetchAgain) {
         int bytes = response.readableBytes();
         if (quotas.spareBytes(user) > 0) {
             return completedFuture(spend(user, response));
         } else if (bytes <= HELD_BYTES) {
             return inTurn(user, () -> completedFuture(spend(user, response)));
         }
-        response.release();
+        response.release(); onDropped.run();
         return inTurn(user, () -> {
             quotas.reserve(user, bytes);
             return fetchAgain

@@ -1,5 +1,7 @@
 package io.weft.kafka;
 
+import org.jspecify.annotations.Nullable;
+import io.weft.protocol.memory.FrameQueue;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -13,30 +15,34 @@ final class Responses {
     private final Loop loop;
     private final Channel channel;
     private final Budget memory;
+private final FrameQueue largeRecords;
     private final SocketBacklog backlog;
     private final Runnable onTooSlow;
     private final Pace pace = new Pace();
     private long unsentBytes;
+private int unsentLargeRecords;
     private boolean ticking;
 
-    Responses(Loop loop, Channel channel, Budget memory, Runnable onTooSlow) {
+    Responses(Loop loop, Channel channel, Budget memory, FrameQueue largeRecords, Runnable onTooSlow) {
         this.loop = loop;
         this.channel = channel;
         this.memory = memory;
+this.largeRecords = largeRecords;
         this.backlog = new SocketBacklog(channel);
         this.onTooSlow = onTooSlow;
     }
 
     /** Gives the response's bytes back to the budget once they have left, and then tells {@code onSent}. */
-    void write(ByteBuf response, ChannelFutureListener onSent) {
+    void write(ByteBuf response, @Nullable Runnable freeRoom, ChannelFutureListener onSent) {
         int bytes = response.readableBytes();
         unsentBytes += bytes;
+unsentLargeRecords += freeRoom == null ? 0 : 1;
         backlog.write(
                 response,
                 channel.newPromise()
                         .addListener(written -> {
                             unsentBytes -= bytes;
-                            memory.giveBack(bytes);
+                            memory.giveBack(bytes); if (freeRoom != null) { unsentLargeRecords--; freeRoom.run(); }
                         })
                         .addListener(onSent));
     }
@@ -59,7 +65,8 @@ final class Responses {
             ticking = true;
             loop.schedule(Pace.TICK_NS, () -> {
                 ticking = false;
-                if (pace.isTooSlow(backlog.sentBytes(), unsentBytes, keepOthersWaiting())) {
+                boolean isWanted = keepOthersWaiting() || (unsentLargeRecords > 0 && largeRecords.isAwaited());
+if (pace.isTooSlow(backlog.sentBytes(), unsentBytes, isWanted)) {
                     onTooSlow.run();
                 }
                 keepTicking();

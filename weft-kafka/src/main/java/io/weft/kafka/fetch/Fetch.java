@@ -91,6 +91,7 @@ final class Fetch implements ArchiveWalk.Owner<PartitionResponse> {
             int leaderEpoch,
             Bookmarks bookmarks,
             ArchivePatience patience,
+            RecordRoom forLarge,
             int quickBytes) {
         this.context = context;
         this.principal = caller.principal();
@@ -103,6 +104,7 @@ final class Fetch implements ArchiveWalk.Owner<PartitionResponse> {
                 Math.max(0, Math.min(MAX_FETCH_BYTES, request.maxBytes())),
                 quickBytes,
                 context.unsent(),
+                forLarge,
                 leaderEpoch,
                 caller);
     }
@@ -388,7 +390,11 @@ final class Fetch implements ArchiveWalk.Owner<PartitionResponse> {
     private CompletableFuture<Void> awaitRoom() {
         CompletableFuture<Void> waited = new CompletableFuture<>();
         Runnable end = () -> waited.complete(null);
-        if (!room.starved || room.takenBytes > 0 || context.unsent().hasRoomOrElse(end)) {
+        if (!room.starved || room.takenBytes > 0 || isCutShort) {
+            return completedFuture(null);
+        } else if (room.awaitsLarge) {
+            room.forLarge.granted().thenRun(end);
+        } else if (context.unsent().hasRoomOrElse(end)) {
             return completedFuture(null);
         }
         context.loop().schedule(ROOM_NS, end);

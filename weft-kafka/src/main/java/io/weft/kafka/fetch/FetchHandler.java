@@ -9,6 +9,7 @@ import io.weft.kafka.common.LeaderEpochs;
 import io.weft.kafka.common.SharedSettings;
 import io.weft.kafka.offset.PartitionExtents;
 import io.weft.kafka.topic.TopicTable;
+import io.weft.protocol.memory.FrameQueue;
 import io.weft.protocol.memory.Pace;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal.Right;
@@ -39,6 +40,7 @@ public final class FetchHandler {
     private final Context context;
     private final Bookmarks bookmarks;
     private final ArchivePatience patience;
+    private final RecordRoom forLarge;
     private @Nullable Fetch current;
 
     /** How much its client has shown that it takes within a tick. */
@@ -55,6 +57,7 @@ public final class FetchHandler {
      * What the connections of one loop share.
      *
      * @param unsent the records that have been gathered and not yet written to a socket
+     * @param largeRecords see {@link RecordRoom}. All loops share it
      * @param asked the partitions of the requests that are being answered
      * @param remembered those of which connections remember the last answer
      */
@@ -65,6 +68,7 @@ public final class FetchHandler {
             TopicTable topics,
             BlockCache cache,
             Budget unsent,
+            FrameQueue largeRecords,
             Budget asked,
             Budget remembered,
             Supplier<SharedSettings> shared,
@@ -80,6 +84,7 @@ public final class FetchHandler {
         this.context = context;
         this.bookmarks = new Bookmarks(context.remembered());
         this.patience = new ArchivePatience(context.loop());
+        this.forLarge = new RecordRoom(context.loop(), context.largeRecords(), context.unsent());
     }
 
     /** The response is valid only during the call of {@code encode}. */
@@ -104,8 +109,19 @@ public final class FetchHandler {
         quickBytes = (int) Math.max(LEAST_QUICK_BYTES, Math.min(Fetch.MAX_FETCH_BYTES, shown));
     }
 
+    /** The last response is about to be sent. If it has room for a large record, this must be run once it has left. */
+    public @Nullable Runnable handOverRoom() {
+        return forLarge.handOver();
+    }
+
+    /** The last response has been dropped. */
+    public void onDropped() {
+        forLarge.takeBack();
+    }
+
     public void close() {
         closed = true;
+        forLarge.leaveLine();
         bookmarks.replace(Map.of());
         if (current != null) {
             current.cutShort();
@@ -116,7 +132,8 @@ public final class FetchHandler {
             Caller caller, FetchRequestData request, boolean isWide, Function<ApiMessage, T> encode) {
         LeaderEpochs epochs = context.epochs().get();
         FetchResponseData response = new FetchResponseData();
-        Fetch fetch = new Fetch(context, caller, request, epochs.current(), bookmarks, patience, quickBytes);
+        forLarge.onFetch();
+        Fetch fetch = new Fetch(context, caller, request, epochs.current(), bookmarks, patience, forLarge, quickBytes);
         for (FetchTopic topic : request.topics()) {
             FetchableTopicResponse ofTopic = new FetchableTopicResponse().setTopic(topic.topic());
             response.responses().add(ofTopic);
@@ -136,6 +153,7 @@ public final class FetchHandler {
             looks.cancel();
             current = null;
             fetch.release();
+            forLarge.onFetched();
         });
     }
 

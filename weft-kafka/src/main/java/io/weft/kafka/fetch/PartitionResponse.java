@@ -82,6 +82,7 @@ final class PartitionResponse extends Partition {
         final int quickBytes;
 
         final Budget budget;
+        final RecordRoom forLarge;
         final int leaderEpoch;
         final boolean withPositions;
         final boolean takesZstd;
@@ -93,7 +94,17 @@ final class PartitionResponse extends Partition {
         /** Whether it has no record only because the lane had no memory for one. */
         boolean starved;
 
-        Room(ByteBufAllocator allocator, int maxBytes, int quickBytes, Budget budget, int leaderEpoch, Caller caller) {
+        /** Whether that record is a large one, which waits in line. */
+        boolean awaitsLarge;
+
+        Room(
+                ByteBufAllocator allocator,
+                int maxBytes,
+                int quickBytes,
+                Budget budget,
+                RecordRoom forLarge,
+                int leaderEpoch,
+                Caller caller) {
             this.withPositions = caller.clientId().contains(POSITION_HEADER);
             this.takesZstd = caller.version() >= FIRST_VERSION_WITH_ZSTD;
             this.leaderEpoch = leaderEpoch;
@@ -101,11 +112,22 @@ final class PartitionResponse extends Partition {
             this.maxBytes = maxBytes;
             this.quickBytes = quickBytes;
             this.budget = budget;
+            this.forLarge = forLarge;
         }
 
         boolean isFull(int nextBytes) {
             int mostBytes = budget.isHalfSpent() ? Math.min(quickBytes, maxBytes) : maxBytes;
-            return takenBytes > mostBytes - nextBytes || budget.freeBytes() <= 0;
+            return takenBytes > mostBytes - nextBytes || budget.freeBytes() <= nextBytes;
+        }
+
+        boolean admitsFirst(int bytes) {
+            boolean isLarge = bytes > SMALL_RECORD_BYTES;
+            if (isLarge ? forLarge.lend(bytes) : budget.hasRoomForSmall()) {
+                return true;
+            }
+            starved = true;
+            awaitsLarge |= isLarge;
+            return false;
         }
     }
 
@@ -156,8 +178,7 @@ final class PartitionResponse extends Partition {
         if (room.takenBytes > 0 && (room.isFull(length) || (!isEmpty() && bytes() + length > maxBytes))) {
             return false;
         }
-        if (room.budget.freeBytes() <= 0 && (length > SMALL_RECORD_BYTES || !room.budget.hasRoomForSmall())) {
-            room.starved = true;
+        if (room.takenBytes == 0 && !room.admitsFirst(length)) {
             return false;
         }
         int before = bytes();
@@ -252,6 +273,10 @@ final class PartitionResponse extends Partition {
     }
 
     private ByteBuf makeRoom(int length) {
+        if (length > Math.max(CHUNK_BYTES, out.maxFastWritableBytes())) {
+            // Netty would round up, by as much again.
+            return out.capacity(out.writerIndex() + length);
+        }
         return length <= out.maxFastWritableBytes()
                 ? out
                 : out.ensureWritable(Math.max(

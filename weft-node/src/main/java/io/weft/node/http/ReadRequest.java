@@ -47,6 +47,9 @@ final class ReadRequest implements Throttle.Waiter {
     private static final Duration TICK = Deadline.PATIENCE.dividedBy(200);
     private static final int STANDSTILL_TICKS = 40;
 
+    /** A minute. A client that needs longer for a piece, or for each 8 MiB of it, only trickles. */
+    private static final int TRICKLE_TICKS = 30 * STANDSTILL_TICKS;
+
     private final MessagesApi api;
     private final Exchange exchange;
     private final Principal caller;
@@ -71,6 +74,12 @@ final class ReadRequest implements Throttle.Waiter {
 
     /** Whether another poll may be worth while. */
     private boolean more;
+
+    /** Whether this piece is printed although the memory for lines is spent. */
+    private boolean onlySmall;
+
+    /** Whether the next message is too large for that. */
+    private boolean needsRoom;
 
     ReadRequest(MessagesApi api, Exchange exchange, Principal caller) {
         this.api = api;
@@ -191,17 +200,20 @@ final class ReadRequest implements Throttle.Waiter {
         exchange.endStream();
     }
 
-    /** A piece's size is known only once it is printed. So one may pass the share's limit, and the next waits until there is room. */
+    /** A piece's size is known only once it is printed. So one may pass the share's limit, and then only small ones go on until there is room. */
     @Override
     public void onTurn() {
         if (due) {
             return;
         }
-        if (unsent.usedBytes() < unsent.limitBytes()) {
+        onlySmall = unsent.usedBytes() >= unsent.limitBytes();
+        if (!onlySmall || !needsRoom) {
+            needsRoom = false;
             exchange.attempt(this::sendPiece);
             return;
         }
         due = true;
+        keepFreeing();
         Runnable onRoom = () -> {
             unsent.giveBack(1);
             resume();
@@ -223,6 +235,9 @@ final class ReadRequest implements Throttle.Waiter {
         ByteBuf piece = api.loop().allocator().compositeDirectBuffer(Integer.MAX_VALUE);
         try (MessagePrinter printer = new MessagePrinter(new ByteBufOutputStream(piece))) {
             fill(piece, printer);
+        } catch (LargeLine next) {
+            needsRoom = true;
+            more = true;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         } finally {
@@ -233,7 +248,8 @@ final class ReadRequest implements Throttle.Waiter {
 
     private void fill(ByteBuf piece, MessagePrinter printer) {
         Reader source = Objects.requireNonNull(reader);
-        long mostBytes = Math.min(PIECE_BYTES, api.readQuota().turnBytes(caller.name()));
+        long mostBytes = Math.min(
+                onlySmall ? LargeLine.SMALL_BYTES : PIECE_BYTES, api.readQuota().turnBytes(caller.name()));
         Consumer<MessageView> print = message -> print(message, printer);
         // News that a poll itself brings must not start a second step beside this one.
         due = true;
@@ -261,12 +277,18 @@ final class ReadRequest implements Throttle.Waiter {
                 afterLoss = new LossSearch(source, loss, isBare);
             }
         }
+        if (onlySmall) {
+            throw new LargeLine();
+        }
         return afterLoss.poll(print);
     }
 
     private void print(MessageView message, MessagePrinter printer) {
         try {
             if (caller.may(Principal.Right.READ, message.topic())) {
+                if (onlySmall) {
+                    LargeLine.check(message);
+                }
                 printer.print(message);
                 wanted--;
             }
@@ -288,7 +310,7 @@ final class ReadRequest implements Throttle.Waiter {
         unsent.take(bytes);
         api.readQuota().spend(caller.name(), piece.readableBytes());
         ChannelFuture write = exchange.stream(piece);
-        makeWay(write, backlog.sentBytes(), 0);
+        makeWay(write, backlog.sentBytes(), 0, TRICKLE_TICKS * (1 + (bytes >> 23)));
         write.addListener(written -> {
             unsent.giveBack(bytes);
             if (written.isSuccess()) {
@@ -306,18 +328,25 @@ final class ReadRequest implements Throttle.Waiter {
         }
     }
 
+    /** Until its next poll. */
+    private void keepFreeing() {
+        freeIfAwaited();
+        exchange.deadline().set(TICK, this::keepFreeing);
+    }
+
     /** Until its next poll, it gives what it has read ahead to any who wait for memory. Unread lines can only go with the connection. */
-    private void makeWay(ChannelFuture write, long sentBefore, long ticks) {
+    private void makeWay(ChannelFuture write, long sentBefore, int stoodTicks, int leftTicks) {
         exchange.deadline().set(TICK, () -> {
             freeIfAwaited();
             long sent = backlog.sentBytes();
-            if (sent > sentBefore) {
-                makeWay(write, sent, 0);
-            } else if (ticks >= STANDSTILL_TICKS && !write.isDone() && unsent.isAwaited()) {
+            boolean moves = sent > sentBefore
+                    || (!write.isDone() && Sockets.hasSentWithin(exchange.channel(), TICK.multipliedBy(2)));
+            boolean isTooSlow = leftTicks <= 0 || (!moves && stoodTicks >= STANDSTILL_TICKS);
+            if (isTooSlow && !write.isDone() && unsent.isAwaited()) {
                 // TLS would wait to say goodbye.
                 exchange.channel().pipeline().firstContext().close();
             } else {
-                makeWay(write, sent, ticks + 1);
+                makeWay(write, sent, moves ? 0 : stoodTicks + 1, leftTicks - 1);
             }
         });
     }

@@ -27,6 +27,7 @@ public enum MemoryUse {
     KAFKA_CACHE(Pool.BUFFERS, 5, "blocks for Kafka's consumers"),
     KAFKA_READS(Pool.BUFFERS, 5, "reads for Kafka's consumers"),
     KAFKA_RESPONSES(Pool.BUFFERS, 4, "responses to Kafka's clients"),
+    KAFKA_RECORDS(Pool.BUFFERS, 0, "large records on their way to Kafka's consumers"),
     CONNECTIONS(Pool.HEAP, 9, "connections"),
     REQUESTS(Pool.HEAP, 3, "requests"),
     HTTP_REQUESTS(Pool.HEAP, 4, "requests over HTTP"),
@@ -55,6 +56,9 @@ public enum MemoryUse {
 
     /** The size of {@link #TOPICS}, which voters must agree on. It comes out of the heap that is not shared by weight. */
     public static final long TOPICS_BYTES = 32 << 20;
+
+    /** The least size of {@link #KAFKA_RECORDS}, which holds three of the largest. It too is beside what is shared by weight. */
+    public static final long KAFKA_RECORDS_BYTES = 28 << 20;
 
     final Pool pool;
     final int weight;

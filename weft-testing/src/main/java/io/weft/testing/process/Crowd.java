@@ -9,7 +9,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 
 /** Threads that each repeat one use of a cluster, whatever the answer, and count what was done and what was refused. */
-final class Crowd implements AutoCloseable {
+public final class Crowd implements AutoCloseable {
     private static final Duration AFTER_A_FAILURE = Duration.ofMillis(500);
     private static final int REASON_CHARS = 130;
 
@@ -18,7 +18,7 @@ final class Crowd implements AutoCloseable {
     private volatile boolean closed;
 
     /** One round of a use, which returns how many things it did. Rounds are numbered across the use's threads. */
-    interface Use {
+    public interface Use {
         long run(int round) throws Exception;
     }
 
@@ -29,7 +29,7 @@ final class Crowd implements AutoCloseable {
         volatile String reason = "";
     }
 
-    void repeat(String name, int threads, Duration pause, Use use) {
+    public void repeat(String name, int threads, Duration pause, Use use) {
         Tally tally = new Tally();
         tallies.put(name, tally);
         for (int i = 0; i < threads; i++) {
@@ -40,12 +40,12 @@ final class Crowd implements AutoCloseable {
     }
 
     /** Has a client closed with the crowd. */
-    <T extends AutoCloseable> T keep(T client) {
+    public <T extends AutoCloseable> T keep(T client) {
         clients.add(client);
         return client;
     }
 
-    String report() {
+    public String report() {
         return tallies.entrySet().stream()
                 .map(entry -> "%-20s %,11d done %,7d failed  %s"
                         .formatted(

@@ -20,7 +20,7 @@ import javax.net.SocketFactory;
 import javax.net.ssl.SSLContext;
 
 /** Calls the HTTP API of one node of a local cluster. */
-final class HttpUser {
+public final class HttpUser {
     private final InetSocketAddress node;
     private final String url;
     private final String token;
@@ -28,7 +28,7 @@ final class HttpUser {
     private final HttpClient client;
 
     /** The token is empty for a cluster without security. */
-    HttpUser(LocalNode at, String token) throws IOException {
+    public HttpUser(LocalNode at, String token) throws IOException {
         SSLContext tls;
         try {
             tls = SSLContext.getInstance("TLS");
@@ -44,7 +44,7 @@ final class HttpUser {
     }
 
     /** @param headers names and values in turn */
-    HttpResponse<String> post(String query, String body, String... headers) {
+    public HttpResponse<String> post(String query, String body, String... headers) {
         return post(query, BodyPublishers.ofString(body), headers);
     }
 
@@ -55,7 +55,7 @@ final class HttpUser {
                 .join();
     }
 
-    HttpResponse<String> get(String query) {
+    public HttpResponse<String> get(String query) {
         return get(query, BodyHandlers.ofString());
     }
 
@@ -64,14 +64,14 @@ final class HttpUser {
     }
 
     /** What this user is shown at a path beside the API, such as {@code /metrics}. */
-    String page(String path) {
+    public String page(String path) {
         return client.sendAsync(request("").uri(URI.create(url).resolve(path)).build(), BodyHandlers.ofString())
                 .join()
                 .body();
     }
 
     /** Sends a request's head, and leaves the rest to the caller. */
-    Socket begin(String method, String query, String header) throws IOException {
+    public Socket begin(String method, String query, String header) throws IOException {
         Socket socket = sockets.createSocket(node.getAddress(), node.getPort());
         socket.setSoTimeout(60_000);
         String head = String.join(

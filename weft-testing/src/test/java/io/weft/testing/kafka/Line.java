@@ -1,5 +1,6 @@
 package io.weft.testing.kafka;
 
+import java.io.InputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Socket;
@@ -71,7 +72,9 @@ final class Line implements AutoCloseable {
         socket.getOutputStream().write(bytes);
     }
 
-    byte[] receiveFrame() throws IOException {
+    InputStream input() throws IOException { return socket.getInputStream(); }
+
+byte[] receiveFrame() throws IOException {
         DataInputStream in = new DataInputStream(socket.getInputStream());
         return in.readNBytes(in.readInt());
     }

@@ -109,7 +109,7 @@ public final class SimFetching {
                         host.memory(),
                         64 << 10,
                         new ProducedBatches(share, 8, () -> 0)),
-                new Budget(loop, share, 8),
+                new Budget(loop, share, 8), host.memory().share(MemoryUse.KAFKA_RECORDS).frameQueue(),
                 new Budget(loop, share, 8),
                 new Budget(loop, share, 8),
                 () -> SETTINGS,

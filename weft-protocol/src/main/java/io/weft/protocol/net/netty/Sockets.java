@@ -1,5 +1,7 @@
 package io.weft.protocol.net.netty;
 
+import io.netty.channel.epoll.EpollTcpInfo;
+import java.time.Duration;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelException;
@@ -100,7 +102,14 @@ public final class Sockets {
         }
     }
 
-    /** From Java 24 on, loading a native library prints a warning unless the JVM was told to allow it. */
+    /** Whether the kernel has sent new bytes within a time. That shows progress between the steps in which it takes more. */
+ public static boolean hasSentWithin(Channel channel, Duration time) {
+   if (!(channel instanceof EpollSocketChannel socket) || !socket.isActive()) { return false; }
+   EpollTcpInfo tcp = socket.tcpInfo();
+   return tcp.retransmits() == 0 && tcp.lastDataSent() <= time.toMillis();
+ }
+
+ /** From Java 24 on, loading a native library prints a warning unless the JVM was told to allow it. */
     private static boolean mayLoadNativeCode() {
         try {
             return Runtime.version().feature() < 24

@@ -19,7 +19,7 @@ public final class Transport implements AutoCloseable {
     private static final long BYTES_AN_ARENA = 128 << 20;
 
     /** Pooled and direct, whatever the application has made Netty's default. */
-    public static final ByteBufAllocator ALLOCATOR = new PooledByteBufAllocator(
+    public static final PooledByteBufAllocator ALLOCATOR = new PooledByteBufAllocator(
             true,
             arenas(
                     PooledByteBufAllocator.defaultNumHeapArena(),
