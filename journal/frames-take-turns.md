@@ -78,5 +78,5 @@ The cost is that a slow crowd on links of its own gets only half of the memory. 
 
 - A broker lets one new connection a second pass the slow uploads with its first large batch, and four at a time. Others still wait behind them.
 - A large frame that came in the midst of a crowd that stopped waits for that crowd, at 2 to 4 s for each half of a share.
-- Kafka's slow consumers of very large records can still fill the memory for responses, since a fetch always gets its first record.
+- A new Kafka consumer's first record of several megabytes, and any HTTP reader's large line, [can wait behind slow readers](bugs/slow-readers-of-large-messages-hold-up-others.md).
 - Readers of release 0.3 are not told to wait, so they ask every replica, and reconnect after 20 s.

@@ -19,9 +19,7 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 | [order-even-overload-moves-roles](order-even-overload-moves-roles.md) | On equally thin links that ordering itself fills, the lead and shards move, and running nodes are declared dead |
 | [order-moves-keep-idle-publishers](order-moves-keep-idle-publishers.md) | Dead publishers never expire while their shard moves more often than `publisher.expiry` |
 | [retention-lags-through-constant-restarts](retention-lags-through-constant-restarts.md) | Retention lags by several seconds while reads are slow and the leader restarts every second |
-| [rights-describe-names-topics-of-own-groups](rights-describe-names-topics-of-own-groups.md) | `weft groups describe` of a group of Weft's own readers names topics that the user may not see |
 | [rights-kafka-flood-fails-stored-records](rights-kafka-flood-fails-stored-records.md) | Under a lasting flood over its quota, Kafka's producer reports many stored records as failed |
-| [rights-one-user-takes-all-groups](rights-one-user-takes-all-groups.md) | One user's groups can take all the room, and another user's first group is refused |
 
 ## Limits, and other programs' behaviour
 
@@ -264,17 +262,20 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [rights-chunked-posts-pass-the-quota](rights-chunked-posts-pass-the-quota.md) | Streamed HTTP publishes passed a user's `publish.rate` many times over |
 | [rights-conditional-publish-loses-lines-to-quota](rights-conditional-publish-loses-lines-to-quota.md) | Under a quota, `weft publish --if-unchanged-since` lost lines instead of slowing its input |
 | [rights-describe-names-hidden-topics](rights-describe-names-hidden-topics.md) | `weft groups describe` shows a Kafka group's offsets in topics that the user may not see |
+| [rights-describe-names-topics-of-own-groups](rights-describe-names-topics-of-own-groups.md) | `weft groups describe` of a group of Weft's own readers names topics that the user may not see |
 | [rights-group-star-sees-every-topic](rights-group-star-sees-every-topic.md) | A user with `--group '*'` sees every topic's name, count and rate |
 | [rights-limited-groups-lag-omits-deleted-topic](rights-limited-groups-lag-omits-deleted-topic.md) | A group with limited rights shows an exact lag of 0 while it has unread messages of a deleted topic |
 | [rights-limited-http-reader-gets-false-410](rights-limited-http-reader-gets-false-410.md) | Over HTTP, a user with limited rights is told of a loss when only others' messages were trimmed |
 | [rights-lowered-quota-loses-lines](rights-lowered-quota-loses-lines.md) | Lowering a quota made a running `weft publish` lose lines |
 | [rights-metrics-name-other-users](rights-metrics-name-other-users.md) | Any user's `/metrics` names the other users and their traffic |
 | [rights-one-user-takes-all-connections](rights-one-user-takes-all-connections.md) | One user within its quota takes every connection, and the admin cannot get in to revoke it |
+| [rights-one-user-takes-all-groups](rights-one-user-takes-all-groups.md) | One user's groups can take all the room, and another user's first group is refused |
 | [rights-one-user-takes-all-idempotency-keys](rights-one-user-takes-all-idempotency-keys.md) | One user within its quota uses up the `Idempotency-Key`s of all users for a day |
 | [rights-one-user-takes-all-partitions](rights-one-user-takes-all-partitions.md) | One user within a quota of 50 topics keeps all others from creating a topic through Kafka |
 | [rights-quota-drops-acks-0-records](rights-quota-drops-acks-0-records.md) | Under a quota, Kafka records sent with `acks=0` before a close were dropped |
 | [rights-revoked-user-keeps-http-connections](rights-revoked-user-keeps-http-connections.md) | A revoked user's idle HTTP connections stay open, and go on locking others out |
 | [rights-slow-upload-refuses-others-reads](rights-slow-upload-refuses-others-reads.md) | One slow HTTP upload made a node refuse every other user's reads |
+| [rights-small-gaps](rights-small-gaps.md) | Five small gaps in rights, quotas and shared queues |
 | [rights-throttled-archive-read-fails](rights-throttled-archive-read-fails.md) | A read of the archive failed when it had to wait for its quota |
 | [rights-waiting-consumers-pass-the-quota](rights-waiting-consumers-pass-the-quota.md) | Kafka consumers that wait at the end passed their user's `read.rate` many times over |
 | [rights-wide-groups-hide-everyones-lag](rights-wide-groups-hide-everyones-lag.md) | One user's groups over many topics take every group's lag out of the metrics |
@@ -288,6 +289,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [salvage-second-loss-is-not-named](salvage-second-loss-is-not-named.md) | A plan says that the log has a lost file's messages, though an earlier recovery gave them up |
 | [sized-topic-hidden-early](storage/sized-topic-hidden-early.md) | A topic with `retention.bytes` kept less than that |
 | [slow-key-reader-never-finishes](slow-key-reader-never-finishes.md) | A slow reader of one busy key of a compacted topic never reached its end |
+| [slow-readers-of-large-messages-hold-up-others](slow-readers-of-large-messages-hold-up-others.md) | Slow readers of large messages keep readers of small ones waiting |
 | [small-answers-cut-reader-off](small-answers-cut-reader-off.md) | Several small answers from the disk cut a healthy reader off |
 | [starved-broker-raises-p99](starved-broker-raises-p99.md) | A broker with a fifth of its processor can raise publishers' p99 by more than half |
 | [starved-nodes-count-their-own-stalls](starved-nodes-count-their-own-stalls.md) | Starved nodes took their own stalls for others' silence, and batches timed out |

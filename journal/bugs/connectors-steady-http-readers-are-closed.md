@@ -10,4 +10,4 @@
 
 **Test.** `SlowHttpReadersTest` fails without the fix.
 
-**Cost.** A moving reader keeps its line for as long as it needs, and others wait for that memory. The kernel shows progress in steps of 256 KiB, so a reader below about 130 KB/s still counts as standing. A finer step was not taken, since four trickling clients could then hold up all reads for minutes.
+**Cost.** A moving reader keeps its line for up to a minute, and others wait for that memory. The kernel takes more only in steps of 256 KiB, so at first a reader below about 130 KB/s still counted as standing. Now the node also asks the kernel when it last sent data, which needs epoll. So that a trickle holds no line for ever, each 8 MiB must leave within a minute while others wait.

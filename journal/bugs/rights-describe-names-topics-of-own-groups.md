@@ -1,11 +1,13 @@
 # `weft groups describe` of a group of Weft's own readers names topics that the user may not see
 
-**Open.** It is what [an earlier fix](rights-describe-names-hidden-topics.md) left.
+**Fixed.** It is what [an earlier fix](rights-describe-names-hidden-topics.md) left.
 
 **How it showed.** A user with rights to a group, and to one of its two topics, got both names.
 
-**Cause.** `GroupRoutes` filters a Kafka group's offsets, but sends a group's list of topics whole.
+**Cause.** `GroupRoutes` sent a group's list of topics whole, since the client works out a reset from it. The group's marks named topics too, and so did the refusal of a join on other terms.
 
-**Why it is not fixed.** The client works out a reset from that list, and would get it wrong with a part of it.
+**Fix.** One impossible name, `(hidden)`, stands for the hidden topics. So the list neither means all topics nor matches a member's. A reset that needs them fails as `DENIED`. Their marks are left out, and from format 5 on `JoinTerms` names a group's other topics only to admins.
 
-**Test.** `HiddenFromUsersTest.aGroupsDescriptionNamesNoTopicThatItsUserMayNotSee` is expected to fail.
+**Test.** `HiddenFromUsersTest.aGroupsDescriptionNamesNoTopicThatItsUserMayNotSee` and `norDoesTheRefusalOfAJoinOnOtherTerms`.
+
+**Cost.** A client of 0.4 reports such a reset as a bad topic's name.

@@ -1,9 +1,13 @@
 # One user's groups can take all the room, and another user's first group is refused
 
-**Open.** An independent test of rights suspected it from the code.
+**Fixed.** An independent test of rights suspected it from the code.
 
-**Cause.** `GroupQuota` bounds a bucket's bytes and a shard's memory, and knows no user. The other shared limits keep their last tenth for users who have little.
+**How it showed.** After one user had made 64 groups in a bucket, another's first group there was refused.
 
-**What is left to do.** Store each group's creator, have Kafka's coordinator pass its user on, and apply `Reserve` to both bounds. That has not been tried. Meanwhile an admin can delete groups.
+**Cause.** `GroupQuota` bounded a bucket's bytes and a shard's memory, and knew no user. Nor did a Kafka listener's limits on the groups that it holds.
 
-**Test.** `UsersApartTest.oneUserLeavesRoomForOthersGroups` is expected to fail.
+**Fix.** Joins, resets and commits of offsets carry their user, which the node that takes them sets, and a listener passes on. A group that has none gets it by the record `OwnGroup`, from format 5 on. `Reserve` then applies to all of these limits. An older group counts for the first user who uses it.
+
+**Test.** `oneUserLeavesRoomForOthersGroups` in `UsersApartTest` and `KafkaUsersTest`, and `SharedLimitsTest.oneUserLeavesTheMemoryForGroupsToOthersAlsoAfterARestart`. The listener's own limits have no test with two users.
+
+**Cost.** One user gets 90% of each limit, so 57 groups in a bucket. The marks that come with a member's commit may still use the reserve, since leaving them out changes what the group is told. With more than eight shards, what a user has borrowed beyond its shard's part can fill that shard once the node has no more to lend.

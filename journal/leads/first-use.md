@@ -13,5 +13,5 @@
 | `groups reset` creates a mistyped group, and `read` of an unknown topic prints nothing | No fault | A reset may come before a group's first read, and a reader before a topic's first message |
 | HTTP stores a timestamp of -5 | No fault | It is a time before 1970, and is stored as it was sent |
 | A wrong duration exits with 1 in `topics set`, and with 2 in `admin settings` | Not changed | The cluster judges a topic's settings, and the command reports its refusal |
-| A user without the admin right creates topics through Kafka, but not with `weft topics create` | Not settled | |
-| The tarball has no `examples/` | Not settled | |
+| A user without the admin right creates topics through Kafka, but not with `weft topics create` | No fault | Both are as documented. Kafka's programs create their own topics, so that takes `--publish`, as a first message does |
+| The tarball has no `examples/` | Fixed | `bin/package` copies their sources |

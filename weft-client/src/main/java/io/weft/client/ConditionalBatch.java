@@ -33,7 +33,7 @@ public final class ConditionalBatch {
         if (Objects.requireNonNull(key, "a condition needs a key").length > Filter.MAX_MESSAGE_BYTES) {
             throw new IllegalArgumentException("the key of a condition may have 512 KiB at most");
         }
-        this.topic = Topics.check(topic);
+        this.topic = Topics.checkWritable(topic);
         this.key = key;
         this.unchangedSince = Bounds.checkPosition(unchangedSince);
     }

@@ -38,7 +38,7 @@ record GroupStarts(Weft weft, ReadLoop home, Log log, Groups groups) {
     CompletableFuture<Long> reset(String group, long position, @Nullable Instant time, boolean forgets) {
         return groups.stateOf(group).thenCompose(state -> {
             long seenTo = forgets ? 0 : state.map(GroupStarts::seenTo).orElse(0L);
-            return look(state.map(GroupState::topics).orElse(List.of()))
+            return look(Groups.topicsToReset(group, state))
                     .thenCompose(own -> lookBeyond(own.topics())
                             .thenCompose(others -> reset(new Target(group, own, others, seenTo), position, time)));
         });

@@ -16,6 +16,7 @@ import io.weft.protocol.group.GroupMessages.ResetGroup;
 import io.weft.protocol.group.PassedFloors;
 import io.weft.protocol.lag.LagMessages;
 import io.weft.protocol.lag.LagMessages.AskLags;
+import io.weft.protocol.net.Principal;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Names;
 import io.weft.protocol.wire.Request;
@@ -42,12 +43,23 @@ public final class Groups {
     private final ReadLoop home;
     private final Log log;
     private final ChangeTurns turns;
+    private final long user;
 
     Groups(Weft weft, ReadLoop home, ChangeTurns turns) {
+        this(weft, home, turns, 0);
+    }
+
+    private Groups(Weft weft, ReadLoop home, ChangeTurns turns, long user) {
+        this.user = user;
         this.turns = turns;
         this.weft = weft;
         this.home = home;
         this.log = new Log(weft, home);
+    }
+
+    /** For a node that commits offsets for a user: the groups that it creates count for that user in the limits that users share. */
+    public Groups forUser(Principal served) {
+        return new Groups(weft, home, turns, served.mayAll(Principal.Right.ADMIN) ? 0 : served.id());
     }
 
     /** The groups that this client has the right to, in alphabetical order. */
@@ -141,9 +153,7 @@ public final class Groups {
                 () -> log.boundsFor(List.of())
                         .thenCompose(bounds -> position >= bounds.start()
                                 ? CompletableFuture.completedFuture(bounds)
-                                : stateOf(group)
-                                        .thenCompose(state -> log.boundsFor(
-                                                state.map(GroupState::topics).orElse(List.of()))))
+                                : stateOf(group).thenCompose(state -> log.boundsFor(topicsToReset(group, state))))
                         .thenAccept(bounds -> new Bounds(bounds.start(), bounds.end()).check(position))
                         .thenCompose(checked -> change(revision -> new ResetGroup(group, position, revision))));
     }
@@ -224,7 +234,8 @@ public final class Groups {
                                 entry.getValue().offset(),
                                 entry.getValue().note()))
                         .toList();
-        return turns.take(checkName(group), () -> change(revision -> new CommitOffsets(group, fence, named, revision)));
+        return turns.take(
+                checkName(group), () -> change(revision -> new CommitOffsets(group, fence, named, revision, user)));
     }
 
     /**
@@ -263,6 +274,18 @@ public final class Groups {
                                 onFailure.accept(failure);
                             }
                         }));
+    }
+
+    /** Where a group resumes depends on all of its topics. */
+    static List<String> topicsToReset(String group, Optional<GroupState> state) {
+        List<String> topics = state.map(GroupState::topics).orElse(List.of());
+        if (topics.contains(GroupMessages.HIDDEN_TOPICS)) {
+            throw new WeftException(
+                    Failure.Code.DENIED,
+                    "this reset takes the right to read all topics of group " + group
+                            + ": use credentials that have it, or name a position in the log");
+        }
+        return topics;
     }
 
     static String checkName(String group) {

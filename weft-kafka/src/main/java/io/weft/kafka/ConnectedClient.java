@@ -111,7 +111,9 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
         this.responses = new Responses(
                 lane.loop(),
                 channel,
-                lane.fetching().unsent(), lane.fetching().largeRecords(), () -> abort(new IOException("it does not read its responses, and others wait for the memory")));
+                lane.fetching().unsent(),
+                lane.fetching().largeRecords(),
+                () -> abort(new IOException("it does not read its responses, and others wait for the memory")));
         this.producer = new Producer(
                 lane.producing(),
                 writers,
@@ -432,7 +434,7 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
             return;
         }
         exchange.response = response;
-exchange.freeRoom = exchange.header.apiKey() == ApiKeys.FETCH ? fetchHandler.handOverRoom() : null;
+        exchange.freeRoom = exchange.header.apiKey() == ApiKeys.FETCH ? fetchHandler.handOverRoom() : null;
         lane.fetching().unsent().take(response.readableBytes());
         if (holding == exchange) {
             holding = null;

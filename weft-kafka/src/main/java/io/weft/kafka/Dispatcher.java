@@ -43,7 +43,8 @@ final class Dispatcher {
                             fetch,
                             () -> closed
                                     ? completedFuture(Unpooled.EMPTY_BUFFER)
-                                    : fetchHandler.fetch(caller, fetch, encode), fetchHandler::onDropped);
+                                    : fetchHandler.fetch(caller, fetch, encode),
+                            fetchHandler::onDropped);
         } else if (request.data() instanceof ListOffsetsRequestData list) {
             return new OffsetFinder(lane.fetching(), caller).find(list).thenApply(encode);
         } else if (request.data() instanceof OffsetForLeaderEpochRequestData ends) {

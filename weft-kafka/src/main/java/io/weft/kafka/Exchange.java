@@ -15,8 +15,9 @@ final class Exchange {
     @Nullable
     ByteBuf response;
 
-/** Gives back the room of a large record in the response. */
-@Nullable Runnable freeRoom;
+    /** Gives back the room of a large record in the response. */
+    @Nullable
+    Runnable freeRoom;
 
     Exchange(RequestHeader header, Framer.Request frame) {
         this.header = header;

@@ -38,7 +38,8 @@ record FetchQuota(Throttle quotas) {
         } else if (bytes <= HELD_BYTES) {
             return inTurn(user, () -> completedFuture(spend(user, response)));
         }
-        response.release(); onDropped.run();
+        response.release();
+        onDropped.run();
         return inTurn(user, () -> {
             quotas.reserve(user, bytes);
             return fetchAgain

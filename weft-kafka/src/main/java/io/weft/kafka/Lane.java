@@ -71,7 +71,8 @@ record Lane(
                         control.topics,
                         cache,
                         new Budget(loop, options.memory().share(MemoryUse.KAFKA_RESPONSES), options.threads()),
-                        options.memory().share(MemoryUse.KAFKA_RECORDS).frameQueue(), new Budget(loop, fetches, 2 * options.threads()),
+                        options.memory().share(MemoryUse.KAFKA_RECORDS).frameQueue(),
+                        new Budget(loop, fetches, 2 * options.threads()),
                         new Budget(loop, fetches, 2 * options.threads()),
                         options.shared(),
                         options.epochs()));

@@ -1,6 +1,5 @@
 package io.weft.node;
 
-import io.weft.protocol.net.netty.Transport;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -17,6 +16,7 @@ import io.weft.core.relay.RelaySettings;
 import io.weft.protocol.memory.MemoryBudget;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
+import io.weft.protocol.net.netty.Transport;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -39,8 +39,8 @@ final class NodeMemory {
         Set<MemoryUse> uses =
                 Arrays.stream(MemoryUse.values()).filter(this::has).collect(Collectors.toSet());
         budget = new MemoryBudget(heapBytes, bufferBytes, uses).with(MemoryUse.TOPICS, MemoryUse.TOPICS_BYTES);
-long responsesBytes = budget.share(MemoryUse.KAFKA_RESPONSES).limitBytes();
-budget.with(MemoryUse.KAFKA_RECORDS, Math.max(MemoryUse.KAFKA_RECORDS_BYTES, responsesBytes));
+        long responsesBytes = budget.share(MemoryUse.KAFKA_RESPONSES).limitBytes();
+        budget.with(MemoryUse.KAFKA_RECORDS, Math.max(MemoryUse.KAFKA_RECORDS_BYTES, responsesBytes));
     }
 
     MemoryBudget budget() {
@@ -62,7 +62,8 @@ budget.with(MemoryUse.KAFKA_RECORDS, Math.max(MemoryUse.KAFKA_RECORDS_BYTES, res
 
     /** A use that a setting sizes keeps within it by itself, and has no count here. */
     void addMetrics(MeterRegistry metrics) {
-Gauge.builder("weft.memory.buffers.bytes", Transport.ALLOCATOR::pinnedDirectMemory).register(metrics);
+        Gauge.builder("weft.memory.buffers.bytes", Transport.ALLOCATOR::pinnedDirectMemory)
+                .register(metrics);
         for (MemoryUse use : Arrays.stream(MemoryUse.values()).filter(this::has).toList()) {
             MemoryShare share = budget.share(use);
             Gauge.builder("weft.memory.limit.bytes", share::limitBytes)
@@ -115,7 +116,9 @@ Gauge.builder("weft.memory.buffers.bytes", Transport.ALLOCATOR::pinnedDirectMemo
             case HOLDS, PUBLISHERS, NAME_HISTORY, CONDITION_KEYS, GROUPS, TOPIC_INDEX -> roles.contains(Role.SEQUENCER);
             case KAFKA_CACHE,
                     KAFKA_READS,
-                    KAFKA_RESPONSES, KAFKA_RECORDS, KAFKA_REQUESTS,
+                    KAFKA_RESPONSES,
+                    KAFKA_RECORDS,
+                    KAFKA_REQUESTS,
                     KAFKA_SCANS,
                     KAFKA_GROUPS,
                     KAFKA_PRODUCERS,

@@ -88,7 +88,7 @@ public final class PublishCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         UsageException.require(name != null || !resume, "--resume needs --name, which is what the count is kept under");
         UsageException.require(timeoutSeconds > 0, "--timeout must be above 0");
-        UsageException.check(() -> Topics.check(topic));
+        UsageException.check(() -> Topics.checkWritable(topic));
         PrintWriter out = acks ? new PrintWriter(System.out, false, UTF_8) : null;
         LineSender.Format format = new LineSender.Format(topic, separator.getBytes(UTF_8), maxBytes);
         if (unchangedSince != null) {

@@ -123,7 +123,7 @@ public final class Coordinator implements Tenant<GroupTable> {
     @Override
     public void addRoutes(Routes routes, Lane<GroupTable> lane) {
         route(routes, lane, JoinAt.class, (bucket, at) -> {
-            Assignment assignment = join(bucket, at.join(), at.revision());
+            Assignment assignment = join(bucket, at);
             // An earlier copy of the join may have come through a node that gave it other rights.
             long readScope = existingOrNew(bucket, at.group()).readScope();
             return new Joined(assignment, bucket.state().revision(), readScope);
@@ -187,6 +187,9 @@ public final class Coordinator implements Tenant<GroupTable> {
             shareFences(bucket, request);
             try {
                 R answer = handler.apply(bucket, request);
+                if (request instanceof GroupMessages.Creating<?> creating) {
+                    GroupQuota.noteUser(bucket, creating);
+                }
                 if (answer instanceof News news && news.assignment() == null) {
                     bucket.replyIfOwner(reply, answer);
                 } else {
@@ -207,38 +210,15 @@ public final class Coordinator implements Tenant<GroupTable> {
     }
 
     /** Null if the join may be a late copy. */
-    private @Nullable Assignment join(Owned<GroupTable> bucket, JoinGroup join, long revision) {
+    private @Nullable Assignment join(Owned<GroupTable> bucket, JoinAt at) {
+        JoinGroup join = at.join();
         Group group = existingOrNew(bucket, join.group());
         if (group.member(join.member()) == null) {
             KafkaUse.checkMayGetPosition(join.group(), group);
-            if (!group.admits(join)) {
-                throw new Refusal(
-                        Failure.Code.INVALID,
-                        "the members of group " + join.group() + " " + describeTerms(group.state())
-                                + ": join on the same terms, or stop them first");
-            }
-            if (!group.admitsRights(join)) {
-                throw new Refusal(
-                        Failure.Code.INVALID,
-                        "the members of group " + join.group() + " have other rights to read, so some messages would be"
-                                + " skipped: give all the same rights, or have all name their topics");
-            }
-            if (group.members().size() >= MAX_MEMBERS) {
-                throw new Refusal(
-                        Failure.Code.FULL, "group " + join.group() + " has " + MAX_MEMBERS + " members, the limit");
-            }
-            group.gap(join).ifPresent(mark -> {
-                throw new Refusal(
-                        Failure.Code.INVALID,
-                        "group " + join.group() + " stopped reading " + Dropped.describe(mark) + " at position "
-                                + mark.offset()
-                                + ", so it would skip messages: first run `weft groups reset` with --to "
-                                + mark.offset() + " to read all from there, or --to " + group.lowestPosition()
-                                + " to pass over them. If the log begins later, --to kept:" + mark.offset()
-                                + " gives what is kept");
-            });
-            GroupQuota.check(bucket, join.group(), true, join.topics(), group.dropped(join));
-            if (revision < Math.max(group.joinableFrom(join), bucket.state().leftAt(join.member()))) {
+            JoinTerms.check(group, join, at.user() == 0);
+            GroupQuota.check(bucket, at, join.topics(), group.dropped(join));
+            if (at.revision()
+                    < Math.max(group.joinableFrom(join), bucket.state().leftAt(join.member()))) {
                 return null;
             }
             OlderMarks.completion(join, group, bucket.state().revision()).ifPresent(reset -> record(bucket, reset));
@@ -247,11 +227,6 @@ public final class Coordinator implements Tenant<GroupTable> {
         }
         heardFrom(bucket, join.group(), join.member());
         return existing(bucket, join.group()).assignment(join.member());
-    }
-
-    private static String describeTerms(GroupState group) {
-        return (group.shared() ? "share " : "take turns on ")
-                + (group.topics().isEmpty() ? "all topics" : "the topics " + group.topics());
     }
 
     /** Only a join notes the topics that a group drops, so a member cannot go on under other rights than it joined with. */
@@ -347,7 +322,7 @@ public final class Coordinator implements Tenant<GroupTable> {
         }
         checkIdle(bucket, reset.group());
         KafkaUse.checkMayGetPosition(reset.group(), existingOrNew(bucket, reset.group()));
-        GroupQuota.check(bucket, reset.group(), false, List.of(), reset.passed());
+        GroupQuota.check(bucket, asked, List.of(), reset.passed());
         return recordIf(existingOrNew(bucket, reset.group()).changedAt() <= reset.revision(), bucket, reset);
     }
 
@@ -389,7 +364,7 @@ public final class Coordinator implements Tenant<GroupTable> {
                         .map(Offset::name)
                         .allMatch(name -> group.has(name) || KafkaGroups.isDeletionTrace(name))
                 || commit.offsets().isEmpty()) {
-            GroupQuota.check(bucket, commit.group(), false, List.of(), commit.offsets());
+            GroupQuota.check(bucket, commit, List.of(), commit.offsets());
         }
         boolean current = bucket.state().raisesFence(commit) || group.changedAt(commit.offsets()) <= commit.revision();
         if (current

@@ -33,8 +33,8 @@ final class Dropped {
         }
     }
 
-    static String describe(Offset mark) {
-        return mark.name().equals(UNNAMED)
+    static String describe(Offset mark, boolean mayName) {
+        return !mayName || mark.name().equals(UNNAMED)
                 ? "some topics"
                 : "the topic " + mark.name().substring(PREFIX.length());
     }

@@ -82,6 +82,9 @@ final class Group {
 
     private int variableBytes;
 
+    /** The user that it counts for, or 0. */
+    long user;
+
     Group(long fence, long deletedAt) {
         this.fence = fence;
         changedAt = deletedAt;

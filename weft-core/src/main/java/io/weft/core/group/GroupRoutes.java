@@ -28,6 +28,7 @@ import io.weft.protocol.group.GroupMessages.NoteDelivery;
 import io.weft.protocol.group.GroupMessages.ReadFence;
 import io.weft.protocol.group.GroupMessages.ReleaseSlots;
 import io.weft.protocol.group.GroupMessages.ResetGroup;
+import io.weft.protocol.group.SlotMarks;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Principal.Right;
 import io.weft.protocol.net.Reply;
@@ -39,6 +40,7 @@ import io.weft.protocol.wire.Tag;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -150,7 +152,7 @@ public final class GroupRoutes {
                 state -> reply.send(seenBy(reply.session().connection().principal(), describe.group(), state)));
     }
 
-    /** Leaves out Kafka's offsets in topics whose lag the user may not see, and with them the members' subscriptions. */
+    /** Leaves out the topics whose lag the user may not see, with their marks, Kafka's offsets and its members' subscriptions. */
     private static GroupState seenBy(Principal user, String group, GroupState state) {
         if (user.mayAll(Right.READ)) {
             return state;
@@ -159,13 +161,19 @@ public final class GroupRoutes {
                 .filter(name -> !user.maySeeLag(
                         group, KafkaGroups.topicOf(name).stream().toList()))
                 .collect(Collectors.toSet());
+        Predicate<String> sees = topic -> user.maySeeLag(group, List.of(topic));
         List<GroupMessages.Offset> seen = state.offsets().stream()
+                .filter(offset -> SlotMarks.topicOf(offset).stream().allMatch(sees))
                 .filter(offset -> !hidden.contains(offset.name())
                         && (hidden.isEmpty() || !offset.name().equals(KafkaGroups.ROSTER)))
                 .toList();
         return new GroupState(
                 state.shared(),
-                state.topics(),
+                state.topics().stream()
+                        .map(topic -> sees.test(topic) ? topic : GroupMessages.HIDDEN_TOPICS)
+                        .distinct()
+                        .sorted()
+                        .toList(),
                 state.generation(),
                 state.members(),
                 state.owners(),
@@ -187,8 +195,19 @@ public final class GroupRoutes {
         } else if (!cluster.view().hasFormat(request.release())) {
             reply.fail(Request.TOO_NEW);
         } else {
-            router(cluster).askAboutName(Buckets.ofName(group), request, onReply, reply::fail);
+            router(cluster)
+                    .askAboutName(Buckets.ofName(group), withUser(cluster, request, reply), onReply, reply::fail);
         }
+    }
+
+    /** A node passes on the user that it serves. An earlier release's shard could not replay the record of a group's user. */
+    private static <R> GroupRequest<R> withUser(Cluster cluster, GroupRequest<R> request, Reply<?> reply) {
+        if (!(request instanceof GroupMessages.Creating<R> creating)) {
+            return request;
+        }
+        Principal sender = reply.session().connection().principal();
+        long user = sender.mayAll(Right.ADMIN) ? creating.user() : sender.id();
+        return creating.forUser(cluster.view().hasFormat(5) ? user : 0);
     }
 
     private void list(Cluster cluster, ListGroups request, Reply<GroupNames> reply) {

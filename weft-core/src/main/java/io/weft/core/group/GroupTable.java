@@ -16,15 +16,18 @@ import io.weft.protocol.group.GroupMessages.FinishMember;
 import io.weft.protocol.group.GroupMessages.JoinGroup;
 import io.weft.protocol.group.GroupMessages.LeaveGroup;
 import io.weft.protocol.group.GroupMessages.NoteDelivery;
+import io.weft.protocol.group.GroupMessages.OwnGroup;
 import io.weft.protocol.group.GroupMessages.ReleaseSlots;
 import io.weft.protocol.group.GroupMessages.ResetGroup;
 import io.weft.protocol.group.GroupMessages.ShareFences;
 import io.weft.protocol.time.Times;
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.MalformedException;
 import io.weft.protocol.wire.Sized;
 import io.weft.protocol.wire.Wire;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -66,6 +69,7 @@ public final class GroupTable implements Tenant.State<GroupTable> {
     private final DeletedFences deleted = new DeletedFences();
     private final SortedMap<String, Group> withMembers = new TreeMap<>();
     private int groupsMemoryBytes;
+    private final Map<Long, Integer> memoryByUser = new HashMap<>();
     /** Counts the changes to all of these groups. */
     private long revision;
     /** The revision that last deleted any group. */
@@ -81,7 +85,10 @@ public final class GroupTable implements Tenant.State<GroupTable> {
     record Deleted(String name, long fence) {}
 
     @Sized
-    record Extras(boolean sharesFences, List<FinishMember> finished) {}
+    record Extras(
+            boolean sharesFences,
+            List<FinishMember> finished,
+            @Added List<OwnGroup> owned) {}
 
     static byte[] encode(Change change) {
         ByteBuf out = Unpooled.buffer().writeByte(VERSION);
@@ -155,6 +162,18 @@ public final class GroupTable implements Tenant.State<GroupTable> {
         return groupsMemoryBytes + ENTRY_BYTES * deleted.size() + deleted.bytes();
     }
 
+    int bytesOf(long user) {
+        return groups.values().stream()
+                .filter(group -> group.user == user)
+                .mapToInt(Group::bytes)
+                .sum();
+    }
+
+    @Override
+    public int memoryBytesOf(long user) {
+        return memoryByUser.getOrDefault(user, 0);
+    }
+
     static int memoryBytes(String name, @Nullable Group group) {
         return group == null ? 0 : ENTRY_BYTES + ByteBufUtil.utf8Bytes(name) + group.memoryBytes();
     }
@@ -166,14 +185,27 @@ public final class GroupTable implements Tenant.State<GroupTable> {
             deleted.share();
             return;
         }
-        groupsMemoryBytes -= memoryBytes(change.group(), groups.get(change.group()));
-        make(change);
+        addMemory(change.group(), -1);
+        if (change instanceof OwnGroup own) {
+            existingOrNew(own.group()).user = own.user();
+        } else {
+            make(change);
+        }
         count(change.group());
+    }
+
+    private void addMemory(String name, int sign) {
+        Group group = groups.get(name);
+        if (group != null) {
+            int bytes = sign * memoryBytes(name, group);
+            groupsMemoryBytes += bytes;
+            memoryByUser.merge(group.user, bytes, (had, more) -> had + more == 0 ? null : had + more);
+        }
     }
 
     private void count(String name) {
         Group group = groups.get(name);
-        groupsMemoryBytes += memoryBytes(name, group);
+        addMemory(name, 1);
         if (group == null || group.members().isEmpty()) {
             withMembers.remove(name);
         } else {
@@ -250,13 +282,17 @@ public final class GroupTable implements Tenant.State<GroupTable> {
                 .filter(GroupMember::isFinished)
                 .forEach(
                         member -> finished.add(new FinishMember(name, member.id, member.sequence, member.finishedIn))));
-        boolean hasExtras = deleted.isShared() || !finished.isEmpty();
+        List<OwnGroup> owned = groups.entrySet().stream()
+                .map(entry -> new OwnGroup(entry.getKey(), entry.getValue().user))
+                .filter(own -> own.user() != 0)
+                .toList();
+        boolean hasExtras = deleted.isShared() || !finished.isEmpty() || !owned.isEmpty();
         out.writeByte(hasExtras ? EXTRAS_VERSION : PACKED_VERSION);
         out.writeLong(revision).writeLong(deletedAt).writeInt(groups.size());
         groups.forEach((name, group) -> Wire.write(out, Group.Saved.class, group.save(name)));
         deleted.save(out);
         if (hasExtras) {
-            Wire.write(out, Extras.class, new Extras(deleted.isShared(), finished));
+            Wire.write(out, Extras.class, new Extras(deleted.isShared(), finished, owned));
         }
     }
 
@@ -274,6 +310,7 @@ public final class GroupTable implements Tenant.State<GroupTable> {
         if (version == EXTRAS_VERSION) {
             Extras extras = Wire.read(in, Extras.class);
             deleted.setShared(extras.sharesFences());
+            extras.owned().forEach(own -> apply(encode(own)));
             for (FinishMember finish : extras.finished()) {
                 GroupMember member = existingOrNew(finish.group()).member(finish.member());
                 if (member == null) {

@@ -182,6 +182,11 @@ final class FeedLane {
         /** What its user's quota lets it send of the pieces that it has asked for. */
         private long turnBytes;
 
+        /** The size of a piece that came when others had spent the quota. Its next turn sets so much aside, and cannot be lost. */
+        private long missedBytes;
+
+        private long reservedBytes;
+
         private long lastTurn = ++turns;
 
         private boolean demanding;
@@ -216,11 +221,12 @@ final class FeedLane {
                 peer.blocked.add(this);
                 return;
             }
-            if (!quotas.admits(user, waiter)) {
+            if (!(missedBytes > 0 ? quotas.admitsBegun(user, waiter) : quotas.admits(user, waiter))) {
                 releaseRoom();
                 return;
             }
             demanding = true;
+            reserve(missedBytes);
             source.read(new PieceRequest(position, open.to(), this::onPieces, this::fail, this::onProgress));
         }
 
@@ -235,7 +241,13 @@ final class FeedLane {
             }
             peer(session).blocked.remove(this);
             quotas.leave(user, waiter);
+            reserve(0);
             releaseRoom();
+        }
+
+        private void reserve(long bytes) {
+            quotas.reserve(user, bytes - reservedBytes);
+            reservedBytes = bytes;
         }
 
         private void releaseRoom() {
@@ -271,7 +283,11 @@ final class FeedLane {
 
         private void onPieces(List<Piece> pieces) {
             demanding = false;
-            turnBytes = quotas.turnBytes(user);
+            boolean hasTurn = reservedBytes > 0 || quotas.spareBytes(user) > 0;
+            reserve(0);
+            turnBytes = hasTurn ? quotas.turnBytes(user) : 0;
+            missedBytes =
+                    hasTurn || pieces.isEmpty() ? 0 : pieces.get(0).items().readableBytes();
             if (pieces.isEmpty() && isOpen()) {
                 sendRange();
             }

@@ -137,8 +137,8 @@ final class Shard {
         }
 
         @Override
-        public boolean hasMemory(int bytes, int percent) {
-            return memory.hasRoomForGroups(bytes, percent);
+        public boolean hasMemory(int bytes, int percent, long user) {
+            return memory.hasRoomForGroups(bytes, percent, user);
         }
 
         @Override

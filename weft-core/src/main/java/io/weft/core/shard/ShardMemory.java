@@ -5,7 +5,9 @@ import io.weft.core.view.ClusterView;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
+import io.weft.protocol.net.Reserve;
 import java.util.Map;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,11 +80,13 @@ final class ShardMemory {
     }
 
     /** A group lies in one bucket, so a narrow shard may pass its quota while little of the node's share is in use. */
-    boolean hasRoomForGroups(int bytes, int percent) {
-        long inShard = groupBytes() + bytes;
+    boolean hasRoomForGroups(int bytes, int percent, long user) {
+        long owned = user == 0 ? 0 : groupBytes(state -> state.memoryBytesOf(user));
+        long inShard = groupBytes(Tenant.State::memoryBytes);
         long inNode = groups.usedBytes() - countedGroupBytes + inShard;
-        boolean fits =
-                inNode <= groups.limitBytes() / LENT_PART / 100 * percent || inShard <= quota(groups) / 100 * percent;
+        Reserve.Claim claim = new Reserve.Claim(user != 0, owned, bytes);
+        boolean fits = claim.fits(inNode, groups.limitBytes() / LENT_PART / 100 * percent)
+                || claim.fits(inShard, quota(groups) / 100 * percent);
         if (!fits) {
             groups.noteShortage();
         }
@@ -115,7 +119,7 @@ final class ShardMemory {
                 rows * PUBLISHER_BYTES + names * NAME_BYTES + outcomes * OUTCOME_BYTES,
                 earlier * OUTCOME_BYTES,
                 (long) held * HOLD_BYTES,
-                groupBytes());
+                groupBytes(Tenant.State::memoryBytes));
     }
 
     void release() {
@@ -133,11 +137,11 @@ final class ShardMemory {
         countedGroupBytes = groupBytes;
     }
 
-    private long groupBytes() {
+    private long groupBytes(ToIntFunction<Tenant.State<?>> measure) {
         long bytes = 0;
         for (int bucket = buckets.first(); bucket < buckets.end(); bucket++) {
             bytes += buckets.get(bucket).hasTenantState()
-                    ? buckets.get(bucket).tenantState().memoryBytes()
+                    ? measure.applyAsInt(buckets.get(bucket).tenantState())
                     : 0;
         }
         return bytes;

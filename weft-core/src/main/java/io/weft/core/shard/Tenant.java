@@ -42,6 +42,9 @@ public interface Tenant<S extends Tenant.State<S>> {
         /** About what it takes on the heap. It must be quick to say. */
         int memoryBytes();
 
+        /** The part of that which counts for one user. */
+        int memoryBytesOf(long user);
+
         /** What it holds, each with its position or {@code SetBack.OFFSETS}, for a recovery's plan. */
         Map<String, Long> positions();
 
@@ -85,8 +88,8 @@ public interface Tenant<S extends Tenant.State<S>> {
         /** False until {@link #state} is first called. From then on the state is in every checkpoint. */
         boolean hasState();
 
-        /** Whether the states of its shard can grow by so much, and keep within a percentage of their memory. */
-        boolean hasMemory(int bytes, int percent);
+        /** Whether the states of its shard can grow by so much, and keep within a percentage of their memory. Any user but 0 leaves a reserve of that. */
+        boolean hasMemory(int bytes, int percent, long user);
 
         /** Puts a record of at most 1 MiB into the current slice, and applies it at once. */
         void record(byte[] record);

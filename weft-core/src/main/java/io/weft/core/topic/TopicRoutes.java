@@ -65,7 +65,7 @@ public final class TopicRoutes {
         front.onRequest(ListTopics.class, new RequestLimiter<>(1, TopicRoutes::list));
         front.onRequest(DescribeTopics.class, new RequestLimiter<>(DESCRIBED_AT_ONCE, routes::describe));
         front.onRequest(AskTopics.class, new RequestLimiter<>(4, routes::page));
-        front.onRequest(UseTopics.class, new RequestLimiter<>(4, routes::use));
+        front.onRequest(UseTopics.class, new RequestLimiter<>(4, routes::use, TopicRoutes::ownerOf));
         front.onChange(ChangeTopics.class, TopicRoutes::change);
         front.onChange(
                 DeleteTopics.class,
@@ -153,9 +153,7 @@ public final class TopicRoutes {
                 topics.size() <= TOPICS_AT_ONCE && topics.stream().allMatch(Topics::isValid), "bad topics");
         if (topics.stream().allMatch(topic -> sender(reply).may(Right.PUBLISH, topic))) {
             int quota = SettingsInForce.over(own, cluster.view()).get(BrokerSettings.TOPICS_MAX);
-            String owner = sender(reply) == Principal.TRUSTED
-                    ? request.owner()
-                    : sender(reply).name();
+            String owner = ownerOf(request, sender(reply));
             cluster.askRoot(
                     RegisterTopics.of(topics, quota, owner, cluster.view()),
                     listed -> {
@@ -169,6 +167,10 @@ public final class TopicRoutes {
         } else {
             reply.fail(Failure.Code.DENIED, "creating a topic takes the right to publish to it");
         }
+    }
+
+    private static String ownerOf(UseTopics request, Principal sender) {
+        return sender == Principal.TRUSTED ? request.owner() : sender.name();
     }
 
     private static void change(Cluster cluster, ChangeTopics request, PendingChange<Refusals> change) {

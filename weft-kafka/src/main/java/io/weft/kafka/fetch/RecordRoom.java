@@ -2,10 +2,10 @@ package io.weft.kafka.fetch;
 
 import io.weft.kafka.common.Budget;
 import io.weft.protocol.memory.FrameQueue;
-import io.weft.protocol.memory.Pace;
 import io.weft.protocol.memory.PeerSpeed;
 import io.weft.protocol.memory.Reservation;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.time.Times;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -15,12 +15,6 @@ import org.jspecify.annotations.Nullable;
  * lent to the responses' budget until the response has left. It keeps its place from one fetch to the next.
  */
 final class RecordRoom {
-    /** Room that has come is kept for so long while its client does not fetch. */
-    private static final long UNCLAIMED_NS = 4 * Pace.TICK_NS;
-
-    /** The same while it fetches, since the record may have to be read again. */
-    private static final long UNUSED_NS = 8 * UNCLAIMED_NS;
-
     private final Loop loop;
     private final FrameQueue queue;
     private final Budget responses;
@@ -101,10 +95,11 @@ final class RecordRoom {
         }
     }
 
+    /** Room that is not used goes to the next. It stays longer while the client fetches, since the record may have to be read again. */
     private void onGranted() {
         long grantedNs = loop.nowNs();
-        expiry = loop.every(UNCLAIMED_NS, () -> {
-            if (!fetching || loop.nowNs() - grantedNs >= UNUSED_NS) {
+        expiry = loop.every(Times.HOUSEKEEPING_NS, () -> {
+            if (!fetching || loop.nowNs() - grantedNs >= Times.IDLE_NS) {
                 leaveLine();
             }
         });

@@ -16,6 +16,7 @@ import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.net.HistoryGate;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal.Right;
+import io.weft.protocol.net.Reserve;
 import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import java.util.Comparator;
@@ -28,6 +29,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.FencedInstanceIdException;
 import org.apache.kafka.common.message.HeartbeatRequestData;
@@ -68,6 +70,10 @@ public final class KafkaCoordinator {
     private final Map<String, ClassicGroup> groups = new HashMap<>();
     private final Map<String, CompletableFuture<Void>> loading = new HashMap<>();
     private final DeletedGroups deleted = new DeletedGroups();
+
+    /** For each held group, the user that had it loaded. */
+    private final Map<String, Long> users = new HashMap<>();
+
     private List<Node> seenListeners = List.of();
 
     /** @param onResettable runs when a group may have become empty here: its last member has gone, or groups have moved */
@@ -104,7 +110,7 @@ public final class KafkaCoordinator {
                         .map(offered -> new ClassicMember.Protocol(offered.name(), offered.metadata()))
                         .toList());
         Function<ClassicGroup, CompletableFuture<JoinGroupResponseData>> join = group -> {
-            reserve(terms.bytes(), request.memberId().isEmpty(), request.groupId());
+            reserve(caller, terms.bytes(), request.memberId().isEmpty(), request.groupId());
             return group.join(caller, request, terms, memberIds);
         };
         // An id from a deposed coordinator could look older than the one that it replaces.
@@ -116,6 +122,7 @@ public final class KafkaCoordinator {
         checkHistory(request.memberId());
         return with(caller, request.groupId(), false, group -> {
             reserve(
+                    caller,
                     request.assignments().stream()
                             .mapToLong(each -> each.assignment().length)
                             .sum(),
@@ -262,24 +269,39 @@ public final class KafkaCoordinator {
             return loading.get(name);
         }
         groups.remove(name);
-        if (!makeRoom(() -> groups.size() + loading.size() < MAX_GROUPS, name)) {
+        if (!makeRoom(() -> fits(caller, 1, groups.size() + loading.size(), MAX_GROUPS, any -> 1), name)) {
             throw Errors.COORDINATOR_NOT_AVAILABLE.exception();
         }
-        reserve(ClassicGroup.OBJECT_BYTES, create, name);
+        reserve(caller, ClassicGroup.OBJECT_BYTES, create, name);
         CompletableFuture<Void> loaded = new CompletableFuture<>();
         loading.put(name, loaded);
-        Futures.pipe(takeOver(name, create).whenComplete((done, thrown) -> loading.remove(name)), loaded);
+        Futures.pipe(takeOver(caller, name, create).whenComplete((done, thrown) -> loading.remove(name)), loaded);
         return loaded;
     }
 
     /** Counts bytes until the next tick has counted the groups again. Newcomers leave a quarter for rebalances. */
-    private void reserve(long bytes, boolean newcomer, String group) {
+    private void reserve(Caller caller, long bytes, boolean newcomer, String group) {
         long mostBytes = memory.limitBytes() / 4 * (newcomer ? 3 : 4);
-        if (bytes > 0 && !makeRoom(() -> memory.usedBytes() + bytes <= mostBytes, group)) {
+        if (bytes > 0
+                && !makeRoom(() -> fits(caller, bytes, memory.usedBytes(), mostBytes, ClassicGroup::bytes), group)) {
             memory.noteShortage();
             throw Errors.COORDINATOR_NOT_AVAILABLE.exception();
         }
         memory.take(bytes);
+    }
+
+    /** Whether a caller may have more of a limit. What its user has is counted only when that decides. */
+    private boolean fits(Caller caller, long wanted, long used, long limit, ToLongFunction<ClassicGroup> size) {
+        boolean limited = !caller.principal().mayAll(Right.ADMIN);
+        if (new Reserve.Claim(limited, used, wanted).fits(used, limit)) {
+            return true;
+        }
+        long owned = groups.entrySet().stream()
+                .filter(entry -> Objects.equals(
+                        users.get(entry.getKey()), caller.principal().id()))
+                .mapToLong(entry -> size.applyAsLong(entry.getValue()))
+                .sum();
+        return new Reserve.Claim(limited, owned, wanted).fits(used, limit);
     }
 
     /** Lets other groups go that have no members, the longest unused first. The cluster has all their state. */
@@ -301,7 +323,7 @@ public final class KafkaCoordinator {
         return hasRoom.getAsBoolean();
     }
 
-    private CompletableFuture<Void> takeOver(String name, boolean create) {
+    private CompletableFuture<Void> takeOver(Caller caller, String name, boolean create) {
         return FencedOffsets.read(store, name).thenCompose(seen -> {
             if (seen.filter(KafkaCoordinator::isWeftsOwn).isPresent() && create) {
                 LOG.warn(
@@ -311,7 +333,8 @@ public final class KafkaCoordinator {
             }
             return seen.filter(info -> !isWeftsOwn(info)).isEmpty() && !create
                     ? completedFuture(null)
-                    : FencedOffsets.take(store, name, listeners.selfId()).thenAccept(taken -> hold(name, taken));
+                    : FencedOffsets.take(store.forUser(caller.principal()), name, listeners.selfId())
+                            .thenAccept(taken -> hold(caller, name, taken));
         });
     }
 
@@ -322,14 +345,15 @@ public final class KafkaCoordinator {
                 && !group.offsets().containsKey(GroupRoster.NAME);
     }
 
-    private void hold(String name, FencedOffsets.Taken taken) {
+    private void hold(Caller caller, String name, FencedOffsets.Taken taken) {
         if (!listeners.coordinates(name)) {
             throw Errors.NOT_COORDINATOR.exception();
         }
         // Its size shows only now, so one group at most passes the limit.
-        reserve(ClassicGroup.OBJECT_BYTES, false, name);
+        reserve(caller, ClassicGroup.OBJECT_BYTES, false, name);
         ClassicGroup group = new ClassicGroup(loop, process, listeners, taken, onResettable);
         groups.put(name, group);
+        users.put(name, caller.principal().id());
         memory.take(group.bytes() - ClassicGroup.OBJECT_BYTES);
     }
 
@@ -350,6 +374,7 @@ public final class KafkaCoordinator {
                 group.tick();
             }
         }
+        users.keySet().retainAll(groups.keySet());
         memory.take(groups.values().stream().mapToLong(ClassicGroup::bytes).sum() - memory.usedBytes());
     }
 }

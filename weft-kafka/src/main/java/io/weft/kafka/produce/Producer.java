@@ -85,6 +85,8 @@ public final class Producer {
     public CompletableFuture<InitProducerIdResponseData> newId(Caller caller, InitProducerIdRequestData request) {
         if (request.transactionalId() != null) {
             throw Errors.UNSUPPORTED_VERSION.exception(Discovery.NO_TRANSACTIONS);
+        } else if (!caller.principal().mayAny(Right.PUBLISH)) {
+            throw Errors.CLUSTER_AUTHORIZATION_FAILED.exception();
         }
         return context.weft().publisher().openAsync().handle((publisher, thrown) -> {
             if (thrown != null) {

@@ -120,14 +120,16 @@ public final class TopicTable {
 
     /** Whether a principal may know of a topic. The whole log shows each reader only its own topics. */
     public static boolean maySee(Principal principal, String topic) {
-        return topic.equals(WHOLE_LOG) || principal.may(Right.READ, topic) || principal.may(Right.PUBLISH, topic);
+        return topic.equals(WHOLE_LOG)
+                ? principal.mayAny(Right.READ)
+                : principal.may(Right.READ, topic) || principal.may(Right.PUBLISH, topic);
     }
 
     /** Why a partition cannot be used, if it cannot. */
     public Errors check(Principal principal, Right right, String topic, int partition) {
-        if (topic.equals(WHOLE_LOG) && right == Right.PUBLISH) {
+        if (Topics.isReserved(topic) && right == Right.PUBLISH) {
             return Errors.INVALID_TOPIC_EXCEPTION;
-        } else if (!topic.equals(WHOLE_LOG) && !principal.may(right, topic)) {
+        } else if (topic.equals(WHOLE_LOG) ? !principal.mayAny(right) : !principal.may(right, topic)) {
             return Errors.TOPIC_AUTHORIZATION_FAILED;
         }
         return partition >= 0 && partition < partitions(topic) ? Errors.NONE : Errors.UNKNOWN_TOPIC_OR_PARTITION;

@@ -1,7 +1,7 @@
 package io.weft.node.http;
 
-import io.weft.protocol.batch.Header;
 import io.weft.client.MessageView;
+import io.weft.protocol.batch.Header;
 import java.nio.ByteBuffer;
 
 /** Ends a poll before a message that needs a turn at the memory for lines. The next poll begins with that message. */

@@ -135,7 +135,7 @@ public final class MessageParser {
         if (topic == null) {
             throw Problem.INVALID.because(here("give a topic, here or in the URL"));
         }
-        String shared = topics.computeIfAbsent(topic, Topics::check);
+        String shared = topics.computeIfAbsent(topic, Topics::checkWritable);
         limit(topics.size() <= Batches.MAX_TOPICS, "a batch holds up to 1,024 topics");
         return new Line(shared, key.bytes, value.bytes, headers, timestamp);
     }

@@ -12,6 +12,7 @@ import io.weft.client.TrimmedException;
 import io.weft.client.read.ReadBounds;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
+import io.weft.protocol.memory.Pace;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.netty.SocketBacklog;
 import io.weft.protocol.net.netty.Sockets;
@@ -46,9 +47,6 @@ final class ReadRequest implements Throttle.Waiter {
     private static final int READER_BYTES = 16 << 10;
     private static final Duration TICK = Deadline.PATIENCE.dividedBy(200);
     private static final int STANDSTILL_TICKS = 40;
-
-    /** A minute. A client that needs longer for a piece, or for each 8 MiB of it, only trickles. */
-    private static final int TRICKLE_TICKS = 30 * STANDSTILL_TICKS;
 
     private final MessagesApi api;
     private final Exchange exchange;
@@ -310,7 +308,12 @@ final class ReadRequest implements Throttle.Waiter {
         unsent.take(bytes);
         api.readQuota().spend(caller.name(), piece.readableBytes());
         ChannelFuture write = exchange.stream(piece);
-        makeWay(write, backlog.sentBytes(), 0, TRICKLE_TICKS * (1 + (bytes >> 23)));
+        // A message of 8 MiB may print as several times that.
+        makeWay(
+                write,
+                backlog.sentBytes(),
+                0,
+                api.loop().nowNs() + Pace.longestHoldNs() * (1 + (bytes - 1) / (8 << 20)));
         write.addListener(written -> {
             unsent.giveBack(bytes);
             if (written.isSuccess()) {
@@ -335,18 +338,18 @@ final class ReadRequest implements Throttle.Waiter {
     }
 
     /** Until its next poll, it gives what it has read ahead to any who wait for memory. Unread lines can only go with the connection. */
-    private void makeWay(ChannelFuture write, long sentBefore, int stoodTicks, int leftTicks) {
+    private void makeWay(ChannelFuture write, long sentBefore, int stoodTicks, long dueNs) {
         exchange.deadline().set(TICK, () -> {
             freeIfAwaited();
             long sent = backlog.sentBytes();
             boolean moves = sent > sentBefore
                     || (!write.isDone() && Sockets.hasSentWithin(exchange.channel(), TICK.multipliedBy(2)));
-            boolean isTooSlow = leftTicks <= 0 || (!moves && stoodTicks >= STANDSTILL_TICKS);
+            boolean isTooSlow = api.loop().nowNs() - dueNs > 0 || (!moves && stoodTicks >= STANDSTILL_TICKS);
             if (isTooSlow && !write.isDone() && unsent.isAwaited()) {
                 // TLS would wait to say goodbye.
                 exchange.channel().pipeline().firstContext().close();
             } else {
-                makeWay(write, sent, moves ? 0 : stoodTicks + 1, leftTicks - 1);
+                makeWay(write, sent, moves ? 0 : stoodTicks + 1, dueNs);
             }
         });
     }

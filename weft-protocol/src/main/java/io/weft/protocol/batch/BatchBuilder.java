@@ -199,7 +199,7 @@ public final class BatchBuilder {
     private int numberOf(String topic) {
         int known = !topics.isEmpty() && topics.get(lastTopic).equals(topic) ? lastTopic : topics.indexOf(topic);
         if (known < 0) {
-            Topics.check(topic);
+            Topics.checkWritable(topic);
         }
         return known < 0 ? topics.size() : known;
     }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.Set;
 
 /** What a topic may be called. The rule is Kafka's, so that every topic can be reached from both kinds of client. */
 public final class Topics {
@@ -12,6 +13,9 @@ public final class Topics {
 
     /** How many hash ranges topics fall into. */
     public static final int BUCKETS = 1 << 10;
+
+    /** Kafka's clients take these for the whole log, and for their groups' offsets. */
+    private static final Set<String> RESERVED = Set.of("__weft_log", "__consumer_offsets");
 
     private Topics() {}
 
@@ -42,6 +46,18 @@ public final class Topics {
             valid = (c < 128 && Character.isLetterOrDigit(c)) || c == '.' || c == '_' || c == '-';
         }
         return valid;
+    }
+
+    public static boolean isReserved(String name) {
+        return RESERVED.contains(name);
+    }
+
+    /** As {@link #check}, for a topic that is to get a message. */
+    public static String checkWritable(String name) {
+        if (isReserved(name)) {
+            throw new IllegalArgumentException("the name " + name + " is reserved: publish to another topic");
+        }
+        return check(name);
     }
 
     /** Returns the name, or throws {@link IllegalArgumentException}. */

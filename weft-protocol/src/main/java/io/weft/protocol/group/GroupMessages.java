@@ -29,6 +29,9 @@ public final class GroupMessages {
     /** A revision that is older than every change, for a commit that is to be made only if it raises the fence. */
     public static final long OLDEST_REVISION = -1;
 
+    /** Stands in a description for all of a group's topics that the user may not see. No topic has this name. */
+    public static final String HIDDEN_TOPICS = "(hidden)";
+
     public static final String NAME_RULE = "a group's name has 1 to 255 characters, and no control characters";
 
     private GroupMessages() {}
@@ -48,6 +51,14 @@ public final class GroupMessages {
     /** A request about one group. */
     public interface GroupRequest<R> extends Request<R> {
         String group();
+    }
+
+    /** A request that may create its group. */
+    public interface Creating<R> extends GroupRequest<R> {
+        /** The {@link Principal#id} that the group counts for in shared limits, or 0. The node that takes the request sets it. */
+        long user();
+
+        Creating<R> forUser(long id);
     }
 
     /** The requests that change a group. They are also the records that its shard stores. */
@@ -83,7 +94,17 @@ public final class GroupMessages {
      * else counts, so commits and other joins never hold it up. Clients before release 3 send the join bare.
      */
     @Tag(0x6C1A7E04)
-    public record JoinAt(JoinGroup join, long revision) implements GroupRequest<Joined>, Guarded {
+    public record JoinAt(
+            JoinGroup join, long revision, @Added long user) implements Creating<Joined>, Guarded {
+        public JoinAt(JoinGroup join, long revision) {
+            this(join, revision, 0);
+        }
+
+        @Override
+        public JoinAt forUser(long id) {
+            return new JoinAt(join, revision, id);
+        }
+
         @Override
         public String group() {
             return join.group();
@@ -266,6 +287,11 @@ public final class GroupMessages {
         }
     }
 
+    /** From here on, a group counts for a user. Only shards make this change, from format 5 on. */
+    @Sized
+    @Tag(0x4B07D2E9)
+    public record OwnGroup(String group, long user) implements Change {}
+
     @Tag(0x73B62E28)
     public record LeaveGroup(String group, long member) implements GroupRequest<Done>, Change {}
 
@@ -284,13 +310,24 @@ public final class GroupMessages {
             long position,
             long revision,
             @Added List<Offset> passed,
-            @Added boolean onlyIfNew) implements GroupRequest<Attempt>, Change, Guarded {
+            @Added boolean onlyIfNew,
+            @Added long user)
+            implements Creating<Attempt>, Change, Guarded {
         public ResetGroup {
             check(position >= 0 && passed.stream().allMatch(SlotMarks::isPlainMark));
         }
 
         public ResetGroup(String group, long position, long revision) {
             this(group, position, revision, List.of(), false);
+        }
+
+        public ResetGroup(String group, long position, long revision, List<Offset> passed, boolean onlyIfNew) {
+            this(group, position, revision, passed, onlyIfNew, 0);
+        }
+
+        @Override
+        public ResetGroup forUser(long id) {
+            return new ResetGroup(group, position, revision, passed, onlyIfNew, id);
         }
     }
 
@@ -307,8 +344,21 @@ public final class GroupMessages {
      *     name has had, which only one copy can make it do
      */
     @Tag(0x13FE50E9)
-    public record CommitOffsets(String group, long fence, List<Offset> offsets, long revision)
-            implements GroupRequest<Attempt>, Change, Guarded {}
+    public record CommitOffsets(
+            String group,
+            long fence,
+            List<Offset> offsets,
+            long revision,
+            @Added long user) implements Creating<Attempt>, Change, Guarded {
+        public CommitOffsets(String group, long fence, List<Offset> offsets, long revision) {
+            this(group, fence, offsets, revision, 0);
+        }
+
+        @Override
+        public CommitOffsets forUser(long id) {
+            return new CommitOffsets(group, fence, offsets, revision, id);
+        }
+    }
 
     public record Offset(String name, long offset, String note) {}
 

@@ -1,5 +1,6 @@
 package io.weft.protocol.group;
 
+import io.weft.protocol.batch.Topics;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages.CommitPassing;
 import io.weft.protocol.group.GroupMessages.NoteDelivery;
@@ -12,6 +13,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
@@ -48,6 +50,17 @@ public final class SlotMarks {
     /** Whether a request may give a group this offset. Only the group itself names slots. */
     static boolean isPlainMark(Offset offset) {
         return PassedFloors.isMark(offset) && !isOfShare(offset);
+    }
+
+    /** Empty unless the offset is a mark of one topic. */
+    public static Optional<String> topicOf(Offset offset) {
+        String name = isOfShare(offset)
+                ? PassedFloors.PREFIX + offset.name().substring(SHARE.length()).split("/", 2)[1]
+                : offset.name();
+        return Optional.of(new Offset(name, 0, ""))
+                .filter(PassedFloors::isMark)
+                .map(PassedFloors::topicOf)
+                .filter(Topics::isValid);
     }
 
     public PassedFloors of(int slot) {

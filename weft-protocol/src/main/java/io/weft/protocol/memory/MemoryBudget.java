@@ -32,7 +32,8 @@ public final class MemoryBudget {
     /** For clients, and for simulated nodes, which must run alike on any machine. */
     public static MemoryBudget unlimited() {
         return new MemoryBudget(UNLIMITED_BYTES, UNLIMITED_BYTES, EnumSet.allOf(MemoryUse.class))
-                .with(MemoryUse.TOPICS, MemoryUse.TOPICS_BYTES).with(MemoryUse.KAFKA_RECORDS, UNLIMITED_BYTES);
+                .with(MemoryUse.TOPICS, MemoryUse.TOPICS_BYTES)
+                .with(MemoryUse.KAFKA_RECORDS, UNLIMITED_BYTES);
     }
 
     /** Gives one use a share of another size. Call it before the budget is used. */

@@ -18,6 +18,11 @@ public final class Pace {
     private double slackTicks = FIRST_SLACK_TICKS;
     private long lastMovedBytes;
 
+    /** The time in which a peer must move what it holds. */
+    public static long longestHoldNs() {
+        return (long) TICKS_FOR_ALL * TICK_NS;
+    }
+
     /** Whether anything has moved since the last tick. {@code movedBytes} never falls. */
     public boolean hasMoved(long movedBytes) {
         return movedBytes != lastMovedBytes;

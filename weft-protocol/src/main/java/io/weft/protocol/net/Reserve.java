@@ -9,6 +9,13 @@ public final class Reserve {
 
     private Reserve() {}
 
+    /** A wish for more by somebody who has so much. Nodes and admins are not {@code limited}, and may take the reserve. */
+    public record Claim(boolean limited, long owned, long wanted) {
+        public boolean fits(long used, long limit) {
+            return used + wanted <= limit && (!limited || allows(owned, wanted, limit - used, limit));
+        }
+    }
+
     /** Whether a user who has so much may take one more, while {@code free} of the limit are left. */
     public static boolean allows(long owned, long free, long limit) {
         return free > limit / PARTS || owned < free;

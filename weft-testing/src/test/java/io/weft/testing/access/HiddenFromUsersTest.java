@@ -14,6 +14,7 @@ import io.weft.client.Reader;
 import io.weft.client.TrimmedException;
 import io.weft.client.Weft;
 import io.weft.core.store.StoredCopies;
+import io.weft.protocol.group.GroupMessages;
 import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.FrameType;
@@ -37,7 +38,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a user must not learn by way of raw segments, or of a group's lag. */
 class HiddenFromUsersTest {
@@ -238,9 +238,6 @@ class HiddenFromUsersTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/rights-describe-names-topics-of-own-groups.md",
-            withExceptions = AssertionError.class)
     void aGroupsDescriptionNamesNoTopicThatItsUserMayNotSee() {
         Reader member = cluster.await(
                 admin.reader().group("guest").topics("public", "salaries").openAsync());
@@ -248,6 +245,20 @@ class HiddenFromUsersTest {
         Weft guest = as("guest", new Limited("public", "guest"));
 
         assertThat(cluster.await(guest.groups().describeAsync("guest")).topics())
-                .doesNotContain("salaries");
+                .containsExactly(GroupMessages.HIDDEN_TOPICS, "public");
+        assertThatThrownBy(() -> cluster.await(guest.groups().resetToStartAsync("guest")))
+                .hasMessageContaining("right to read all topics")
+                .hasMessageNotContaining("salaries");
+    }
+
+    @Test
+    void norDoesTheRefusalOfAJoinOnOtherTerms() {
+        cluster.await(admin.reader().group("guest").topics("public", "salaries").openAsync());
+        Weft guest = as("guest", new Limited("public", "guest"));
+
+        assertThatThrownBy(() -> cluster.await(
+                        guest.reader().group("guest").topics("public").openAsync()))
+                .hasMessageContaining("same terms")
+                .hasMessageNotContaining("salaries");
     }
 }

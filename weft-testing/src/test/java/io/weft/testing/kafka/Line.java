@@ -1,8 +1,8 @@
 package io.weft.testing.kafka;
 
-import java.io.InputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.Socket;
 import java.net.SocketException;
 import java.net.SocketTimeoutException;
@@ -72,9 +72,11 @@ final class Line implements AutoCloseable {
         socket.getOutputStream().write(bytes);
     }
 
-    InputStream input() throws IOException { return socket.getInputStream(); }
+    InputStream input() throws IOException {
+        return socket.getInputStream();
+    }
 
-byte[] receiveFrame() throws IOException {
+    byte[] receiveFrame() throws IOException {
         DataInputStream in = new DataInputStream(socket.getInputStream());
         return in.readNBytes(in.readInt());
     }

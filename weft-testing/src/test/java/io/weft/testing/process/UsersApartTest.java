@@ -9,6 +9,7 @@ import io.weft.cli.local.Layout;
 import io.weft.cli.local.LocalCluster;
 import io.weft.client.GroupInfo;
 import io.weft.client.KafkaGroups;
+import io.weft.client.Publisher;
 import io.weft.client.Weft;
 import io.weft.protocol.front.Buckets;
 import java.io.IOException;
@@ -26,7 +27,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What one user of a real node can see of others, or take from them. */
 @Timeout(300)
@@ -98,7 +98,6 @@ class UsersApartTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/rights-one-user-takes-all-groups.md", withExceptions = AssertionError.class)
     void oneUserLeavesRoomForOthersGroups() throws IOException {
         List<String> inOneBucket = IntStream.iterate(0, i -> i + 1)
                 .mapToObj(i -> "job-" + i)
@@ -185,6 +184,19 @@ class UsersApartTest {
 
             assertThat(till.get("from=" + from).body()).contains("till.sales");
             assertThat(till.get("from=" + (from - 1)).statusCode()).isEqualTo(410);
+        }
+    }
+
+    @Test
+    void nobodyPublishesToTheNamesThatKafkasClientsKnow() throws IOException {
+        HttpUser all = newUser("mirror --publish *");
+        try (Weft weft = cluster.connect();
+                Publisher publisher = weft.publisher().open()) {
+            for (String topic : List.of("__weft_log", "__consumer_offsets")) {
+                assertThat(all.post("topic=" + topic, "{}").statusCode()).isEqualTo(400);
+                assertThat(catchThrowable(() -> publisher.publish(topic, new byte[1])))
+                        .hasMessageContaining("reserved");
+            }
         }
     }
 

@@ -90,6 +90,37 @@ class ReadQuotaTest {
         held.forEach(scene::assertReadAll);
     }
 
+    @Test
+    void subscribersThatWaitAtTheEndGetANewMessageOneAfterAnother() {
+        Scene scene = new Scene(1, 0)
+                .valueBytes(QUOTA)
+                .batchMessages(1)
+                .topics(batch -> "t")
+                .start();
+        NamedUser user = new NamedUser("audit", "t").addTo(scene.cluster, Map.of("read.rate", String.valueOf(QUOTA)));
+        List<App> apps = IntStream.range(0, 30)
+                .mapToObj(i -> {
+                    scene.cluster.clientMachine("app" + i).actAs(user);
+                    return scene.app("app" + i, ReaderBuilder::fromStart);
+                })
+                .toList();
+        scene.run(3_000);
+
+        scene.publish(1);
+        scene.run(2_000);
+
+        assertThat(messages(apps))
+                .as("two seconds, one that was saved up, and a batch at each node")
+                .isLessThanOrEqualTo(3L + scene.cluster.machines().size());
+        long all = apps.size() * scene.end();
+        scene.cluster
+                .world()
+                .runUntil(
+                        "each has all, at nearly the quota",
+                        Duration.ofSeconds(all * 5 / 4),
+                        () -> messages(apps) == all);
+    }
+
     private static long messages(List<App> apps) {
         return apps.stream().mapToLong(app -> app.messages.size()).sum();
     }

@@ -34,6 +34,7 @@ import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
+import io.weft.protocol.net.UserPlaces;
 import io.weft.protocol.quota.Direction;
 import io.weft.protocol.quota.Throttle;
 import io.weft.protocol.segment.Fetcher;
@@ -75,7 +76,7 @@ public final class ArchiveServer implements ArchivedCounts {
 
     private int lastReaders;
     private int idleTicks;
-    private int open;
+    private final UserPlaces open = new UserPlaces(MOST_OPEN);
 
     /** {@code watcher} is any loop. */
     public ArchiveServer(Host host, Agent agent, LocalIndex epochs, Loop watcher) {
@@ -172,7 +173,8 @@ public final class ArchiveServer implements ArchivedCounts {
             List<String> topics, Reply<R> reply, Supplier<CompletableFuture<R>> work, Consumer<R> afterSending) {
         Failure denial = new Filter(topics, Slots.ALL)
                 .denialFor(reply.session().connection().principal());
-        if (denial != null || open >= MOST_OPEN) {
+        String user = reply.session().connection().principal().name();
+        if (denial != null || !open.tryTake(user)) {
             reply.fail(
                     denial != null
                             ? denial
@@ -180,10 +182,9 @@ public final class ArchiveServer implements ArchivedCounts {
                                     Failure.Code.UNAVAILABLE, "too many reads wait for the archive here: try again"));
             return;
         }
-        open++;
         Steps.await(
                 sources().loop(),
-                ArchiveSources.retrying(work).whenComplete((value, thrown) -> open--),
+                ArchiveSources.retrying(work).whenComplete((value, thrown) -> open.giveBack(user)),
                 value -> {
                     reply.send(value);
                     afterSending.accept(value);

@@ -1,7 +1,5 @@
 package io.weft.protocol.net.netty;
 
-import io.netty.channel.epoll.EpollTcpInfo;
-import java.time.Duration;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelException;
@@ -13,6 +11,7 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -21,6 +20,7 @@ import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -103,13 +103,15 @@ public final class Sockets {
     }
 
     /** Whether the kernel has sent new bytes within a time. That shows progress between the steps in which it takes more. */
- public static boolean hasSentWithin(Channel channel, Duration time) {
-   if (!(channel instanceof EpollSocketChannel socket) || !socket.isActive()) { return false; }
-   EpollTcpInfo tcp = socket.tcpInfo();
-   return tcp.retransmits() == 0 && tcp.lastDataSent() <= time.toMillis();
- }
+    public static boolean hasSentWithin(Channel channel, Duration time) {
+        if (!(channel instanceof EpollSocketChannel socket) || !socket.isActive()) {
+            return false;
+        }
+        EpollTcpInfo tcp = socket.tcpInfo();
+        return tcp.retransmits() == 0 && tcp.lastDataSent() <= time.toMillis();
+    }
 
- /** From Java 24 on, loading a native library prints a warning unless the JVM was told to allow it. */
+    /** From Java 24 on, loading a native library prints a warning unless the JVM was told to allow it. */
     private static boolean mayLoadNativeCode() {
         try {
             return Runtime.version().feature() < 24
