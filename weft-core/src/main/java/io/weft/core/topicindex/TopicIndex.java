@@ -257,7 +257,11 @@ public final class TopicIndex implements RootPart {
 
     @Override
     public void onTrimmed(long from, long to) {
-        if (plan.generation() == 0 || (root.view().hasFormat(5) && to == plan.skippedTo())) {
+        if (plan.generation() == 0) {
+            return;
+        } else if (root.view().hasFormat(5) && to == plan.skippedTo()) {
+            // A recovery has moved the start. A snapshot does not store what is released, so that must follow at once.
+            release();
             return;
         }
         if (!isReady() || to != plan.trimPoint()) {

@@ -14,6 +14,7 @@ import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.index.FeedProbe;
 import io.weft.testing.sim.SimDisk;
 import io.weft.testing.topicindex.MixedLoad;
+import java.io.IOException;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -95,6 +96,27 @@ class RecoveredIndexTest {
 
         assertThatCode(() -> log.read(log.weft.reader().topics("quiet").from(10)))
                 .doesNotThrowAnyException();
+    }
+
+    @Test
+    void afterARecoveryThatMovesTheBrokersStartRestartsLoseNoSegment() throws IOException {
+        KeptLog log = new KeptLog(KeptLog.clusterOf(1, true).set("root.snapshot.entries", "128"));
+        DamagedArchive damaged = new DamagedArchive(log);
+        log.publish("plain", 10);
+        log.trimAll();
+        log.publish("plain", 10);
+        log.awaitArchive("it is archived", archive -> archive.end() == 20);
+        damaged.lose(damaged.batchesOf(log.sent().get(19)));
+        damaged.recover();
+        for (int epochs = 0; epochs < 300; epochs++) {
+            log.publish("plain", 1);
+        }
+
+        for (int restarts = 0; restarts < 3; restarts++) {
+            damaged.restartWithout(List.of());
+            log.world.run(ofSeconds(60));
+            assertThat(log.cluster.status().waitingFor()).isEmpty();
+        }
     }
 
     @Test
