@@ -1,5 +1,9 @@
 package io.weft.core.archive;
 
+import java.util.stream.Stream;
+
+import java.util.List;
+
 import io.weft.protocol.topic.TopicSettings;
 import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Sized;
@@ -14,7 +18,7 @@ import io.weft.protocol.wire.Sized;
  * @param lostTo a forced trim, or a recovery before format 5, may have lost messages below this position
  * @param copiedFiles how many files have ever been copied from the log
  * @param copiedBytes and their size
- * @param givenUpTo the ranges that later recoveries have given up lie below this position. It hides nothing, and only warns Weft's readers
+ * @param givenUpEnds for each later recovery that has given up ranges, the end of the last. They hide nothing, and only warn Weft's readers
  */
 @Sized
 public record KeptTopic(
@@ -28,7 +32,7 @@ public record KeptTopic(
         long copiedFiles,
         long copiedBytes,
         Tidied tidied,
-        @Added long givenUpTo) {
+        @Added List<Long> givenUpEnds) {
     /** So many topics are copied in one pass over the log. More would make small files, since they share a job's memory. */
     static final int IN_A_TRACK = 128;
 
@@ -87,11 +91,11 @@ public record KeptTopic(
     }
 
     KeptTopic reaching(long position) {
-        return withEnds(Math.max(end, position), lostTo, givenUpTo);
+        return withEnds(Math.max(end, position), lostTo, givenUpEnds);
     }
 
     KeptTopic withLoss(long position) {
-        return withEnds(end, Math.max(lostTo, position), givenUpTo);
+        return withEnds(end, Math.max(lostTo, position), givenUpEnds);
     }
 
     KeptTopic after(ManifestTree.Loss loss) {
@@ -120,7 +124,7 @@ public record KeptTopic(
                 tidied.seenFiles,
                 nextCopiedBytes - change.bytes(),
                 cleaned);
-        return withEnds(nextEnd, lostTo, Math.max(givenUpTo, change.lostTo()))
+        return withEnds(nextEnd, lostTo, Stream.concat(givenUpEnds.stream(), Stream.of(change.lostTo()).filter(to -> to > 0)).toList())
                 .withFiles(copiedFiles + change.added().size(), nextCopiedBytes, next);
     }
 
@@ -136,7 +140,7 @@ public record KeptTopic(
                 copiedFiles,
                 copiedBytes,
                 tidied,
-                givenUpTo);
+                givenUpEnds);
     }
 
     KeptTopic without(long bytes) {
@@ -171,12 +175,12 @@ public record KeptTopic(
         return withFiles(copiedFiles, copiedBytes, next);
     }
 
-    private KeptTopic withEnds(long copiedTo, long lossEnd, long givenUpEnd) {
+    private KeptTopic withEnds(long copiedTo, long lossEnd, List<Long> givenUpEnd) {
         return new KeptTopic(
                 name, series, compact, eager, from, copiedTo, lossEnd, copiedFiles, copiedBytes, tidied, givenUpEnd);
     }
 
     private KeptTopic withFiles(long files, long bytes, Tidied next) {
-        return new KeptTopic(name, series, compact, eager, from, end, lostTo, files, bytes, next, givenUpTo);
+        return new KeptTopic(name, series, compact, eager, from, end, lostTo, files, bytes, next, givenUpEnds);
     }
 }

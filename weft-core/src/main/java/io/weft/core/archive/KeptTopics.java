@@ -83,7 +83,7 @@ final class KeptTopics {
                 0,
                 0,
                 KeptTopic.Tidied.NEVER,
-                0);
+                List.of());
     }
 
     void put(KeptTopic topic) {

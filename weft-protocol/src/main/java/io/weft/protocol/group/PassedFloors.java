@@ -141,6 +141,11 @@ public final class PassedFloors {
         return new Offset(PREFIX + topic + "/lost", position, "");
     }
 
+    /** The same for one of the recoveries that have cost the topic files. Each has its own mark, since a later loss can lie lower. */
+    public static Offset recoveryMark(String topic, int recovery, long position) {
+        return new Offset(PREFIX + topic + "/lost-" + recovery, position, "");
+    }
+
     /** The same for tombstones whose keys' older messages had left the topic's files. The log may still have had those. */
     public static Offset tombstoneMark(String topic, long position) {
         return new Offset(PREFIX + topic + TOMBSTONES, position, "");
@@ -167,6 +172,10 @@ public final class PassedFloors {
                         ownFloor(topic, partition) >= from ? ownFloor(topic, partition) : get(name(topic, partition)))
                 .toArray();
         return topic.withFloors(floor(topic.name()), floors);
+    }
+
+    public long lossInRecovery(String topic, int recovery) {
+        return get(recoveryMark(topic, recovery, 0).name());
     }
 
     public long loss(String topic) {

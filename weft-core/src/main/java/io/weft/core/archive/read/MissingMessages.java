@@ -104,7 +104,11 @@ final class MissingMessages {
     /** What is gone by now. A reader that accepts this still needs the tombstones that are kept. */
     List<Offset> marks() {
         List<Offset> losses = listing.kept().stream()
-                .map(kept -> PassedFloors.lossMark(kept.name(), Math.max(kept.lostTo(), kept.givenUpTo())))
+                .flatMap(kept -> Stream.concat(
+                        Stream.of(PassedFloors.lossMark(kept.name(), kept.lostTo())),
+                        IntStream.range(0, kept.givenUpEnds().size())
+                                .mapToObj(each -> PassedFloors.recoveryMark(
+                                        kept.name(), each, kept.givenUpEnds().get(each)))))
                 .toList();
         List<Offset> forgotten = forgottenEnds.entrySet().stream()
                 .map(end -> PassedFloors.lossMark(end.getKey(), end.getValue()))
@@ -191,7 +195,8 @@ final class MissingMessages {
         PassedFloors passed = new PassedFloors(marks);
 
         for (KeptTopic kept : listing.kept()) {
-            if (lostTo(kept, request) > Math.max(request.from(), passed.loss(kept.name()))) {
+            if (lostTo(kept, request) > Math.max(request.from(), passed.loss(kept.name()))
+                    || missesRecovery(kept, request, passed)) {
                 return completedFuture(
                         Optional.of("messages of " + kept.name() + " were given up before they were archived"));
             }
@@ -230,10 +235,18 @@ final class MissingMessages {
                         && kept.tombstonesFrom() > Math.max(at, passed.tombstones(kept.name(), at)));
     }
 
-    /** Kafka's consumers pass what a recovery has given up. They are told of a forced trim's loss only when they leave the files before it. */
+    /** Kafka's consumers pass what a recovery has given up. */
+    private static boolean missesRecovery(KeptTopic kept, ReadArchive request, PassedFloors passed) {
+        return request.wanted().partition() == ArchiveMessages.ALL_PARTITIONS
+                && IntStream.range(0, kept.givenUpEnds().size())
+                        .anyMatch(each -> kept.givenUpEnds().get(each)
+                                > Math.max(request.from(), passed.lossInRecovery(kept.name(), each)));
+    }
+
+    /** Kafka's consumers are told of a forced trim's loss only when they leave the files before it. */
     private long lostTo(KeptTopic kept, ReadArchive request) {
         if (request.wanted().partition() == ArchiveMessages.ALL_PARTITIONS) {
-            return Math.max(kept.lostTo(), kept.givenUpTo());
+            return kept.lostTo();
         }
         return listing.files().stream().anyMatch(file -> file.info().from() <= request.from()) ? 0 : kept.lostTo();
     }

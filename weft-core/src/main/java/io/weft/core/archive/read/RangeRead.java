@@ -124,7 +124,10 @@ final class RangeRead {
                 && !needsLog
                 && new PassedFloors(marks).hasReadOnlyFiles(from)
                 && listing.kept().stream().anyMatch(kept -> kept.tombstonesFrom() > from);
-        needsFiles |= isInHole || listing.kept().stream().anyMatch(kept -> kept.givenUpTo() > from);
+        needsFiles |= isInHole
+                || listing.kept().stream()
+                        .flatMap(kept -> kept.givenUpEnds().stream())
+                        .anyMatch(end -> end > from);
         return found.loss(request, marks, sources.index())
                 .thenCompose(loss -> loss.isPresent() ? trimmed(loss.get()) : read(listing))
                 .thenApply(answer -> answer.compacted(found.compactedTo()))
