@@ -27,7 +27,7 @@ A review of release 0.4 drew 82 numbered faults from the README, the journal, th
 | 18, 40 | A slow scrub, and repair on nearly full disks | True, and kept | [Disks' leads](leads/disks.md) |
 | 43 | A condition's answer depends on a cache | See the reason | [Readers' leads](leads/readers.md) |
 | 44, 67 | A late registration, and a sized topic's time | Fixed, the second in the manual | [Topics' leads](leads/topics.md) |
-| 48 | A name's count falls after a recovery | Open | [The bug](bugs/name-with-lost-count-repeats-messages.md) |
+| 48 | A name's count falls after a recovery | Fixed | [The bug](bugs/name-with-lost-count-repeats-messages.md) |
 | 58 | `KafkaBoundsTest` fails rarely | A likely cause is fixed. The failure was not reproduced | [Kafka's leads](leads/kafka.md) |
 | 65 | Nine earlier reproductions no longer stage | The entry of each bug names a test. The other 111 passed at c99e93d1 | Nobody has checked that those tests are as strict, and sarama has not been run |
 | 69 to 75, 77 to 82 | False statements in the manual | Corrected | Those of rows 70, 74, 78 and 80 now state limits that the code still has |

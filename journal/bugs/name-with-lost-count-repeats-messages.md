@@ -1,11 +1,16 @@
-# After a recovery that loses a name's records, its publisher resumes too early and repeats messages
+# After a recovery that lost a name's records, its publisher resumed too early and repeated messages
 
-**Open.** The name takes the lowest count that is possible, which may be 0. It never skips a message.
+**Fixed.** Found by a review of the project's own records. It takes the loss of a checkpoint or of slices, beyond f. The plan said so, but the publisher was not told.
 
-Found by a review of the project's own records. It takes the loss of a checkpoint or of slices, beyond f, with no running node that remembers them. The plan says so, but the publisher is not told.
+**Cause.** A count did not say that it was only a bound, and a name with no record left looked like a new one.
 
-**Cause.** A count does not say that it is only a bound, and a name with no record left looks like a new one.
+**Fix.** A recovery puts `LostCounts` into the view: the buckets that lost records, and other names whose counts are bounds. A shard refuses to open such a name until the open accepts repeats, or an operator does so for all. A name whose first lost message is known exactly opens as before.
 
-**What a fix needs.** A mark on such names, and on every new name in their buckets, so that resuming fails until the program or an operator accepts repeats.
+| Option | Verdict |
+| --- | --- |
+| Open it, and fail `orderedBefore()` | It spares programs that never resume. But the mark would have to outlive the open, in every checkpoint, and older clients would not see it |
+| Refuse the open | Chosen. An identity of the new history shows that someone has accepted |
 
-**Test.** `ArchiveLossTest.aNameWhoseCountIsLostDoesNotResumeFromAGuess`, which is expected to fail.
+**Test.** `ArchiveLossTest.aNameWhoseCountIsLostDoesNotResumeFromAGuess`.
+
+**Cost.** One more step after such a recovery, also for names that are really new. Temporary names are not refused, since nodes open them for others. A recovery during an upgrade marks nothing.

@@ -38,6 +38,11 @@ final class RecoverCommand implements Callable<Integer> {
     @Option(names = "--accept-data-loss", description = "Gives up what is lost, for good.")
     private boolean accepted;
 
+    @Option(
+            names = "--accept-repeats",
+            description = "Lets all names whose counts a recovery has lost open again. They may repeat messages.")
+    private boolean acceptsRepeats;
+
     @Option(names = "--plan", paramLabel = "ID", description = "Goes on only if the loss is still that of this plan.")
     private @Nullable String planId;
 
@@ -50,9 +55,12 @@ final class RecoverCommand implements Callable<Integer> {
             Status.Report report = weft.admin().status().join();
             if (report.rootLeader() == 0) {
                 recoverRoot(weft, report);
-            } else if (!recoverSegments(weft, this::decide, PlannedRecovery::accept)) {
+            } else if (!recoverSegments(weft, this::decide, PlannedRecovery::accept) && !acceptsRepeats) {
                 throw new IllegalStateException("node " + report.rootLeader()
                         + " leads the root, and every segment has a copy, so there is nothing to recover");
+            } else if (acceptsRepeats) {
+                weft.admin().acceptRepeats().join();
+                System.err.println("Every name can be opened again.");
             }
         }
         return 0;

@@ -5,6 +5,7 @@ import io.weft.client.context.ClientContext;
 import io.weft.client.context.GuardedChange;
 import io.weft.protocol.admin.AccessMessages.ListUsers;
 import io.weft.protocol.admin.AdminChange;
+import io.weft.protocol.admin.AdminMessages.AcceptRepeats;
 import io.weft.protocol.admin.AdminMessages.Consented;
 import io.weft.protocol.admin.AdminMessages.Drain;
 import io.weft.protocol.admin.AdminMessages.MoveShard;
@@ -113,6 +114,11 @@ public final class Admin {
      */
     public CompletableFuture<Long> forceTrim(long position) {
         return trim(new Trim(position, true));
+    }
+
+    /** As {@link PublisherBuilder#acceptRepeats}, for all names and all recoveries so far. */
+    public CompletableFuture<Done> acceptRepeats() {
+        return change(new AcceptRepeats());
     }
 
     /** The root makes a long trim in steps, so that it never holds up the log. */

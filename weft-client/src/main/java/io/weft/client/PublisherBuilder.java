@@ -21,6 +21,7 @@ public final class PublisherBuilder {
     private String name = "";
     private int term;
     private long user;
+    private boolean acceptsRepeats;
     private int stamp = Stamps.NONE;
     private int keptOutcomes;
     private @Nullable Boolean stopAtLoss;
@@ -45,6 +46,15 @@ public final class PublisherBuilder {
         within("the length of a name", name.length(), 1, OpenPublisher.MAX_NAME_CHARS);
         Names.requireWhole("a publisher's name", name);
         this.name = name;
+        return this;
+    }
+
+    /**
+     * Opens the name even if a recovery has lost its count. {@link Publisher#orderedBefore} is then the lowest that is possible, so to resume
+     * there may repeat messages. Later opens of the name need no such consent.
+     */
+    public PublisherBuilder acceptRepeats(boolean accepts) {
+        this.acceptsRepeats = accepts;
         return this;
     }
 
@@ -172,6 +182,7 @@ public final class PublisherBuilder {
                 term,
                 term > 0 ? stamp : Stamps.NONE,
                 user,
+                acceptsRepeats,
                 keptOutcomes,
                 stopAtLoss == null ? !name.isEmpty() : stopAtLoss,
                 ownConnections,

@@ -52,7 +52,9 @@ public final class PublishCommand implements Callable<Integer> {
             description = "Skips the lines that the name has had ordered, and fails if they differ.")
     private boolean resume;
 
-    @Option(names = "--trust-input", description = "Lets --resume skip lines that it has no way to check.")
+    @Option(
+            names = "--trust-input",
+            description = "Lets --resume skip lines that it has no way to check, or repeat some after a recovery.")
     private boolean trustInput;
 
     @Option(
@@ -140,7 +142,7 @@ public final class PublishCommand implements Callable<Integer> {
                 .deliveryTimeout(Duration.ofSeconds(timeoutSeconds))
                 .timeFromProgress()
                 .giveUpTimeout(Duration.ofSeconds(timeoutSeconds));
-        return name == null ? builder : builder.name(name);
+        return name == null ? builder : builder.name(name).acceptRepeats(!resume || trustInput);
     }
 
     private LineSender sender(Weft weft, Publisher publisher, Receipts receipts, LineSender.Format format) {

@@ -8,6 +8,7 @@ public record Options(
         int term,
         int stamp,
         long user,
+        boolean acceptsRepeats,
         int keptOutcomes,
         boolean stopAtLoss,
         boolean ownConnections,

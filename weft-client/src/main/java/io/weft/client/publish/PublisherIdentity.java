@@ -7,9 +7,11 @@ import io.weft.protocol.publish.OpenForUser;
 import io.weft.protocol.publish.OpenPublisher;
 import io.weft.protocol.publish.OpenPublisher.Conflict;
 import io.weft.protocol.publish.OpenPublisher.Opened;
+import io.weft.protocol.publish.OpenWithRepeats;
 import io.weft.protocol.publish.Stamps;
 import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Request;
 import java.util.function.Consumer;
 
 /** The identity under which a publisher numbers its messages, and whether its shard is sure to still know it. */
@@ -64,7 +66,7 @@ final class PublisherIdentity {
         OpenPublisher request =
                 new OpenPublisher(options.name(), nonce, replaces, options.stopAtLoss(), options.term());
         context.ask(
-                options.user() != 0 && context.format() >= 5 ? new OpenForUser(options.user(), request) : request,
+                context.format() >= 5 ? wrap(request, options) : request,
                 deadlineNs - askedNs,
                 result -> {
                     if (result instanceof Conflict conflict) {
@@ -75,6 +77,13 @@ final class PublisherIdentity {
                     }
                 },
                 onFailure);
+    }
+
+    private static Request<OpenPublisher.Result> wrap(OpenPublisher request, Options options) {
+        if (options.user() != 0) {
+            return new OpenForUser(options.user(), request);
+        }
+        return options.acceptsRepeats() ? new OpenWithRepeats(request) : request;
     }
 
     /** Ends it, if the cluster can be told soon. */

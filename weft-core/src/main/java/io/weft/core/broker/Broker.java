@@ -24,6 +24,7 @@ import io.weft.protocol.publish.DeleteName;
 import io.weft.protocol.publish.NameNote;
 import io.weft.protocol.publish.OpenForUser;
 import io.weft.protocol.publish.OpenPublisher;
+import io.weft.protocol.publish.OpenWithRepeats;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
@@ -96,6 +97,7 @@ public final class Broker {
         Broker broker = new Broker();
         front.onRequest(OpenPublisher.class, broker::open);
         front.onRequest(OpenForUser.class, broker::openForUser);
+        front.onRequest(OpenWithRepeats.class, broker::openWithRepeats);
         front.onRequest(ClosePublisher.class, broker::close);
         front.onRequest(DeleteName.class, broker::delete);
         front.onRequest(NameNote.class, broker::note);
@@ -104,15 +106,24 @@ public final class Broker {
 
     private void openForUser(Cluster cluster, OpenForUser asked, Reply<OpenPublisher.Result> reply) {
         if (FrontRoutes.isAdmin(reply)) {
-            openFor(asked.user(), cluster, asked.request(), reply);
+            openFor(asked.user(), false, cluster, asked.request(), reply);
         }
     }
 
     private void open(Cluster cluster, OpenPublisher request, Reply<OpenPublisher.Result> reply) {
-        openFor(0, cluster, request, reply);
+        openFor(0, false, cluster, request, reply);
     }
 
-    private void openFor(long user, Cluster cluster, OpenPublisher request, Reply<OpenPublisher.Result> reply) {
+    private void openWithRepeats(Cluster cluster, OpenWithRepeats asked, Reply<OpenPublisher.Result> reply) {
+        openFor(0, true, cluster, asked.request(), reply);
+    }
+
+    private void openFor(
+            long user,
+            boolean acceptsRepeats,
+            Cluster cluster,
+            OpenPublisher request,
+            Reply<OpenPublisher.Result> reply) {
         if (!sender(reply).mayAny(Right.PUBLISH)) {
             reply.fail(Failure.Code.DENIED, "these credentials may publish to no topic. Ask for some with --publish");
             return;
@@ -122,7 +133,7 @@ public final class Broker {
         }
         ShardRequests.Open open = cluster.view().hasFormat(5)
                 ? new ShardRequests.Open(
-                        sender(reply).id(), request, user, sender(reply).mayAll(Right.ADMIN))
+                        sender(reply).id(), request, user, sender(reply).mayAll(Right.ADMIN), acceptsRepeats)
                 : new ShardRequests.Open(sender(reply).id(), request);
         if (request.name().isEmpty()) {
             forward(cluster, request.bucket(), open, reply);

@@ -57,9 +57,11 @@ public final class ShardRequests {
             long principal,
             OpenPublisher request,
             @Added long user,
-            @Added boolean admin) implements Request<OpenPublisher.Result> {
+            @Added boolean admin,
+            @Added boolean acceptsRepeats)
+            implements Request<OpenPublisher.Result> {
         public Open(long principal, OpenPublisher request) {
-            this(principal, request, 0, false);
+            this(principal, request, 0, false, false);
         }
     }
 

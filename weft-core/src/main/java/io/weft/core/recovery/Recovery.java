@@ -21,6 +21,7 @@ import io.weft.core.root.RootPart;
 import io.weft.core.root.RootState;
 import io.weft.core.shard.Checkpoints;
 import io.weft.core.shard.CountsSetBack;
+import io.weft.core.shard.LostCounts;
 import io.weft.core.shard.Tenant;
 import io.weft.core.timeline.Lineage;
 import io.weft.core.timeline.Rollback;
@@ -31,6 +32,7 @@ import io.weft.core.view.ClusterView;
 import io.weft.core.view.Member;
 import io.weft.core.view.Upgrade;
 import io.weft.core.view.ViewChange;
+import io.weft.protocol.admin.AdminMessages.AcceptRepeats;
 import io.weft.protocol.admin.RecoveryMessages.Consent;
 import io.weft.protocol.admin.RecoveryMessages.PlanRecovery;
 import io.weft.protocol.admin.RecoveryMessages.RecoveryPlan;
@@ -101,12 +103,17 @@ public final class Recovery implements RootPart {
             @Nullable CountsSetBack counts,
             long firstLost,
             Mending.@Nullable Mend archive,
-            IndexSalvage.Mend index)
+            IndexSalvage.Mend index,
+            LostCounts lostCounts)
             implements Request<Done>, Upgrade.Format5 {}
 
     /** Drops the {@link UnconfirmedLoss} fact, unless there has been another recovery since it was shown. */
     @Tag(0x52E07B19)
     record ConfirmLoss(History shownIn) implements Request<Done>, Upgrade.Required {}
+
+    /** Drops the {@link LostCounts} fact. */
+    @Tag(0x73A0E58C)
+    record ForgetLostCounts() implements Request<Done>, Upgrade.Format5 {}
 
     /** Drops the {@link GivenUp} fact if nothing that is kept refers to it. */
     @Tag(0x1BFC682B)
@@ -136,6 +143,7 @@ public final class Recovery implements RootPart {
 
     public static void addFrontRoutes(FrontRoutes front) {
         front.onRequest(PlanRecovery.class, FrontRoutes.asAdmin(request -> request));
+        front.onChange(AcceptRepeats.class, (cluster, request, change) -> change.submit(new ForgetLostCounts()));
     }
 
     @Override
@@ -150,14 +158,20 @@ public final class Recovery implements RootPart {
         requests.command(
                 GiveUpAndSetBack.class,
                 command -> giveUp(command.giveUp, command.counts, command.firstLost, null, null));
-        requests.command(
-                GiveUpAndMend.class,
-                command -> giveUp(
-                        command.giveUp,
-                        command.counts,
-                        command.counts == null ? state.end() : command.firstLost,
-                        command.archive,
-                        command.index));
+        requests.command(GiveUpAndMend.class, command -> {
+            giveUp(
+                    command.giveUp,
+                    command.counts,
+                    command.counts == null ? state.end() : command.firstLost,
+                    command.archive,
+                    command.index);
+            state.change(ViewChange.FactSet.of(command.lostCounts.addedTo(state.view())));
+            return new Done();
+        });
+        requests.command(ForgetLostCounts.class, forget -> {
+            state.change(ViewChange.FactSet.of(LostCounts.NONE));
+            return new Done();
+        });
         requests.command(ConfirmLoss.class, confirm -> {
             refuseUnless(confirm.shownIn.equals(historyIn(state.view())));
             state.change(ViewChange.FactSet.of(UnconfirmedLoss.NONE));

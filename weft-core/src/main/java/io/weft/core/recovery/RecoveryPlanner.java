@@ -20,6 +20,7 @@ import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.shard.BucketSalvage;
 import io.weft.core.shard.Checkpoints;
 import io.weft.core.shard.CountsSetBack;
+import io.weft.core.shard.LostCounts;
 import io.weft.core.shard.Tenant;
 import io.weft.core.timeline.Lineage;
 import io.weft.core.timeline.UnconfirmedLoss;
@@ -73,6 +74,7 @@ final class RecoveryPlanner {
     private final List<SegmentWriter> writers = new ArrayList<>();
     private List<BucketSalvage.Rebuilt> rebuilt = List.of();
     private @Nullable CountsSetBack counts;
+    private LostCounts lostCounts = LostCounts.NONE;
     private @Nullable ArchivePlan archivePlan;
     private Mending.@Nullable Mend mend;
     private List<PositionRange> refills = List.of();
@@ -160,7 +162,8 @@ final class RecoveryPlanner {
                 .thenCombine(
                         store(Kind.TOPIC_INDEX, index.unstored()),
                         (giveUp, samples) -> root.view.hasFormat(5)
-                                ? new Recovery.GiveUpAndMend(giveUp, counts, firstLost(), mend, index.mendWith(samples))
+                                ? new Recovery.GiveUpAndMend(
+                                        giveUp, counts, firstLost(), mend, index.mendWith(samples), lostCounts)
                                 : counts == null ? giveUp : new Recovery.GiveUpAndSetBack(giveUp, counts, firstLost()));
     }
 
@@ -230,6 +233,7 @@ final class RecoveryPlanner {
     private RecoveryPlan describe(BucketSalvage buckets) {
         rebuilt = buckets.rebuilt(root.nextEpoch);
         counts = buckets.counts();
+        lostCounts = buckets.lostCounts();
         Set<Long> cut = surviving.cuts().stream().map(GivenUp.Cut::segment).collect(Collectors.toSet());
         List<Long> ofArchive = root.segments.stream()
                 .filter(listed -> listed.segment().kind() == Kind.ARCHIVE)

@@ -67,6 +67,7 @@ public final class BucketSalvage {
     private final SortedMap<String, Long> groups = new TreeMap<>();
     private final SortedMap<String, Long> names = new TreeMap<>();
     private @Nullable CountsSetBack counts;
+    private long[] boundedNames = {};
     private long keptBelow;
 
     /** A bucket's new checkpoint. Unless it is set back, it is the state before {@code epoch}. */
@@ -151,6 +152,13 @@ public final class BucketSalvage {
     /** The names whose counts include messages that are given up, or null if none were looked for. */
     public @Nullable CountsSetBack counts() {
         return counts;
+    }
+
+    public LostCounts lostCounts() {
+        return setBack.isEmpty() && boundedNames.length == 0
+                ? LostCounts.NONE
+                : new LostCounts(
+                        List.of(new LostCounts.OfRecovery(0, setBack.stream().toArray(), boundedNames)));
     }
 
     /** {@code nextEpoch} is where the walk ended. */
@@ -247,6 +255,7 @@ public final class BucketSalvage {
                     .filter(bucket -> forgotten.forgottenMessages(bucket) > 0)
                     .forEach(bucket -> salvage.onForgottenMessages(bucket, forgotten.forgottenMessages(bucket)));
             counts = salvage.finish(names::put);
+            boundedNames = salvage.boundedNames();
         });
     }
 

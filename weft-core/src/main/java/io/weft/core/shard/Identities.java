@@ -37,6 +37,10 @@ final class Identities {
 
     private static final String MORE_ROOM = ", the number of shards or the sequencers' memory, whichever is the limit";
 
+    private static final String ACCEPT_REPEATS =
+            ", so to resume could repeat messages. Accept that with acceptRepeats(true) or"
+                    + " --trust-input, or for all names with `weft admin recover --accept-repeats`";
+
     private final Loop loop;
     private final SequencerContext context;
     private final BucketRange buckets;
@@ -109,6 +113,14 @@ final class Identities {
             replyOpened(bucket, name, reply);
         } else if (name != null && request.term() < name.term()) {
             refuse(reply, Failure.Code.FENCED, "the name '" + name.text() + "' has been opened in a later term");
+        } else if (named
+                && request.term() == 0
+                && !open.acceptsRepeats()
+                && LostCounts.in(context.cluster().view()).has(bucket, name)) {
+            refuse(
+                    reply,
+                    Failure.Code.INVALID,
+                    "a recovery may have lost the count of the name '" + request.name() + "'" + ACCEPT_REPEATS);
         } else if (bucket.mayHaveForgotten(request)) {
             refuse(reply, Failure.Code.NOT_FOUND, "the name '" + request.name() + "' may have expired since that hour");
         } else if (name == null && !takesPlace && !room.hasRoomForPublisher(bucket, user)) {

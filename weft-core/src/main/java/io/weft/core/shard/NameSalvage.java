@@ -145,7 +145,7 @@ final class NameSalvage implements EpochSalvage.Visitor {
         SortedMap<Long, Long> counts = new TreeMap<>();
         for (Tally tally : byFirstIdentity.values()) {
             long ordered = tally.bucket.ordered(tally.name);
-            long count = safeCount(tally, Math.min(ordered, unapplied.limitOf(tally.bucket, tally.name)));
+            long count = safeCount(tally, orderedOf(tally));
             if (count < ordered) {
                 counts.put(tally.name.firstId(), count);
                 onSetBack.accept(tally.name.text(), count);
@@ -155,6 +155,22 @@ final class NameSalvage implements EpochSalvage.Visitor {
                 0,
                 counts.keySet().stream().mapToLong(id -> id).toArray(),
                 counts.values().stream().mapToLong(count -> count).toArray());
+    }
+
+    /** After the walk: the first identities of the names that may go back further than to their first message that is given up. */
+    long[] boundedNames() {
+        return byFirstIdentity.values().stream()
+                .filter(tally -> {
+                    long ordered = orderedOf(tally);
+                    long most = tally.hasLost ? ordered - (tally.seen - tally.beforeLoss) : ordered;
+                    return safeCount(tally, ordered) < most;
+                })
+                .mapToLong(tally -> tally.name.firstId())
+                .toArray();
+    }
+
+    private long orderedOf(Tally tally) {
+        return Math.min(tally.bucket.ordered(tally.name), unapplied.limitOf(tally.bucket, tally.name));
     }
 
     private void onUnknown(int bucket, long firstPosition, long endPosition, boolean news) {

@@ -19,6 +19,15 @@ public final class AdminMessages {
         }
     }
 
+    /** Lets every name whose count a recovery has lost open with the lowest that is possible. */
+    @Tag(0x4E92D7A6)
+    public record AcceptRepeats() implements AdminChange<Done> {
+        @Override
+        public int release() {
+            return 5;
+        }
+    }
+
     /** The first position that is kept now. After a long step it is still short of the one asked for: ask again. */
     public record Trimmed(long start) {}
 

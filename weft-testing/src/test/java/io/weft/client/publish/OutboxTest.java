@@ -12,8 +12,8 @@ import org.junit.jupiter.api.Test;
 
 class OutboxTest {
     private static final long ALL_BYTES = 1L << 40;
-    private static final Options OPTIONS =
-            new Options("", 0, 0, 0, 0, false, false, 1, Compression.NONE, 1000, 1000, ALL_BYTES, 0, 1, 1, false);
+    private static final Options OPTIONS = new Options(
+            "", 0, 0, 0, false, 0, false, false, 1, Compression.NONE, 1000, 1000, ALL_BYTES, 0, 1, 1, false);
     private static final PublishReceipt UNHEARD = new PublishReceipt() {
         @Override
         public void onOrdered(long firstPosition, int messages) {}

@@ -4,6 +4,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weft.client.Bookmark;
 import io.weft.client.Publisher;
 import io.weft.protocol.admin.RecoveryMessages.PositionRange;
 import io.weft.protocol.wire.Failure;
@@ -17,7 +18,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A recovery gives up only what is lost from both the log and the archive, and all readers agree on that. */
 class ArchiveLossTest {
@@ -127,6 +129,25 @@ class ArchiveLossTest {
     }
 
     @Test
+    void aReaderThatHasAcceptedOneLossIsToldOfALaterOneBelowIt() throws IOException {
+        start(false);
+        log.create("audit", KeptLog.FOR_EVER);
+        List<Long> first = damaged.archive("audit", 3000);
+        damaged.lose(damaged.archive("audit", 10));
+        damaged.recover();
+        String bookmark = log.cluster
+                .await(log.weft.reader().topics("audit").openAsync())
+                .bookmark()
+                .toString();
+
+        damaged.lose(first.subList(0, 1));
+        damaged.recover();
+
+        assertThatThrownBy(() -> log.read(log.weft.reader().topics("audit").from(Bookmark.parse(bookmark))))
+                .hasStackTraceContaining("TrimmedException");
+    }
+
+    @Test
     void aLostFileIsCopiedAgainWithoutWhatTheLogGivesUp() throws IOException {
         start(false);
         log.create("audit", Map.of("retention.time", "unlimited", "index.keys", "true"));
@@ -159,9 +180,9 @@ class ArchiveLossTest {
         assertThatThrownBy(damaged::plan).hasMessageContaining("cannot tell what the object store has");
     }
 
-    @Test
-    @ExpectedToFail("journal/bugs/name-with-lost-count-repeats-messages.md")
-    void aNameWhoseCountIsLostDoesNotResumeFromAGuess() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNameWhoseCountIsLostDoesNotResumeFromAGuess(boolean operatorAccepts) throws IOException {
         start(true);
         Publisher loader = log.cluster.await(log.weft.publisher().name("loader").openAsync());
         log.cluster.await(loader.publish("plain", new byte[1], new byte[1]));
@@ -177,6 +198,18 @@ class ArchiveLossTest {
                 .handle((again, refused) -> refused == null ? again.orderedBefore() : -1L));
 
         assertThat(count).as("the count, or -1 for a refusal").isIn(1L, -1L);
+
+        if (operatorAccepts) {
+            log.cluster.await(log.weft.admin().acceptRepeats());
+            log.world.run(ofSeconds(1));
+        } else {
+            log.cluster.await(
+                    log.weft.publisher().name("loader").acceptRepeats(true).openAsync());
+        }
+        assertThat(log.cluster
+                        .await(log.weft.publisher().name("loader").openAsync())
+                        .orderedBefore())
+                .isZero();
     }
 
     @Test
@@ -210,7 +243,11 @@ class ArchiveLossTest {
         damaged.recover();
 
         assertThat(log.cluster
-                        .await(log.weft.publisher().name("loader").openAsync())
+                        .await(log.weft
+                                .publisher()
+                                .name("loader")
+                                .acceptRepeats(true)
+                                .openAsync())
                         .orderedBefore())
                 .isZero();
     }

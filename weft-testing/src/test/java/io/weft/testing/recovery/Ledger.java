@@ -35,7 +35,8 @@ final class Ledger {
         this.cluster = cluster;
         this.weft = cluster.client("load");
         for (int i = 0; i < NAMES; i++) {
-            publishers.add(cluster.await(weft.publisher().name(name(i)).openAsync()));
+            publishers.add(cluster.await(
+                    weft.publisher().name(name(i)).acceptRepeats(true).openAsync()));
             sent[i] = publishers.get(i).orderedBefore();
         }
         for (int i = 0; i < GROUPS; i++) {

@@ -225,7 +225,8 @@ class LossRecoveryTest {
                 Set.copyOf(Ledger.read(cluster, weft.reader(), plan.end()).values());
         for (int i = 0; i < Ledger.NAMES; i++) {
             String name = Ledger.name(i);
-            Publisher resumed = cluster.await(weft.publisher().name(name).openAsync());
+            Publisher resumed = cluster.await(
+                    weft.publisher().name(name).acceptRepeats(true).openAsync());
             long count = resumed.orderedBefore();
             assertThat(LongStream.range(0, count).mapToObj(number -> name + "/" + number))
                     .allMatch(kept::contains);
@@ -441,8 +442,8 @@ class LossRecoveryTest {
 
     private static void checkNames(SimCluster cluster, Weft weft, Ledger ledger, RecoveryPlan plan) {
         for (int i = 0; i < Ledger.NAMES; i++) {
-            Publisher resumed =
-                    cluster.await(weft.publisher().name(Ledger.name(i)).openAsync());
+            Publisher resumed = cluster.await(
+                    weft.publisher().name(Ledger.name(i)).acceptRepeats(true).openAsync());
             check(plan, plan.names(), Ledger.name(i), resumed.orderedBefore(), ledger.counts[i], 0);
             assertThat(cluster.await(resumed.publish("later", new byte[1]))).isGreaterThanOrEqualTo(plan.end());
         }

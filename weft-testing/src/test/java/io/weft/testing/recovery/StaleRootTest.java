@@ -59,7 +59,8 @@ class StaleRootTest {
     }
 
     private Publisher open(String name) {
-        return cluster.await(site.client().publisher().name(name).openAsync());
+        return cluster.await(
+                site.client().publisher().name(name).acceptRepeats(true).openAsync());
     }
 
     private void commit(String group, Map<String, Long> offsets) {

@@ -42,6 +42,7 @@ import io.weft.protocol.publish.NameNote;
 import io.weft.protocol.publish.OpenForUser;
 import io.weft.protocol.publish.OpenPublisher;
 import io.weft.protocol.publish.OpenPublisher.Conflict;
+import io.weft.protocol.publish.OpenWithRepeats;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topic.TopicMessages.ChangeTopics;
 import io.weft.protocol.wire.Request;
@@ -101,7 +102,7 @@ class LateCopiesTest {
             "Status");
 
     /**
-     * The first only wraps others. A recovery ends the history, and with it every client: see {@code LossRecoveryTest}. Consent to a
+     * The first only wraps others. A recovery ends the history, and with it every client: see {@code LossRecoveryTest}. Only a recovery undoes {@code AcceptRepeats}. Consent to a
      * cold start is in {@link LateConsentTest}. {@code UseTopics} does what a late message would. A backup's
      * requests are in {@link LateBackupTest}.
      */
@@ -109,6 +110,7 @@ class LateCopiesTest {
             "ChangeCluster",
             "UseTopics",
             "PlanRecovery",
+            "AcceptRepeats",
             "RecoverAt",
             "StartWithout",
             "BeginBackup",
@@ -286,6 +288,14 @@ class LateCopiesTest {
                         o -> {
                             Conflict first = (Conflict) o.ask(new OpenForUser(7, new OpenPublisher(NAME, 2, 0, true)));
                             o.ask(new OpenForUser(7, new OpenPublisher(NAME, 2, first.current(), true)));
+                        },
+                        LateCopiesTest::deleteName),
+                new Case(
+                        "an open that accepts repeats, then the name's deletion",
+                        List.of(OpenWithRepeats.class),
+                        o -> {
+                            Conflict first = (Conflict) o.ask(new OpenWithRepeats(new OpenPublisher(NAME, 2, 0, true)));
+                            o.ask(new OpenWithRepeats(new OpenPublisher(NAME, 2, first.current(), true)));
                         },
                         LateCopiesTest::deleteName),
                 new Case(

@@ -132,6 +132,6 @@ class SharedLimitsTest {
         };
         boolean byNode = OpenPublisher.isReserved(name);
         OpenPublisher open = new OpenPublisher(name, number + 1, replaces, true, byNode ? 1 : 0);
-        return new ShardRequests.Open(byNode ? 0 : user, open, kind.equals("key") ? user : 0, byNode);
+        return new ShardRequests.Open(byNode ? 0 : user, open, kind.equals("key") ? user : 0, byNode, false);
     }
 }
