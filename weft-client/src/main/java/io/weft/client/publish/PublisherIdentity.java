@@ -11,7 +11,6 @@ import io.weft.protocol.publish.OpenWithRepeats;
 import io.weft.protocol.publish.Stamps;
 import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
-import io.weft.protocol.wire.Request;
 import java.util.function.Consumer;
 
 /** The identity under which a publisher numbers its messages, and whether its shard is sure to still know it. */
@@ -65,25 +64,26 @@ final class PublisherIdentity {
                 : Stamps.nonce(loop.random().nextLong(), options.stamp());
         OpenPublisher request =
                 new OpenPublisher(options.name(), nonce, replaces, options.stopAtLoss(), options.term());
+        Consumer<OpenPublisher.Result> onResult = result -> {
+            if (result instanceof Conflict conflict) {
+                open(context, options, conflict.current(), deadlineNs, onOpened, onFailure);
+            } else {
+                onOpened.accept(
+                        new PublisherIdentity((Opened) result, options.name().isEmpty(), loop, askedNs));
+            }
+        };
         context.ask(
-                context.format() >= 5 ? wrap(request, options) : request,
+                options.user() != 0 && context.format() >= 5 ? new OpenForUser(options.user(), request) : request,
                 deadlineNs - askedNs,
-                result -> {
-                    if (result instanceof Conflict conflict) {
-                        open(context, options, conflict.current(), deadlineNs, onOpened, onFailure);
+                onResult,
+                failure -> {
+                    // Only a cluster that asks for this consent is sure to understand it.
+                    if (options.acceptsRepeats() && failure.equals(OpenWithRepeats.NEEDED)) {
+                        context.ask(new OpenWithRepeats(request), deadlineNs - loop.nowNs(), onResult, onFailure);
                     } else {
-                        onOpened.accept(new PublisherIdentity(
-                                (Opened) result, options.name().isEmpty(), loop, askedNs));
+                        onFailure.accept(failure);
                     }
-                },
-                onFailure);
-    }
-
-    private static Request<OpenPublisher.Result> wrap(OpenPublisher request, Options options) {
-        if (options.user() != 0) {
-            return new OpenForUser(options.user(), request);
-        }
-        return options.acceptsRepeats() ? new OpenWithRepeats(request) : request;
+                });
     }
 
     /** Ends it, if the cluster can be told soon. */

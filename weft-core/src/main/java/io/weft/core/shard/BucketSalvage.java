@@ -154,11 +154,13 @@ public final class BucketSalvage {
         return counts;
     }
 
+    /** A later checkpoint has every name of its bucket. */
     public LostCounts lostCounts() {
-        return setBack.isEmpty() && boundedNames.length == 0
+        int[] incomplete =
+                setBack.stream().filter(bucket -> !forgotten.has(bucket)).toArray();
+        return incomplete.length == 0 && boundedNames.length == 0
                 ? LostCounts.NONE
-                : new LostCounts(
-                        List.of(new LostCounts.OfRecovery(0, setBack.stream().toArray(), boundedNames)));
+                : new LostCounts(List.of(new LostCounts.OfRecovery(0, incomplete, boundedNames)));
     }
 
     /** {@code nextEpoch} is where the walk ended. */

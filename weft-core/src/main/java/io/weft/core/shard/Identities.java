@@ -7,6 +7,7 @@ import io.weft.protocol.net.Reply;
 import io.weft.protocol.publish.DeleteName;
 import io.weft.protocol.publish.NameNote;
 import io.weft.protocol.publish.OpenPublisher;
+import io.weft.protocol.publish.OpenWithRepeats;
 import io.weft.protocol.publish.Stamps;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
@@ -36,10 +37,6 @@ final class Identities {
     private static final int MAX_EXPIRED = 4096;
 
     private static final String MORE_ROOM = ", the number of shards or the sequencers' memory, whichever is the limit";
-
-    private static final String ACCEPT_REPEATS =
-            ", so to resume could repeat messages. Accept that with acceptRepeats(true) or"
-                    + " --trust-input, or for all names with `weft admin recover --accept-repeats`";
 
     private final Loop loop;
     private final SequencerContext context;
@@ -117,10 +114,7 @@ final class Identities {
                 && request.term() == 0
                 && !open.acceptsRepeats()
                 && LostCounts.in(context.cluster().view()).has(bucket, name)) {
-            refuse(
-                    reply,
-                    Failure.Code.INVALID,
-                    "a recovery may have lost the count of the name '" + request.name() + "'" + ACCEPT_REPEATS);
+            slices.refuse(reply, OpenWithRepeats.NEEDED);
         } else if (bucket.mayHaveForgotten(request)) {
             refuse(reply, Failure.Code.NOT_FOUND, "the name '" + request.name() + "' may have expired since that hour");
         } else if (name == null && !takesPlace && !room.hasRoomForPublisher(bucket, user)) {
