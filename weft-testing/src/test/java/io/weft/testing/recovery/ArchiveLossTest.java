@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.weft.client.Bookmark;
 import io.weft.client.Publisher;
 import io.weft.protocol.admin.RecoveryMessages.PositionRange;
+import io.weft.protocol.net.Loop;
 import io.weft.protocol.wire.Failure;
 import io.weft.testing.archive.KeptLog;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -20,6 +22,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A recovery gives up only what is lost from both the log and the archive, and all readers agree on that. */
 class ArchiveLossTest {
@@ -94,6 +97,24 @@ class ArchiveLossTest {
         log.trimAll();
 
         assertThat(log.read("audit")).isEqualTo(before).isEqualTo(log.sent("audit"));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/recovery-gives-up-what-a-file-still-has.md",
+            withExceptions = AssertionError.class)
+    void aMessageThatOnlyItsTopicsFileHasIsKept() throws IOException {
+        start(false);
+        log.create("audit", Map.of("retention.time", "unlimited", "index.keys", "true"));
+        log.publish("plain", 1);
+        damaged.restartWithout(List.of());
+        log.publish("audit", 1);
+        log.world.run(ofSeconds(20));
+        damaged.lose(damaged.batchesOf(log.sent().get(1)));
+
+        damaged.recover();
+
+        assertThat(log.read("audit")).isEqualTo(log.sent("audit"));
     }
 
     @Test
@@ -290,6 +311,28 @@ class ArchiveLossTest {
         assertThat(log.read("audit")).isEmpty();
         assertThatThrownBy(() -> log.read(log.weft.reader().topics("audit").from(5)))
                 .hasStackTraceContaining("TrimmedException");
+    }
+
+    @Test
+    void aSearchByTimeNeedsAMissingFileOnlyIfThatMayHaveTheAnswer() {
+        start(true);
+        Loop clock = log.cluster.clientMachine("clock").newLoop();
+        List<Instant> times = new ArrayList<>();
+        for (int file = 0; file < 3; file++) {
+            times.add(Instant.ofEpochMilli(clock.wallMs()));
+            log.world.run(ofSeconds(10));
+            log.publish("plain", 10);
+            log.world.run(ofSeconds(20));
+        }
+        String oldest = log.world.objectStore().files().firstKey();
+        log.publish("filler", 8000);
+        log.awaitArchive("the disks are trimmed", archive -> archive.localStart() > 30);
+        log.world.objectStore().files().remove(oldest);
+
+        assertThat(log.cluster.await(log.weft.log().positionAtAsync(times.get(2))))
+                .isEqualTo(20);
+        assertThatThrownBy(() -> log.cluster.await(log.weft.log().positionAtAsync(times.get(0))))
+                .hasMessageContaining(oldest);
     }
 
     private void loseFromTheLog(String topic) throws IOException {

@@ -6,7 +6,10 @@ import io.weft.core.archive.Listing;
 import io.weft.core.archive.file.ArchiveFile;
 import io.weft.core.host.Steps;
 import io.weft.protocol.net.Loop;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -25,6 +28,11 @@ final class FileSearch<T> {
     private final Function<ArchiveFile, CompletableFuture<Optional<T>>> reader;
     private final Predicate<T> test;
     private Optional<T> best = Optional.empty();
+    /** Why files could not be read, by their first positions. */
+    private final NavigableMap<Long, Throwable> unreadable = new TreeMap<>();
+    // What is sought lies after the last file that has failed the test, and begins no later than the best.
+    private long failedFrom = -1;
+    private long bestFrom = Long.MAX_VALUE;
 
     // A better file would reach above low, and begin below high.
     private long low;
@@ -61,7 +69,12 @@ final class FileSearch<T> {
                                         .thenCompose(this::step)
                                         .thenApply(done -> true)
                                 : completedFuture(false))
-                .thenApply(done -> best);
+                .thenCompose(done -> {
+                    Map.Entry<Long, Throwable> next = unreadable.higherEntry(failedFrom);
+                    return next != null && next.getKey() < bestFrom
+                            ? CompletableFuture.failedFuture(next.getValue())
+                            : completedFuture(best);
+                });
     }
 
     private CompletableFuture<Void> step(Listing listing) {
@@ -74,18 +87,31 @@ final class FileSearch<T> {
             cursor = listing.end();
         } else {
             long end = Math.min(file.info().to(), listing.end());
-            return reader.apply(file).thenAccept(read -> {
+            return read(file).thenAccept(read -> {
                 if (read.isEmpty()) {
                     cursor = end;
                 } else if (test.test(read.get())) {
                     best = read;
+                    bestFrom = file.info().from();
                     narrow(low, Math.min(probe, file.info().from()));
                 } else {
+                    failedFrom = file.info().from();
                     narrow(end, high);
                 }
             });
         }
         return completedFuture(null);
+    }
+
+    /** A damaged file is passed over. It fails the search only if no later file shows that it has failed the test. */
+    private CompletableFuture<Optional<T>> read(ArchiveFile file) {
+        return reader.apply(file).exceptionallyCompose(thrown -> {
+            if (Steps.cause(thrown).isPassing()) {
+                return CompletableFuture.failedFuture(thrown);
+            }
+            unreadable.put(file.info().from(), thrown);
+            return completedFuture(Optional.empty());
+        });
     }
 
     private void narrow(long newLow, long newHigh) {
