@@ -14,10 +14,10 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 | [groups-share-told-of-message-hidden-before](groups-share-told-of-message-hidden-before.md) | A reader of a share of the keys gets `TrimmedException` for a message that was hidden before it began |
 | [kafka-held-change-on-open-connection](kafka-held-change-on-open-connection.md) | A Kafka admin call that the network holds up can undo later changes, unless its client is Java's or has closed the connection |
 | [kafka-short-lived-producers-use-up-names](kafka-short-lived-producers-use-up-names.md) | Thirty runs of a short job with an idempotent Kafka producer use up the names, and new producers are refused for hours |
-| [name-with-lost-count-repeats-messages](name-with-lost-count-repeats-messages.md) | After a recovery that loses a name's records, its publisher resumes too early and repeats messages |
 | [old-conditions-stall-after-takeover](publishing/old-conditions-stall-after-takeover.md) | After a takeover, conditions with old positions wait for seconds |
 | [order-even-overload-moves-roles](order-even-overload-moves-roles.md) | On equally thin links that ordering itself fills, the lead and shards move, and running nodes are declared dead |
 | [order-moves-keep-idle-publishers](order-moves-keep-idle-publishers.md) | Dead publishers never expire while their shard moves more often than `publisher.expiry` |
+| [recovery-gives-up-what-a-file-still-has](recovery-gives-up-what-a-file-still-has.md) | A recovery gives up a message that a kept topic's file still has |
 | [retention-lags-through-constant-restarts](retention-lags-through-constant-restarts.md) | Retention lags by several seconds while reads are slow and the leader restarts every second |
 | [rights-kafka-flood-fails-stored-records](rights-kafka-flood-fails-stored-records.md) | Under a lasting flood over its quota, Kafka's producer reports many stored records as failed |
 
@@ -218,8 +218,10 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [model-group-without-commit-misses-tombstones](model-group-without-commit-misses-tombstones.md) | A new group that was handed values, and never committed, missed their tombstones untold |
 | [model-kafka-consumer-not-told-of-floor](model-kafka-consumer-not-told-of-floor.md) | The simulation wanted a consumer to be told of a hidden record that a recovery had given up since |
 | [model-recovery-hides-trim-from-kafka](model-recovery-hides-trim-from-kafka.md) | After a recovery that loses the topic index's counts, a Kafka consumer was not told of an earlier trim |
+| [model-second-loss-hides-behind-first](model-second-loss-hides-behind-first.md) | A reader that had accepted one recovery's loss was not told of a later one at lower positions |
 | [model-seek-accepts-later-loss](model-seek-accepts-later-loss.md) | After `seek(e.start())`, a reader silently skips messages that are removed after the seek |
 | [model-shared-group-misses-kept-message](model-shared-group-misses-kept-message.md) | Readers of a kept topic passed over a hole in the whole log's files, though the topic's own files had those messages |
+| [name-with-lost-count-repeats-messages](name-with-lost-count-repeats-messages.md) | After a recovery that lost a name's records, its publisher resumed too early and repeated messages |
 | [operator-backup-fails-under-read-quota](operator-backup-fails-under-read-quota.md) | Under a low read quota a backup fails, and says that no broker serves a segment |
 | [operator-one-added-node-binds-cluster-to-bucket](operator-one-added-node-binds-cluster-to-bucket.md) | One added node with an archive.url binds the cluster to that bucket for good |
 | [operator-one-brokers-limit-trims-whole-log](operator-one-brokers-limit-trims-whole-log.md) | A limit for one broker deleted most of the log, though the others could take its copies |
@@ -346,6 +348,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [upgrade-from-0.1-topics-get-one-partition](upgrade-from-0.1-topics-get-one-partition.md) | An upgrade from 0.1 gave topics one partition, though `kafka.partitions` was 4 |
 | [upgrade-retention-goes-on-under-old-leader](upgrade-retention-goes-on-under-old-leader.md) | In an upgrade with Kafka listeners, retention goes on while a node of 0.3 leads |
 | [upgrade-trim-succeeds-and-deletes-nothing](upgrade-trim-succeeds-and-deletes-nothing.md) | While a broker was down in an upgrade, `admin trim` reported success and deleted nothing |
+| [upkeep-recovered-cluster-stops-at-later-restart](upkeep-recovered-cluster-stops-at-later-restart.md) | After a recovery that moved the brokers' start, a later restart stopped the log |
 | [upkeep-sigterm-during-move-trims-log](upkeep-sigterm-during-move-trims-log.md) | A graceful restart of the broker that takes the others' excess trims the log |
 | [use-added-node-lacks-archive-url](use-added-node-lacks-archive-url.md) | A node added with the settings that `weft admin add` prints stops Kafka's consumers of archived topics |
 | [use-dispatch-spins-on-expired-events](use-dispatch-spins-on-expired-events.md) | The dispatch example hung where it should have refused to start |

@@ -1,12 +1,10 @@
 package io.weft.core.archive;
 
-import java.util.stream.Stream;
-
-import java.util.List;
-
 import io.weft.protocol.topic.TopicSettings;
 import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Sized;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The root's record of a topic that {@linkplain TopicSettings#outlivesLog outlives the log}, and so has files of its own.
@@ -124,7 +122,13 @@ public record KeptTopic(
                 tidied.seenFiles,
                 nextCopiedBytes - change.bytes(),
                 cleaned);
-        return withEnds(nextEnd, lostTo, Stream.concat(givenUpEnds.stream(), Stream.of(change.lostTo()).filter(to -> to > 0)).toList())
+        return withEnds(
+                        nextEnd,
+                        lostTo,
+                        Stream.concat(
+                                        givenUpEnds.stream(),
+                                        Stream.of(change.lostTo()).filter(to -> to > 0))
+                                .toList())
                 .withFiles(copiedFiles + change.added().size(), nextCopiedBytes, next);
     }
 
