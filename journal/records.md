@@ -40,6 +40,7 @@ A review of release 0.4 drew 82 numbered faults from the README, the journal, th
 | 60, 64 | A disk's peak, and four readers for eight | The earlier bounds were inside the noise | Both pass today at their seeds, by chance, and were not put back. The rise of the mean by 12 KiB is not traced, and `PacketsTest` still asks less |
 | 61 | `UserQuotaTest` was eased | The old test was wrong | `soItDoesInItsFirstTenSeconds` has its 10 s again |
 | 62 | Bounds were checked in one partition, and once | Restored | `TrimTest.boundsAreExactAtEveryMomentMeanwhile` and `andInEachOfTensOfThousandsOfPartitions` |
+| 24 | Running nodes were declared dead, and leaders and shards moved, untraced | Those runs cannot be traced. A verdict now logs its witnesses, a move its reason, and a node its own pauses | In the simulator, [queues longer than the timeout](bugs/order-even-overload-moves-roles.md) bring such verdicts. In one run of five processes on two cores, with up to 80 busy loops, the lead changed about ten times, mostly beside logged pauses of 0.1 to 0.7 s, and publishing stalled for 29.5 s. Neither is fixed |
 | 39 | A stuck indexer needs `admin move`, and a stuck archive stops trims | The first is fixed. The second is kept, since a trim would lose what has not been archived | [The bug](bugs/order-stuck-indexer-keeps-its-buckets.md) |
 | 80 | Nodes are found slow when all are | One cause is fixed, and two are open | [The bug](bugs/order-even-overload-moves-roles.md) |
 | 12 to 17, 19, 22 to 25, 30 to 33, 39, 41, 42, 45 to 47, 57, 59 to 64 | Untraced failures, stated limits and eased tests | Not settled | |
