@@ -16,6 +16,7 @@ A review of release 0.4 drew 82 numbered faults from the README, the journal, th
 | 9, 56 | Short-lived producers use up names | Open | [The bug](bugs/kafka-short-lived-producers-use-up-names.md) |
 | 10 | Nodes seek a forgotten leader | Open | [The bug](bugs/recovery/forgotten-leader-of-replaced-voters.md) |
 | 11 | A consumer loses records in an upgrade | Fixed. Its stall is not traced | [The bug](bugs/upgrade-retention-goes-on-under-old-leader.md) |
+| 17, 30 | Unanswered retries of trimmed batches, and kafkajs through an upgrade | Not reproduced in one run each on real clients | [Kafka's leads](leads/kafka.md) |
 | 20 | Data of 0.1 on full disks elects no leader | Fixed | [Upgrades' leads](leads/upgrades.md) |
 | 21 | A flood reports stored records as failed | Open. A fix was undone | [The bug](bugs/rights-kafka-flood-fails-stored-records.md) |
 | 26 | A failed trim deletes later | Fixed | [The bug](bugs/upgrade-failed-trim-deletes-later.md) |

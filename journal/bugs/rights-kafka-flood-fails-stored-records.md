@@ -10,6 +10,9 @@
 The requests were then read at once. In two runs of the same flood, 224 of 13,118 and 384 of 13,475 stored records were reported as failed.
 But it [made producers fail that kept within their quota](changes-prepayment-fails-producers-below-quota.md), and a raised quota was noticed only after the pause.
 
+**Tried, and not kept.** Nothing was paid ahead, but each answer's pause reached to the end of its user's queue and of all earlier pauses. In one run on a busy machine, 480 of 6,340 stored records were reported as failed.
+That is under half of the quota, so more records expired than before. A raised quota would also wait for the pauses.
+
 | Option, on paper | Why not |
 | --- | --- |
 | Read at once and pause afterwards, as Kafka does | A user would be ahead of its quota by five requests for each connection |

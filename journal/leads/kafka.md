@@ -20,9 +20,11 @@
 | `DescribeGroups` reads 10,000 groups at once, and counts 2 MiB | Not settled | True by `GroupAdmin.each`. No harm was staged |
 | One member's refused commit fails another's | [Fixed](../bugs/kafka-refused-commit-fails-others.md) | `MergedCommitsTest` |
 | A tool's late reset of an empty group is not caught | [Fixed for Java's client](../bugs/kafka-late-reset-undoes-commits.md), and [for others that name themselves](../bugs/kafka-late-reset-by-librdkafka-undoes-commits.md) | `KafkaLateRequestsTest` |
-| Retries of trimmed batches were never answered | Not settled on real clients | [The fix](../trimmed-retry-has-no-offset.md) still rests on the simulator and one audit |
+| Retries of trimmed batches were never answered | Not seen in one run of librdkafka 2.13.2 | Its answers were dropped, a node was killed, and 15 stored batches were trimmed. With [the fix](../trimmed-retry-has-no-offset.md), each retry got its first offset, and none was stored again |
 | Such a retry times out after trims past 8,000 other pairs | Not settled | The root keeps 65,536 notes. The outcome is then unknown, and never wrong |
-| kafkajs stays at a hung listener | No fix found | It [asks nobody](../bugs/kafkajs/kafkajs-stays-at-hung-home.md) after a timeout, so no answer can move it |
+| kafkajs stays at a hung listener | No fix found | It [asks nobody](../bugs/kafkajs/kafkajs-stays-at-hung-home.md) after a timeout, so no answer can move it. Six real producers had nothing acknowledged during a pause of 30 s, and lost nothing |
+| kafkajs loses records if it runs through an upgrade from 0.2 | Not reproduced, and not ruled out | In one run with all nodes stopped, six producers lost none of 7,644 records |
+| A standalone consumer's commit is refused once after its group is loaded anew | [Fixed](../bugs/kafka-sweep-refuses-standalone-commit.md) | `KafkaSweptGroupTest` |
 | kafkajs's overtaken retry, and an equal new send, get an error | No fix found | They are the same bytes. An offset would lose the new send, and storing would repeat the retry |
 | A batch that is sent again under a new epoch or to another partition is stored twice | No fix found | It is the same bytes as an application's new send of equal records, which must be stored |
 | `tryPublish` can wait | [Fixed](../bugs/try-publish-waits-for-room.md) | `OutboxTest` |
