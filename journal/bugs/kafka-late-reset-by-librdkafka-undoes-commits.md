@@ -8,7 +8,7 @@
 
 **Fix.** A reset by any other client that names itself is refused if it ends a silence that began before the last commit.
 So that no timely one meets that refusal, `Tools` closes the silent connections of librdkafka's tools when a group becomes empty or groups move. A tool that still runs connects again.
-A connection is silent after 0.3 s, or after up to 2.5 s if it has been in use for that long, so a tool that polls is left alone.
+A connection is silent after 0.2 s, or after up to 2.2 s if it has been in use for that long, so a tool that polls is left alone.
 
 | Option, on paper | Why not |
 | --- | --- |

@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
  * how long it has been silent. Times are {@link System#nanoTime}.
  */
 final class Peer {
-    private static final long LEAST_PAUSE_NS = 3 * Times.TICK_NS;
-    private static final long LONGEST_PAUSE_NS = 25 * Times.TICK_NS;
-
     final long connectedNs = System.nanoTime();
 
     private final Channel channel;
@@ -130,6 +127,6 @@ final class Peer {
 
     /** A tool that polls is not silent between its polls, so a connection may pause for as long as it has been in use. */
     private long untilSilentNs() {
-        return quietNs + Math.min(LONGEST_PAUSE_NS, LEAST_PAUSE_NS + quietNs - connectedNs) - System.nanoTime();
+        return quietNs + Times.POLL_NS + Math.min(Times.LONG_RETRY_NS, quietNs - connectedNs) - System.nanoTime();
     }
 }
