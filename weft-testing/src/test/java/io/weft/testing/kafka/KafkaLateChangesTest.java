@@ -66,7 +66,7 @@ class KafkaLateChangesTest extends OnThreeListeners {
             withExceptions = AssertionError.class)
     void aHeldDeletionOnAConnectionThatStaysOpenSparesANewerTopic() throws Exception {
         cluster.create("again", 1);
-        try (Line held = named(1, "librdkafka", "2.13.2");
+        try (Line held = named(1, "sarama", "1");
                 Line second = named(2, "librdkafka", "2.13.2")) {
             second.call(deletion("again"), 4, DeleteTopicsResponseData.class);
             cluster.create("again", 1);
