@@ -7,14 +7,14 @@ A review of release 0.4 drew 82 numbered faults from the README, the journal, th
 | 1, 66 | A sized topic keeps too little | Fixed | [The bug](bugs/storage/sized-topic-hidden-early.md). Its seed of the audit passed once since |
 | 2, 50 | Node keys after a restore | Open | `RestoredKeysTest` |
 | 3, 51 | A share of the keys is told falsely | Open in part | [The bug](bugs/groups-share-told-of-message-hidden-before.md) |
-| 4, 52 | Old conditions wait after a takeover | Open | [The bug](bugs/publishing/old-conditions-stall-after-takeover.md) |
+| 4, 52 | Old conditions wait after a takeover | Open. Calls that timed out had true outcomes | [The bug](bugs/publishing/old-conditions-stall-after-takeover.md) |
 | 5, 53, 76 | A starved cluster stalls | Open. The README has the true length | [The bug](bugs/cluster/leaders-churn-when-starved.md) |
 | 6 | Retention stands still through restarts | Fixed | [The bug](bugs/retention/restarts-outrun-slow-trims.md) |
 | 49 | It lags through constant restarts | Open | [The bug](bugs/retention-lags-through-constant-restarts.md) |
 | 7, 36, 54 | A held Kafka request lands late | Fixed for librdkafka's retries. One that was given up for good [cannot be told from a neighbour's](bugs/kafka/held-request-lands-after-later-record.md) | [The bug](bugs/kafka-held-up-request-lands-late.md) |
 | 8, 35, 38, 55 | kafkajs's retries, and resends under a new epoch | No fix, by reasoning only | [Kafka's leads](leads/kafka.md) |
 | 9, 56 | Short-lived producers use up names | Open | [The bug](bugs/kafka-short-lived-producers-use-up-names.md) |
-| 10 | Nodes seek a forgotten leader | Open | [The bug](bugs/recovery/forgotten-leader-of-replaced-voters.md) |
+| 10 | Nodes seek a forgotten leader | Fixed | [The bug](bugs/recovery/forgotten-leader-of-replaced-voters.md) |
 | 11 | A consumer loses records in an upgrade | Fixed. Its stall is not traced | [The bug](bugs/upgrade-retention-goes-on-under-old-leader.md) |
 | 17, 30 | Unanswered retries of trimmed batches, and kafkajs through an upgrade | Not reproduced in one run each on real clients | [Kafka's leads](leads/kafka.md) |
 | 20 | Data of 0.1 on full disks elects no leader | Fixed | [Upgrades' leads](leads/upgrades.md) |
@@ -28,6 +28,10 @@ A review of release 0.4 drew 82 numbered faults from the README, the journal, th
 | 18, 40 | A slow scrub, and repair on nearly full disks | True, and kept | [Disks' leads](leads/disks.md) |
 | 43 | A condition's answer depends on a cache | See the reason | [Readers' leads](leads/readers.md) |
 | 44, 67 | A late registration, and a sized topic's time | Fixed, the second in the manual | [Topics' leads](leads/topics.md) |
+| 45 | A dead voter stops a cold start | No fix | A dead voter looks like one that is cut off, and the others' disks may be old. The models lose an entry if a majority is enough (`ASK_MAJORITY` in `spec/restart.pml`), or if a named voter is only cut off (`CUT_OFF` in `spec/without.pml`). Voters that went on without it now [heed it no longer](seat-holders.md) |
+| 46 | Two processes behind one address | Fixed | [The bug](bugs/two-processes-behind-one-address.md) |
+| 47 | After a rollback of all voters, positions are given out again | No fix, by reasoning only | Until a node that knows is back, the voters see just what they would after a power cut. To wait for all brokers but f would catch most cases, but would stop starts that are safe, and miss a rollback of every disk. A Kafka consumer that sends no epoch sends the same fetch in either history |
+| 63 | Weaker checks of trims and of full peers | Both restored | `SimulationTest`'s trims pass the index's checker. `SegmentWriterTest.aFullDiskStartsNoPause` fails if a full peer is paused |
 | 48 | A name's count falls after a recovery | Fixed | [The bug](bugs/name-with-lost-count-repeats-messages.md) |
 | 58 | `KafkaBoundsTest` fails rarely | A likely cause is fixed. The failure was not reproduced | [Kafka's leads](leads/kafka.md) |
 | 65 | Nine earlier reproductions no longer stage | The entry of each bug names a test. The other 111 passed at c99e93d1 | Nobody has checked that those tests are as strict, and sarama has not been run |

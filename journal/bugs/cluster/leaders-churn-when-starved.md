@@ -55,3 +55,9 @@ Eight simulated nodes each ran only for a part of every period, out of step with
 
 The length of the stalls matters more than the share of a processor. Each hop waits for its node's next turn, and the delivery timeout runs out. The backlog was gone at most 2.2 s after
 the stalls had ended, so this does not feed itself as [a starved client](../../starved-client.md) did. `StarvedVotersTest.soDoNodesThatAllStallForSecondsAtATime` is expected to fail.
+
+## Real nodes that starve for longer than the timeouts
+
+At a7218596, three nodes had the lowest priority on one core, beside their clients and two busy loops, for 55 s. Native, conditional, HTTP and Kafka clients were recorded for two minutes.
+Of the native messages, 14,449 were acknowledged, 2,914 reported lost and 640 unknown. An independent checker found no false outcome and no wrong read.
+It did report that the cluster was not healthy again in its time. The nodes still had their low priority then, beside other work, so this run says nothing about how soon a cluster recovers.

@@ -29,3 +29,9 @@ deleted and created again twice. Each key had one caller, so every decision was 
 of two kills of the leader, two pauses, two kills of all nodes and three reshardings. No decision was wrong and no call failed.
 Replays and 75 reads by key matched the acknowledgements. On an overloaded machine, the slowest call took 11.6 s when all nodes
 were killed, and otherwise 2.8 s. The run had no object store, power cut or full disk.
+
+## Calls that time out
+
+At a7218596, three real nodes on three shared cores took 66,000 calls on 20,000 keys, a third of them stale, with timeouts of 3 and 30 s. The leader was killed when the topic had 5 million messages, and again at 18.6 million.
+Of the calls with 30 s, 5,943 ended lost and 176 unknown. Every outcome was then held against the log, and none was wrong: no lost call or conflict was in it, each position was right, and no stale call had won.
+Other work ran on those cores, so the run does not say at what size a takeover alone outlasts 30 s.
