@@ -38,6 +38,9 @@ A review of release 0.4 drew 82 numbered faults from the README, the journal, th
 | 69 to 75, 77 to 82 | False statements in the manual | Corrected | Those of rows 70, 74, 78 and 80 now state limits that the code still has |
 | 14 to 16 | Clients fall behind, and messages time out | Traced in part. No collapse was reproduced | `bench/overload --scenarios uneven` keeps a backlog of 27 s against a timeout of 30 s, so losing a tenth of the rate times messages out. On cores shared with other work two runs carried 74 and 85% of the peak, and did. On free cores two carried over 90%, and did not. `bench/starved` drained in 8 s. No outcome was wrong or unknown. The runs on 48 machines were not repeated |
 | 19 | A trim after a cold start took 50 s | Not reproduced | Four trims under load, each just after all three nodes had been killed, took 0.8 to 4.7 s. They had no TLS |
+| 12 | A violation among overloaded groups that share keys | Not reproduced, and not explained | Twelve groups of 2 to 16 members read 1.9 M messages at the highest rate, on four busy cores, while each of three nodes was killed. 5.6 M deliveries had no violation |
+| 23 | Replays and a Kafka consumer stall | Not reproduced, and not traced | Four replays of those 750 MB, with one kill, stood still for at most 0.8 s. `kcat` read them in 10 s. Wiped disks and cut links were not tried |
+| 31 | Hidden messages reach readers of the whole log | No fix | That log is promised to be the same gap-free prefix for every reader, so it cannot leave them out. [The manual](../docs/topics.md#hidden-messages) says that only a trim erases |
 | 32 | Metrics name other users | Fixed | [The bug](bugs/rights-metrics-name-other-users.md) |
 | 41 | A dead writer's half line is published | No fix | A pipe gives the same end whether its writer died or left out the last newline, and the manual promises that such a line is published |
 | 57 | The audit's checker was changed | The old rules were wrong | [An independent review](tests-asking-less.md) agreed |

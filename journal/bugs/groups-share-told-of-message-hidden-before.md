@@ -15,6 +15,8 @@ and the share has lost one above that floor too. The archive uses the same rule.
 | Option | Why not |
 | --- | --- |
 | Keep the last message by both slot and partition | Exact, but each sample and each file would hold up to a million positions for a topic. With a bound, the fault stays beyond it. Not built |
+| Keep only each slot's last partition, and its last message in any other | Small, but exact only while one partition has a floor. Not built |
+| Count by both only at a trim | Retention trims at samples that exist already, so that it reads no digests again. Files that floors delete would need it too. Not built |
 | Derive the partition from the slot | Holds only if the partitions divide 256 and no message is pinned. A wrong guess would hide a real loss |
 | Begin each slot at its first kept message | Needs a read of the whole uneven stretch at each start, and the first commit brings the doubt back |
 | Count for each group before a trim | Misses uncommitted positions, readers without a group, and files that floors delete |

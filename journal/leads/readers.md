@@ -6,7 +6,7 @@
 | --- | --- | --- |
 | A reset skips the archive if its command or the next member is of 0.4 | Real, fixed | [The bug](../bugs/reset-across-releases-skips-archive.md) |
 | A dropped topic's archived messages cannot be reached by the reset that its refusal names | Real, fixed: it now names `kept:` too | `ResetToKeptTest.theRefusalOfThatSaysHowToReachItsArchivedMessages` |
-| `weft groups reset --to start` can hang just after a kept topic is created | Not settled | It ran into a limit of 90 s in one of eight runs on a crowded machine, and left no log |
+| `weft groups reset --to start` or `weft read` can hang just after a kept topic is created | Not reproduced | Each ran into a limit of 90 s once on a crowded machine. In 16 new clusters, 48 such resets and 32 reads took at most 10 s. An unconfirmed guess: in a checkout whose source has changed, `bin/weft` first builds, and says so only to a terminal |
 | A reset to a time, or other topics after a reset, skip messages | Fixed earlier | `ResetToKeptTest` |
 | `commit(position)` after a seek passes unfinished work | Fixed earlier | `CommitAfterSeekTest` commits both ways |
 | A group forgets what `seek(e.start())` has accepted, or what a server adds | Fixed earlier | `StoredSeeksTest`, `DroppedTombstonesTest.aGroupThatReplaysFromPositionZeroCanRestartAfterEachMessage` |
