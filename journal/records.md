@@ -51,4 +51,6 @@ A review of release 0.4 drew 82 numbered faults from the README, the journal, th
 | 24 | Running nodes were declared dead, and leaders and shards moved, untraced | Those runs cannot be traced. A verdict now logs its witnesses, a move its reason, and a node its own pauses | In the simulator, [queues longer than the timeout](bugs/order-even-overload-moves-roles.md) bring such verdicts. In one run of five processes on two cores, with up to 80 busy loops, the lead changed about ten times, mostly beside logged pauses of 0.1 to 0.7 s, and publishing stalled for 29.5 s. Neither is fixed |
 | 39 | A stuck indexer needs `admin move`, and a stuck archive stops trims | The first is fixed. The second is kept, since a trim would lose what has not been archived | [The bug](bugs/order-stuck-indexer-keeps-its-buckets.md) |
 | 80 | Nodes are found slow when all are | One cause is fixed, and two are open | [The bug](bugs/order-even-overload-moves-roles.md) |
+| 22 | Slow Kafka consumers of very large records fill the memory for responses | Fixed. Large uploads still wait behind slow ones | [The bug](bugs/slow-readers-of-large-messages-hold-up-others.md) |
+| 25 | Regrouped descriptors made a node short of memory for frames | Traced: the patch only shifted the timing, and the cause is open | [The bug](bugs/small-reads-get-reader-cut-off.md) |
 | 12 to 17, 19, 22 to 25, 30 to 33, 39, 41, 42, 45 to 47, 57, 59 to 64 | Untraced failures, stated limits and eased tests | Not settled | |

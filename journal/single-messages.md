@@ -179,4 +179,4 @@ These are thousands of messages a second, with one node, 100 bytes and 1 M/s off
 So it helps only a client that is short of processor time. With doubling, a paused leader stalled a publisher of `FleetTest` for 506 ms, where 500 are allowed.
 
 **Giving each gathered shard all its descriptors at once was taken back** ([patch](alternatives/descriptors-by-shard.patch)). It saved 0.4% of the cores, and failed two tests.
-In `PushbackTest` brokers parked 1,112 of 20,000 withheld batches, and in `CrowdedReadersTest` a node ran short of memory for unsent frames. Why was not traced.
+In `PushbackTest` brokers parked 1,112 of 20,000 withheld batches, and in `CrowdedReadersTest` a node ran short of memory for unsent frames. The first was not traced, and the second [has another cause](bugs/small-reads-get-reader-cut-off.md).

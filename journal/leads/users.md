@@ -25,4 +25,4 @@
 | Wide groups also hide lags from the page, and `weft_group_lost` | False by the code | The page and the metrics take lags and losses from the one `LagSurvey`, whose `Groups.lagsAsync` counts a wide group apart |
 | A user with only `--watch` gets an empty `__weft_log`, and no refusal | True, and [fixed](../bugs/rights-small-gaps.md) | `KafkaUsersTest` |
 | `topics delete --empty` succeeds without `--admin` if there is nothing to delete | No fault | Nothing is changed, and the command learns only of topics that the user may list |
-| A reader with a small `read.rate` gets 1.8 MB at once | Already fixed | `FeedLane` cuts a piece to the turn, and `ReadQuotaTest` checks the lead |
+| A reader with a small `read.rate` gets 1.8 MB at once | Fixed by the code | `FeedLane` cuts a piece to the turn, but not below 128 KiB or one batch. It was not staged at so small a rate |
