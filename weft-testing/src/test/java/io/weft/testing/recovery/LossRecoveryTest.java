@@ -225,8 +225,7 @@ class LossRecoveryTest {
                 Set.copyOf(Ledger.read(cluster, weft.reader(), plan.end()).values());
         for (int i = 0; i < Ledger.NAMES; i++) {
             String name = Ledger.name(i);
-            Publisher resumed = cluster.await(
-                    weft.publisher().name(name).acceptRepeats(true).openAsync());
+            Publisher resumed = resume(cluster, weft, plan, name);
             long count = resumed.orderedBefore();
             assertThat(LongStream.range(0, count).mapToObj(number -> name + "/" + number))
                     .allMatch(kept::contains);
@@ -442,11 +441,17 @@ class LossRecoveryTest {
 
     private static void checkNames(SimCluster cluster, Weft weft, Ledger ledger, RecoveryPlan plan) {
         for (int i = 0; i < Ledger.NAMES; i++) {
-            Publisher resumed = cluster.await(
-                    weft.publisher().name(Ledger.name(i)).acceptRepeats(true).openAsync());
+            Publisher resumed = resume(cluster, weft, plan, Ledger.name(i));
             check(plan, plan.names(), Ledger.name(i), resumed.orderedBefore(), ledger.counts[i], 0);
             assertThat(cluster.await(resumed.publish("later", new byte[1]))).isGreaterThanOrEqualTo(plan.end());
         }
+    }
+
+    /** A name that the plan leaves alone must open without accepting repeats. */
+    private static Publisher resume(SimCluster cluster, Weft weft, RecoveryPlan plan, String name) {
+        boolean planned = isInLostBucket(plan, name)
+                || plan.names().stream().anyMatch(each -> each.name().equals(name));
+        return cluster.await(weft.publisher().name(name).acceptRepeats(planned).openAsync());
     }
 
     private static boolean isInLostBucket(RecoveryPlan plan, String name) {

@@ -59,6 +59,10 @@ class StaleRootTest {
     }
 
     private Publisher open(String name) {
+        return cluster.await(site.client().publisher().name(name).openAsync());
+    }
+
+    private Publisher openWithRepeats(String name) {
         return cluster.await(
                 site.client().publisher().name(name).acceptRepeats(true).openAsync());
     }
@@ -167,8 +171,8 @@ class StaleRootTest {
         assertThat(offset("kafka", "t/1")).isEqualTo(15);
         assertThat(plan.groups()).contains(new SetBack("reader", END), new SetBack("own", SetBack.GONE));
         assertThat(open("finished").orderedBefore()).isEqualTo(10);
-        assertThat(open("late").orderedBefore()).isZero();
-        long loaded = open("loader").orderedBefore();
+        assertThat(openWithRepeats("late").orderedBefore()).isZero();
+        long loaded = openWithRepeats("loader").orderedBefore();
         assertThat(loaded).isBetween(10L, 15L);
         assertThat(plan.names()).contains(new SetBack("loader", loaded));
     }
@@ -186,7 +190,7 @@ class StaleRootTest {
         assertThat(plan.lostMessages()).isEqualTo(END - 10);
         assertThat(position("billing")).isEqualTo(16);
         assertThat(position("reader")).isEqualTo(END);
-        assertThat(open("loader").orderedBefore()).isLessThanOrEqualTo(15);
+        assertThat(openWithRepeats("loader").orderedBefore()).isLessThanOrEqualTo(15);
     }
 
     @Test
@@ -206,7 +210,7 @@ class StaleRootTest {
 
         goBackAfter(90, true);
 
-        assertThat(open("late").orderedBefore()).isEqualTo(10);
+        assertThat(openWithRepeats("late").orderedBefore()).isEqualTo(10);
     }
 
     @Test
