@@ -34,7 +34,7 @@ A review of release 0.4 drew 82 numbered faults from the README, the journal, th
 | 63 | Weaker checks of trims and of full peers | Both restored | `SimulationTest`'s trims pass the index's checker. `SegmentWriterTest.aFullDiskStartsNoPause` fails if a full peer is paused |
 | 48 | A name's count falls after a recovery | Fixed | [The bug](bugs/name-with-lost-count-repeats-messages.md) |
 | 58 | `KafkaBoundsTest` fails rarely | A likely cause is fixed. The failure was not reproduced | [Kafka's leads](leads/kafka.md) |
-| 65 | Nine earlier reproductions no longer stage | The entry of each bug names a test. The other 111 passed at c99e93d1 | Nobody has checked that those tests are as strict, and sarama has not been run |
+| 65 | Nine earlier reproductions no longer stage | Five have a test that is as strict: many partitions, wiped voters, an odd list, a bad block and a short outage. **Four have none:** a recovery in an upgrade, `--read '*'`, cancelled subscriptions and a deleted journal | [Each verdict](tests-asking-less.md#reproductions-that-no-longer-stage). The other 111 passed at c99e93d1, and sarama has not been run |
 | 69 to 75, 77 to 82 | False statements in the manual | Corrected | Those of rows 70, 74, 78 and 80 now state limits that the code still has |
 | 14 to 16 | Clients fall behind, and messages time out | Traced in part. No collapse was reproduced | `bench/overload --scenarios uneven` keeps a backlog of 27 s against a timeout of 30 s, so losing a tenth of the rate times messages out. On cores shared with other work two runs carried 74 and 85% of the peak, and did. On free cores two carried over 90%, and did not. `bench/starved` drained in 8 s. No outcome was wrong or unknown. The runs on 48 machines were not repeated |
 | 19 | A trim after a cold start took 50 s | Not reproduced | Four trims under load, each just after all three nodes had been killed, took 0.8 to 4.7 s. They had no TLS |

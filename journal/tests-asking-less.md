@@ -190,6 +190,22 @@ These too were checked by a reader who had not made the change. No other test of
 | Damage in a tail file is not replayed into a mended copy (three tests) | `JournalReplayTest.anOldTailFileIsNotReplayedOverIntactRecords` plants the state that all three led to |
 | A tail file that is deleted or unreadable is replaced | Nothing writes tail files any more |
 
+## Reproductions that no longer stage
+
+Nine reproductions of earlier bugs no longer stage their case. Each was compared with today's tests, by reading alone. They ran real processes, and these tests are simulated.
+
+| Reproduction | Test | As strict? |
+| --- | --- | --- |
+| [A trim among many partitions](bugs/kafka/kafka-trim-untold-many-partitions.md) | `KafkaTrimsTest.amongTensOfThousandsOfPartitionsTheEarliestOffsetIsExact`, `TrimTest.andInEachOfTensOfThousandsOfPartitions` | Yes, together. The first has the consumer's error, and the second has records in all nine topics |
+| [Wiped voters restart](bugs/cluster/restart-hides-wiped-voters.md) | `ChangingVotersTest.lostLogsStayKnownAsLostAcrossRestarts` | Yes. It allows no leader at all. `wiped-voters.py` has the case on real processes |
+| [An odd list of groups](bugs/rights/odd-list-request-stops-node.md) | `MultipliedInputTest.aListOfNoBucketIsRefusedAndKeepsNoOtherWaiting` | Yes. The request comes first, and behind a valid one, and each answer is checked |
+| [A bad block](bugs/storage/bad-block-keeps-node-down.md) | `DiskErrorsTest.aBadBlockKeepsNoNodeFromStartingOrFromUsingItsLog` | Yes. It spoils every file of a kind, and reads all after another broker is lost too |
+| [A short outage on full disks](bugs/storage/short-outage-leaves-cluster-full.md) | `RepairRoomTest.publishersHaveRoomDuringAnOutageAndAllOfItAfterwards` | Yes. It also publishes during the outage, and wants the room back |
+| [A recovery in an upgrade](bugs/recovery/recovery-in-upgrade.md) | `FormatsTest.aRecoveryAtTheFirstStartBeginsAHistory` and `aClientOfTheInheritedHistoryIsRefusedAfterARecovery` | **No.** They have no paused publisher or reader. Nothing rolls from 0.1 any more, but `UpgradeStepsTest.aRollbackInAnUpgradeCanBeAccepted`, which rolls from 0.3, checks neither the history nor an old client |
+| [`--read '*'` fetches groups and names](bugs/rights/read-all-fetches-groups-and-names.md) | `HiddenFromUsersTest.theRightToReadEveryTopicGivesMessagesAndNothingElse` | **No.** It fetches one place that holds a name. The script fetched all segments from every node, and also looked for a group and both kinds of note |
+| [Cancelled subscriptions fill the heap](bugs/rights/subscribe-and-cancel-exhausts-heap.md) | `ReturnedMemoryTest.subscriptionsThatAreCancelledAtOnceStartNothing` | **No.** It guards the known cause, with 5,000 pairs for 600,000. It checks a share and not the heap, and the bug was memory that no share counted |
+| [A deleted journal](bugs/storage/deleted-journal.md) | `DiskErrorsTest.deletedExtentsAreMadeAgainAndCostOneCopy` | **No,** though those files are gone. Today's are made again and nothing is lost, but it does not bound the segments that close with another node down, as the script did |
+
 ## Release 0.5
 
 Each change since e084fb6b was checked by a reader who had not made it. What that reader added has had no second reading.
@@ -258,3 +274,14 @@ These were checked by a reader who had not made the change.
 | `Ledger.isGivenUp` | Yes. It wanted a notice for a record that an accepted plan had named, and readers pass those | **Asks less** only of such records. The tests of seeds 227 and 268 went, since any change of timing ends their cases. `HoleInTheLogTest` has the first |
 | `Account`, `WeftFollower` | In part. It forbade a hidden tombstone even to a reader that holds the key's value | That is now allowed. Stricter for groups, whose uncommitted values no longer excuse a missed tombstone |
 | `SimFetching`, `StoredCluster`, `Site`, `KeptLog`, `OldRequestsTest`, `FormatsTest`, `UpgradeStepsTest` and `DataFolderTest`, since e084fb6b | No | As strict, by a reading of their changes that skipped the ends of long ones. Their lost lines are helpers that moved or became public, and format 5 in place of 4 |
+| `LossRecoveryTest` and `StaleRootTest` accept repeats | In part. They let a name [resume from a bound](bugs/name-with-lost-count-repeats-messages.md) | Asked less: every open accepted, so a recovery that refused all names would have passed. Restored for names that the plan leaves alone, with no second reading. `aNameKeepsItsCountIfOnlyOthersMessagesHaveBeenTrimmedSince` still **asks less:** its count is right, but a plain open is refused. Tried |
+| The recoveries' `Ledger`, `ArchiveLossTest.noNameResumesPastALostObject` | Yes, likewise | The same assertions. Tried: the ledger must accept repeats to load a cluster that was recovered before |
+| `KafkaLateRequestsTest.librdkafkasRetryIsNotStoredAfterWhatItSentToTheNextLeader` | In part. Its client ignored a change of address, which librdkafka heeds | Stricter on the records, and without that change it runs the old case. It **asks less** in that its client was connected before the move. [One that connects later](bugs/kafka-held-up-request-lands-late.md) is not helped, and has no test |
+| `KafkaLateChangesTest.aHeldDeletionOnAConnectionThatStaysOpenSparesANewerTopic` | Probably. It passed once though its bug is open, for a cause that was not traced | The same assertion, and still expected to fail. It now names sarama, so librdkafka's case has no test |
+| `SegmentWriterTest.aFullDiskStartsNoPause` | Yes. Tried: its first form wanted one change to down and one to healthy, and there are 2 and 8 | As strict on pauses. It no longer checks that the peer becomes healthy again |
+| `StalledWorkTest.theLeadMovesEverMoreSeldomIfLeadingMakesANodeSlow` | Its draft wanted one move, though a slow node is tried again after 10 s | The count is exact, and a wait that did not grow would give a third |
+| `LateCopiesTest` | No | Two more cases. It excuses `AcceptRepeats`, which only a recovery undoes |
+| `Simulation`, `IndexCheck` | No | Stricter: trims may pass the checker's reader, and it still fails if one passes its model |
+| `formats/records.txt` | No | Released records only gain optional fields, and `Compared` wraps the same bytes. `KeptTopic`'s last field and `GiveUpAndMend` changed, but were never released |
+| `HiddenFromUsersTest`, `CompactionTest`, `OffsetsBelowTheDisksTest`, `ArchiveLossTest.aNameWhoseCountIsLostDoesNotResumeFromAGuess` | No | Stricter. Each keeps its case, with more cases or assertions |
+| `ArchiveFileTest`, `LaterLossesTest`, `TrimRig`, `loss-as-mark.patch` and the rest | No | As strict: helpers, arguments, and marks of expected failures that went. The first still has sections of 32 KiB |

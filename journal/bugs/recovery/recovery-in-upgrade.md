@@ -11,7 +11,7 @@ given out again until then.
 history before anybody is answered. A recovery is refused while a voter that it can reach runs an earlier release, since that one
 could lead.
 
-**Test.** `FormatsTest.aRecoveryDuringAnUpgradeBeginsItsHistoryAtOnce`, which replaces a test that asserted the fault, and
-`aRecoveryIsRefusedWhileAVoterOfAnOlderReleaseCouldLeadIt`.
+**Test.** `FormatsTest.aRecoveryAtTheFirstStartBeginsAHistory` and `aClientOfTheInheritedHistoryIsRefusedAfterARecovery`.
+The first tests went with the rolling upgrade from 0.1.
 
 **Cost.** Voters must be upgraded before a recovery, and nodes of 0.1 before they join again.

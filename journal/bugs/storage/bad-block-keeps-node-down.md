@@ -8,6 +8,6 @@
 
 **Fix.** Such a file is left alone and named in the log, so its copy is missing and is repaired. It is not deleted, since the error may pass. A journal is read by blocks, and one that cannot be read counts as damage. A replay completes every copy that it can before it reports a failure.
 
-**Test.** `DiskErrorsTest.aBadBlockKeepsNoNodeFromStartingOrFromUsingItsJournal`.
+**Test.** `DiskErrorsTest.aBadBlockKeepsNoNodeFromStartingOrFromUsingItsLog`.
 
 **Cost.** The unreadable file keeps its space until an operator deletes it.
