@@ -23,7 +23,17 @@ A root that finds some goes on, but gives all that it lists [a hold](backup-hold
 The side that is ahead [finds nothing in that way](bugs/bucket-original-deletes-copys-files.md). So a cluster that takes this hold puts a mark below `shared/`, and every sweep lists that folder
 before it deletes. A new mark for one of its histories gives it the hold too. Marks go when the hold is released, and a bucket that was never shared has none.
 
-What it does not see:
+## A copy that the bucket does not show
 
-- If the other side has stored nothing since, a copy looks like a cluster that has moved. No design can tell those apart.
-- If it has only finished jobs that were running in the snapshot, the old root fences those, and sweeps their objects after two minutes unless the rollback is found by then.
+If the original has stored nothing since, [the bucket shows no sign of it](bugs/bucket-unnoticed-copy-deletes-objects.md).
+
+| Option | Verdict |
+| --- | --- |
+| The original writes every few seconds, even while idle | It does nothing for an original that is stopped, as it is when its folders are copied |
+| An object for each job, deleted once the job has committed | It shows only that a running job went on, and costs every job two requests |
+| **The root records each voter's folder and address** | Chosen, in `VoterPlaces`. It needs no request |
+
+A folder is known by its path and inode. Voters report to a running root, so they can move one at a time. A leader that has not reported compares its own place with the record,
+and takes the hold if they differ. Data of release 0.4 has only the addresses.
+
+Snapshots of the devices have the same places. So after any start of all voters, the files of the jobs that were running go into a hold that ends when the log has been trimmed past them.

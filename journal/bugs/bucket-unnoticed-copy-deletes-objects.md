@@ -1,11 +1,15 @@
 # A copy of an idle cluster's folders can delete that cluster's objects
 
-**Open.** A copy is noticed only if the original has begun to store a file since it was taken.
+**Fixed.** A cluster that starts in other folders, or at other addresses, holds what it lists.
 
-Found by reading the code. Such a copy deletes the shared objects as it trims or compacts. After two minutes it also deletes those of jobs that were running when it was taken.
+Found by reading the code. Such a copy deleted the shared objects as it trimmed or compacted. After two minutes it also deleted those of jobs that were running when it was taken.
 
-**Cause.** The copy's disks and the bucket are then exactly those of a cluster that has crashed and moved, which must delete these objects.
+**Cause.** A copy was noticed only by files that the original had stored since. Even then, releasing a backup's hold in the copy deleted what the original held for that backup.
 
-**What a fix needs.** No rule can tell the two apart while the original is stopped. A running one would have to write to the bucket every few seconds, even while idle: see [the options](../shared-bucket.md). That has not been built.
+**Fix.** The root records [where each voter runs](../shared-bucket.md#a-copy-that-the-bucket-does-not-show). The files of jobs that a stop of all voters interrupted stay until the log is trimmed past them.
+The hold for a copy also takes what older holds let go.
 
-**Test.** `SharedBucketTest.aCopyLeavesTheObjectsOfAJobThatWasRunningWhenItWasTaken`, which is expected to fail.
+**Test.** `SharedBucketTest.neitherAnIdleClusterNorACopyOfItsFoldersDeletesWhatTheOtherLists`, `aCopyLeavesTheObjectsOfAJobThatWasRunningWhenItWasTaken`, `aCopyThatReleasesTheOriginalsBackupLeavesItsObjects`,
+and `weft-testing/system/backups.py` on real folders.
+
+**Cost.** A cluster that has moved while it was stopped looks the same, and keeps its older objects until `weft admin release`. A crash of all voters leaves a few files for as long as the log's retention.

@@ -19,7 +19,7 @@ Suspicions from independent tests and from reading the code, and what became of 
 | A clock that was ahead puts off sweeps | Fixed | [Its file](../bugs/bucket-clock-step-puts-off-sweeps.md) |
 | Tombstones age by that clock too | Already fixed | They age by `TidyClock` |
 | The original deletes what a copy lists | Fixed | [Its file](../bugs/bucket-original-deletes-copys-files.md) |
-| A copy deletes what an idle original lists, or what its running jobs went on to list | Open | [Its file](../bugs/bucket-unnoticed-copy-deletes-objects.md) |
+| A copy deletes what an idle original lists, or what its running jobs went on to list | Fixed | [Its file](../bugs/bucket-unnoticed-copy-deletes-objects.md) |
 | A copy or a rolled-back root overwrites, tidies and sweeps | Already fixed | `SharedBucketTest` |
 | Objects from before a recovery of segments, or an accepted rollback, are never deleted | Already fixed | `Ownership.onLeased` treats every new history alike |
 | A node with a wrong endpoint says that files are missing | Fixed | [Its file](../bugs/bucket-wrong-endpoint-says-missing.md) |

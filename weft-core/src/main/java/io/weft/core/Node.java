@@ -1,5 +1,8 @@
 package io.weft.core;
 
+import io.weft.core.archive.VoterPlaces;
+import io.weft.core.archive.VoterPlaces.VoterPlace;
+import io.weft.core.archive.PlaceReporter;
 import io.weft.core.access.Authenticator;
 import io.weft.core.access.KeyReporter;
 import io.weft.core.access.NodeKeys;
@@ -215,18 +218,22 @@ public final class Node {
 
     private Root startRoot(LagService lags, Consumer<Root> onRoot) {
         Root root = new Root(host, agent);
-        root.addAll(each -> addParts(each, lags));
+        VoterPlace place = VoterPlace.of(host, root.loop());
+        root.addAll(each -> addParts(each, lags, place));
         onRoot.accept(root);
         root.start(machine -> {
             Consensus consensus = RaftConsensus.start(host, root.loop(), machine);
-            agent.onJoined(root.loop(), consensus::onJoined);
+            agent.onJoined(root.loop(), cluster -> {
+consensus.onJoined(cluster);
+PlaceReporter.start(cluster, place);
+});
             return consensus;
         });
         return root;
     }
 
     /** It must start nothing, since it is also used for a root that only previews a log. */
-    private void addParts(Root root, LagService lags) {
+    private void addParts(Root root, LagService lags, VoterPlace place) {
         Catalog catalog = root.add(
                 new Catalog(root.state(), host.settings(), host.memory().share(MemoryUse.CATALOG)));
         Checkpoints checkpoints = root.add(new Checkpoints(catalog));
@@ -250,6 +257,7 @@ public final class Node {
         root.add(new TrimNotes(root.state()));
         ArchiveRegistry archive = root.add(new ArchiveRegistry(root.state(), catalog, topics, host.settings()));
         archive.laterParts().forEach(root::add);
+        root.add(new VoterPlaces(archive, place));
         root.add(new Trims(root.state(), catalog, index, lags, archive, table::trimCommand));
         root.add(new Recovery(host, agent, root, catalog, checkpoints, log, index, archive, groups()));
         BackupSource.addTo(root, catalog, archive);

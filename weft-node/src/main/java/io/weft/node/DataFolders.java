@@ -1,5 +1,6 @@
 package io.weft.node;
 
+import java.nio.file.Files;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.weft.core.host.DataDisk;
 import io.weft.core.host.Disk;
@@ -27,6 +28,7 @@ final class DataFolders implements AutoCloseable {
     private final List<DataDisk> disks = new ArrayList<>();
     private final Disk home;
     private final Disk root;
+    private final String rootId;
 
     DataFolders(Configuration configuration, MeterRegistry metrics) throws IOException {
         this(configuration, metrics, DataDisk.CALL_LIMIT);
@@ -54,15 +56,17 @@ final class DataFolders implements AutoCloseable {
                 LOG.error("Cannot use {}: {}", path, e.toString());
             }
         }
-        home = new FileDisk(HomeFolder.choose(usable));
-        if (settings.get(ProcessSettings.ROOT_DIR).isEmpty()) {
-            root = home.folder(ROOT);
-        } else {
-            Path path = configuration.path(ProcessSettings.ROOT_DIR);
+        Path path = HomeFolder.choose(usable);
+        home = new FileDisk(path);
+        if (!settings.get(ProcessSettings.ROOT_DIR).isEmpty()) {
+            path = configuration.path(ProcessSettings.ROOT_DIR);
             take(path, Calls.UNTIMED);
-            root = new FileDisk(path).folder(ROOT);
             Metrics.watchDisk(metrics, ROOT, path);
         }
+        Path rootPath = path.resolve(ROOT);
+        root = new FileDisk(rootPath);
+        // A mounted snapshot has the same inodes, and a device's number may change with each boot.
+        rootId = Files.getAttribute(rootPath, "unix:ino") + " " + rootPath.toRealPath();
     }
 
     List<DataDisk> disks() {
@@ -76,6 +80,10 @@ final class DataFolders implements AutoCloseable {
 
     Disk root() {
         return root;
+    }
+
+    String rootId() {
+        return rootId;
     }
 
     /** See {@link DataFolder#shutOutEarlierReleases}. */

@@ -144,6 +144,11 @@ public final class ProcessHost implements Host, AutoCloseable {
     }
 
     @Override
+    public String rootFolderId() {
+        return folders.rootId();
+    }
+
+    @Override
     public void serve(Service service, List<Lane> lanes) {
         Objects.requireNonNull(listener, "not listening")
                 .serve(

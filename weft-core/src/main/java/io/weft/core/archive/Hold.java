@@ -12,16 +12,18 @@ import java.util.HexFormat;
  * @param number rises with each hold
  * @param lastGeneration it needs no file of a later job
  * @param wallMs when it began, only to be shown
- * @param endHour if it is {@link Kind#ENDING}, when it ends by the clock of the {@link HoldTable}
+ * @param end if it ends by itself, the hour on the clock of the {@link HoldTable}, or for {@link Kind#INTERRUPTED} the log's start
  */
 @Sized
-record Hold(long id, long number, Kind kind, long lastGeneration, SegmentHold segments, long wallMs, long endHour) {
+record Hold(long id, long number, Kind kind, long lastGeneration, SegmentHold segments, long wallMs, long end) {
     /** The ordinal is stored. */
     enum Kind {
         COPYING("a backup that is being made"),
         BACKUP("a backup"),
         ENDING("that and earlier backups, for up to eight more days"),
-        SHARED("a copy of this cluster, or its state before a rollback or a recovery");
+        SHARED("a copy of this cluster, or its state before a move, a rollback or a recovery"),
+        /** It has only the few files of the jobs that were running when all voters stopped, and operators are not shown it. */
+        INTERRUPTED("");
 
         final String purpose;
 
@@ -32,11 +34,11 @@ record Hold(long id, long number, Kind kind, long lastGeneration, SegmentHold se
 
     Hold narrowed(long generation, SegmentHold needed) {
         return new Hold(
-                id, number, kind, Math.min(lastGeneration, generation), segments.intersection(needed), wallMs, endHour);
+                id, number, kind, Math.min(lastGeneration, generation), segments.intersection(needed), wallMs, end);
     }
 
-    Hold as(Kind next, long generation, long nextEndHour) {
-        return new Hold(id, number, next, generation, SegmentHold.NONE, wallMs, nextEndHour);
+    Hold as(Kind next, long generation, long nextEnd) {
+        return new Hold(id, number, next, generation, SegmentHold.NONE, wallMs, nextEnd);
     }
 
     Status.Hold describe() {

@@ -1,5 +1,6 @@
 package io.weft.core.archive;
 
+import java.util.stream.Stream;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.Refusal;
@@ -46,6 +47,7 @@ import java.util.function.Predicate;
  */
 final class HoldTable implements RootPart {
     private static final int MOST = 1024;
+    private static final int MOST_INTERRUPTED = 16;
     private static final long HOURS_A_DAY = 24;
 
     /** So long may a replaced backup still be restored from a copy of its folder, or be needed by a cluster that was restored from it. */
@@ -61,7 +63,7 @@ final class HoldTable implements RootPart {
     /** On the leader: for how long it has not heard of each backup that is copying. */
     private final Map<Long, Long> silenceNs = new HashMap<>();
 
-    /** The leader advances the clock. */
+    /** The leader advances the clock, and ends the holds that are over. */
     @Tag(0xBAC4B011)
     record AgeHolds(long hour) implements Request<Done>, Upgrade.Format5 {}
 
@@ -98,7 +100,7 @@ final class HoldTable implements RootPart {
         });
         requests.command(AgeHolds.class, command -> {
             hour = Math.max(hour, command.hour);
-            those(hold -> hold.kind() == Hold.Kind.ENDING && hold.endHour() <= hour)
+            those(this::isOver)
                     .forEach(this::end);
             return new Done();
         });
@@ -113,6 +115,9 @@ final class HoldTable implements RootPart {
     public void lead(Leadership leadership) {
         silenceNs.clear();
         leadership.every(Times.HOUSEKEEPING_NS, () -> {
+            if (!those(this::isOver).isEmpty()) {
+                leadership.submit(new AgeHolds(hour));
+            }
             silenceNs.keySet().retainAll(byNumber.keySet());
             for (Hold hold : those(each -> each.kind() == Hold.Kind.COPYING)) {
                 if (silenceNs.merge(hold.number(), Times.HOUSEKEEPING_NS, Long::sum) > 5 * Times.FORGET_NS) {
@@ -153,13 +158,13 @@ final class HoldTable implements RootPart {
     }
 
     List<Status.Hold> describe() {
-        return byNumber.values().stream().map(Hold::describe).toList();
+        return those(hold -> hold.kind() != Hold.Kind.INTERRUPTED).stream().map(Hold::describe).toList();
     }
 
-    /** The series that must take an object of a generation which leaves another series, if any must. */
+    /** The series that must take an object of a generation which leaves another series, if any must. A copy of this cluster may have older holds too. */
     OptionalLong seriesFor(long generation, long leftSeries) {
         long newer = leftSeries < FileEntry.HELD ? Long.MAX_VALUE : leftSeries - FileEntry.HELD;
-        return byNumber.headMap(newer, false).descendingMap().values().stream()
+        return Stream.concat(byNumber.headMap(newer, false).descendingMap().values().stream(), byNumber.tailMap(newer, false).values().stream().filter(hold -> hold.kind() == Hold.Kind.SHARED))
                 .filter(hold -> generation <= hold.lastGeneration())
                 .mapToLong(hold -> FileEntry.HELD + hold.number())
                 .findFirst();
@@ -181,6 +186,25 @@ final class HoldTable implements RootPart {
                 .findAny()
                 .orElseGet(() -> next(lastNumber + 1, SegmentHold.NONE));
         put(shared.as(Hold.Kind.SHARED, generation, 0));
+    }
+
+    /** Keeps what is put into it until the log begins at its present end. */
+    long seriesOfInterrupted() {
+        List<Hold> earlier = those(hold -> hold.kind() == Hold.Kind.INTERRUPTED);
+        Hold hold = earlier.stream()
+                .reduce((older, newer) -> newer)
+                .filter(last -> last.end() == root.end() || earlier.size() >= MOST_INTERRUPTED)
+                .orElseGet(() -> next(lastNumber + 1, SegmentHold.NONE));
+        put(hold.as(Hold.Kind.INTERRUPTED, -1, root.end()));
+        return FileEntry.HELD + hold.number();
+    }
+
+    private boolean isOver(Hold hold) {
+        return switch (hold.kind()) {
+            case ENDING -> hold.end() <= hour;
+            case INTERRUPTED -> hold.end() <= ArchiveBounds.logStart(root.view());
+            case COPYING, BACKUP, SHARED -> false;
+        };
     }
 
     private Hold next(long id, SegmentHold segments) {
@@ -232,7 +256,7 @@ final class HoldTable implements RootPart {
         if (!hasObjectStore()) {
             end(hold);
         } else if (hold.kind() != Hold.Kind.ENDING) {
-            List<Hold> joined = those(each -> each.equals(hold) || each.endHour() == endOfWeek());
+            List<Hold> joined = those(each -> each.equals(hold) || (each.kind() == Hold.Kind.ENDING && each.end() == endOfWeek()));
             long generation =
                     joined.stream().mapToLong(this::lastNeededBy).max().orElseThrow();
             long id = joined.size() == 1 ? hold.id() : hold.number();

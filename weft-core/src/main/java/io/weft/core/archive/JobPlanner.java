@@ -79,6 +79,7 @@ final class JobPlanner {
     private final Map<Integer, Long> failingNs = new HashMap<>();
 
     private boolean surveyed;
+    private boolean maySweep = true;
     private long tidiedSeries;
     private long staffedNs;
     private long resumeNs;
@@ -142,6 +143,10 @@ final class JobPlanner {
     /** No copy begins until the log starts there, since the trim would fence it. */
     void onForcedTrim(long position) {
         forcedEnd = Math.max(forcedEnd, position);
+    }
+
+    void allowSweeps(boolean allowed) {
+        maySweep = allowed;
     }
 
     void pause() {
@@ -353,7 +358,7 @@ final class JobPlanner {
                                 || (manifest.hasRemovals() && archive.isEmpty())
                                 || manifest.lostSegments().length > 0,
                         Task.of(kind));
-            case SWEEP -> when(manifest.garbage().stream().anyMatch(this::isDue), Task.of(kind));
+            case SWEEP -> when(maySweep && manifest.garbage().stream().anyMatch(this::isDue), Task.of(kind));
             case REFILL, SURVEY, CHECK -> Stream.empty();
             case ADOPT -> archive.adoption.due();
         };

@@ -199,10 +199,19 @@ final class Leases {
     }
 
     void fence(Predicate<Lease> doomed) {
+        fence(doomed, manifest::freeAll);
+    }
+
+    /** Fences the jobs that another root with this past may have gone on to commit. */
+    void interruptAll() {
+        fence(lease -> true, manifest::keepInterrupted);
+    }
+
+    private void fence(Predicate<Lease> doomed, Consumer<String> onPrefix) {
         for (Lease lease : leases.values().stream().filter(doomed).toList()) {
             Arrays.stream(lease.segments).forEach(catalog::delete);
             if (lease.usesObjectStore && lease.task.kind().stores()) {
-                manifest.freeAll(lease.prefix);
+                onPrefix.accept(lease.prefix);
             }
             remove(lease);
         }

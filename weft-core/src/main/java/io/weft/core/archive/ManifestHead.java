@@ -222,6 +222,10 @@ final class ManifestHead {
         free(new StoredFile(prefix, List.of()));
     }
 
+    void keepInterrupted(String prefix) {
+        hold(new StoredFile(prefix, List.of()), holds.seriesOfInterrupted());
+    }
+
     private void hold(StoredFile file, long series) {
         add(new FileEntry(series, new FileInfo(0, ++lastHeld, 0, 0, 0), file, new long[0]));
     }

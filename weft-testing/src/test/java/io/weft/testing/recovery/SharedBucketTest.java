@@ -1,5 +1,9 @@
 package io.weft.testing.recovery;
 
+import java.util.Set;
+import java.util.HexFormat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -76,7 +80,6 @@ class SharedBucketTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/bucket-unnoticed-copy-deletes-objects.md")
     void aCopyLeavesTheObjectsOfAJobThatWasRunningWhenItWasTaken() {
         KeptLog log = new KeptLog(cluster);
         publishAndArchive(log, "plain", 10);
@@ -93,6 +96,59 @@ class SharedBucketTest {
         log.world.run(ofSeconds(130));
 
         assertThat(log.world.objectStore().files().keySet()).containsAll(listed);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void neitherAnIdleClusterNorACopyOfItsFoldersDeletesWhatTheOtherLists(boolean copyTrims) {
+        KeptLog log = new KeptLog(cluster);
+        publishAndArchive(log, "plain", 100);
+        Set<String> listed = objects();
+        List<SimDisk.Backup> original = copyVoters();
+
+        switchTo(log, copyFolders());
+        if (!copyTrims) {
+            switchTo(log, original);
+        }
+        log.trimAll();
+        log.world.run(ofSeconds(10));
+
+        assertThat(objects()).containsAll(listed);
+    }
+
+    @Test
+    void aCopyThatReleasesTheOriginalsBackupLeavesItsObjects() {
+        KeptLog log = new KeptLog(cluster);
+        publishAndArchive(log, "plain", 100);
+        Set<String> listed = objects();
+        long run = site.backUp("backup").run();
+        log.trimAll();
+        log.world.run(ofSeconds(5));
+
+        switchTo(log, copyFolders());
+        cluster.await(log.weft.admin().releaseHold(HexFormat.of().toHexDigits(run)));
+        log.world.run(ofSeconds(10));
+
+        assertThat(objects()).containsAll(listed);
+    }
+
+    @Test
+    void votersThatMoveOneAtATimeAreNoCopy() {
+        KeptLog log = new KeptLog(cluster);
+        publishAndArchive(log, "plain", 100);
+        for (int node : VOTERS) {
+            cluster.stop(node);
+            site.disk(node).restore(site.disk(node).backUp().inOtherFolders());
+            cluster.start(node);
+            cluster.awaitHealthy();
+            log.world.run(ofSeconds(1));
+        }
+
+        site.restartAll();
+        log.trimAll();
+        log.world.run(ofSeconds(10));
+
+        assertThat(objects()).isEmpty();
     }
 
     @Test
@@ -168,6 +224,14 @@ class SharedBucketTest {
         long end = log.cluster.status().end();
         log.awaitArchive("all is archived", archive -> archive.end() == end);
         log.world.run(ofSeconds(5));
+    }
+
+    private Set<String> objects() {
+        return Set.copyOf(cluster.world().objectStore().files().keySet());
+    }
+
+    private List<SimDisk.Backup> copyFolders() {
+        return copyVoters().stream().map(SimDisk.Backup::inOtherFolders).toList();
     }
 
     private List<SimDisk.Backup> copyVoters() {

@@ -1,0 +1,38 @@
+package io.weft.core.archive;
+
+import io.weft.core.archive.VoterPlaces.ReportPlace;
+import io.weft.core.archive.VoterPlaces.VoterPlace;
+import io.weft.core.cluster.Cluster;
+import io.weft.core.view.ArchiveBounds;
+import io.weft.protocol.time.Times;
+
+/** A voter's side of {@link VoterPlaces}. It sends nothing until the cluster has an object store. */
+public final class PlaceReporter {
+    private final Cluster cluster;
+    private final VoterPlace own;
+    private boolean reported;
+
+    private PlaceReporter(Cluster cluster, VoterPlace own) {
+        this.cluster = cluster;
+        this.own = own;
+    }
+
+    public static void start(Cluster cluster, VoterPlace own) {
+        PlaceReporter reporter = new PlaceReporter(cluster, own);
+        cluster.onChange(reporter::report);
+        reporter.report();
+    }
+
+    private void report() {
+        if (!reported && cluster.view().hasFormat(5) && ArchiveBounds.in(cluster.view()).hasWholeLog()) {
+            reported = true;
+            cluster.askRoot(
+                    new ReportPlace(own, cluster.self().incarnation()),
+                    done -> {},
+                    failure -> cluster.loop().schedule(Times.RETRY_NS, () -> {
+                        reported = false;
+                        report();
+                    }));
+        }
+    }
+}

@@ -1,0 +1,157 @@
+package io.weft.core.archive;
+
+import io.netty.buffer.ByteBuf;
+import io.weft.core.host.Host;
+import io.weft.core.host.NodeSettings;
+import io.weft.core.root.Leadership;
+import io.weft.core.root.Refusal;
+import io.weft.core.root.Requests;
+import io.weft.core.root.RootPart;
+import io.weft.core.view.ClusterView;
+import io.weft.core.view.Member;
+import io.weft.core.timeline.Origin;
+import io.weft.core.view.Upgrade;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.time.Times;
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Request;
+import io.weft.protocol.wire.Sized;
+import io.weft.protocol.wire.Tag;
+import io.weft.protocol.wire.Wire;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Notices that this root may be a copy, even if the original has left no sign in the object store. Each voter tells a running root
+ * where it runs. So only a root that starts from disks can get a leader whose process it does not know:
+ *
+ * <ul>
+ *   <li>If that has another folder or address, the original may still have the old ones, and the {@link Ownership} is shared.
+ *   <li>Even if not, the disks may be snapshots, and the original may have gone on to list the files of the jobs that were running.
+ * </ul>
+ */
+public final class VoterPlaces implements RootPart {
+    private final ArchiveRegistry archive;
+    private final VoterPlace own;
+    private final SortedMap<Integer, VoterPlace> places = new TreeMap<>();
+
+    /** On the leader, until it has been applied. Meanwhile nothing is swept, and no report replaces what it is judged by. */
+    private @Nullable ResumeArchive unapplied;
+
+    /** {@code startedMs} only tells a voter's processes apart. */
+    @Sized
+    public record VoterPlace(int node, String address, String folder, long startedMs) {
+        public static VoterPlace of(Host host, Loop loop) {
+            return new VoterPlace(
+                    host.settings().get(NodeSettings.NODE_ID),
+                    NodeSettings.address(host.settings()),
+                    host.rootFolderId(),
+                    loop.wallMs());
+        }
+    }
+
+    @Tag(0xBAC4B030)
+    record ReportPlace(VoterPlace place, long incarnation) implements Request<Done>, Upgrade.Format5 {}
+
+    /** The first command of a leader that has not reported to an earlier one. */
+    @Tag(0xBAC4B031)
+    record ResumeArchive(VoterPlace leader, boolean hasMoved) implements Request<Done>, Upgrade.Format5 {}
+
+    @Sized
+    record SavedPlaces(List<VoterPlace> places) {}
+
+    /** Add it after the archive. */
+    public VoterPlaces(ArchiveRegistry archive, VoterPlace own) {
+        this.archive = archive;
+        this.own = own;
+    }
+
+    @Override
+    public String name() {
+        return "places";
+    }
+
+    @Override
+    public void register(Requests requests) {
+        requests.command(ReportPlace.class, report -> {
+            if (!archive.root.view().isUp(report.place.node, report.incarnation)) {
+                throw new Refusal(Failure.Code.FENCED, "that run of node " + report.place.node + " has ended");
+            }
+            places.put(report.place.node, report.place);
+            return new Done();
+        });
+        requests.command(ResumeArchive.class, command -> {
+            places.put(command.leader.node, command.leader);
+            archive.leases.interruptAll();
+            if (command.hasMoved && archive.hasObjects()) {
+                archive.ownership.shareAndMark(archive.leases.nextGeneration());
+            }
+            return new Done();
+        });
+    }
+
+    @Override
+    public @Nullable Failure admit(Request<?> command) {
+        return unapplied != null && command instanceof ReportPlace
+                ? new Failure(Failure.Code.UNAVAILABLE, "the root's leader has yet to say where it runs")
+                : null;
+    }
+
+    @Override
+    public void lead(Leadership leadership) {
+        boolean isUnknown = archive.root.view().hasFormat(5) ? !own.equals(places.get(own.node)) : hasMoved();
+        unapplied = archive.hasWholeLog() && isUnknown ? new ResumeArchive(own, hasMoved()) : null;
+        if (unapplied != null) {
+            archive.tellPlanner(planner -> planner.allowSweeps(false));
+            submit(leadership, unapplied);
+        }
+    }
+
+    private void submit(Leadership leadership, ResumeArchive command) {
+        if (leadership.isActive()) {
+            leadership.submit(
+                    command,
+                    done -> {
+                        unapplied = null;
+                        archive.tellPlanner(planner -> planner.allowSweeps(true));
+                    },
+                    failure -> leadership.loop().schedule(Times.RETRY_NS, () -> submit(leadership, command)));
+        }
+    }
+
+    /** Release 0.4 recorded only addresses. Those in a backup are the original's, whose objects a restored cluster never deletes. */
+    private boolean hasMoved() {
+        VoterPlace known = places.get(own.node);
+        if (known != null) {
+            return !known.address.equals(own.address) || !known.folder.equals(own.folder);
+        }
+        ClusterView view = archive.root.view();
+        Origin origin = Origin.of(view);
+        Member member = view.members().get(own.node);
+        return member != null && !member.address().equals(own.address) && (origin == null || !origin.isPending());
+    }
+
+    @Override
+    public void onRestored() {
+        places.clear();
+    }
+
+    @Override
+    public void onMemberRemoved(int node) {
+        places.remove(node);
+    }
+
+    @Override
+    public void save(ByteBuf out) {
+        Wire.write(out, SavedPlaces.class, new SavedPlaces(List.copyOf(places.values())));
+    }
+
+    @Override
+    public void load(ByteBuf in) {
+        places.clear();
+        Wire.read(in, SavedPlaces.class).places.forEach(place -> places.put(place.node, place));
+    }
+}
