@@ -37,3 +37,4 @@ A folder is known by its path and inode. Voters report to a running root, so the
 and takes the hold if they differ. Data of release 0.4 has only the addresses.
 
 Snapshots of the devices have the same places. So after any start of all voters, the files of the jobs that were running go into a hold that ends when the log has been trimmed past them.
+Such a clone [still deletes what it trims](bugs/bucket-device-clone-deletes-objects.md).

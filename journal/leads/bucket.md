@@ -14,7 +14,7 @@ Suspicions from independent tests and from reading the code, and what became of 
 | Expiry, deleting a kept topic or ending its settings frees a backup's objects | Already fixed | All go through `ManifestHead.free`. `BackupHoldsTest.aTrimAndADeletionAfterABackupLeaveItsObjects` |
 | The original's trims take a restored cluster's files and pages | Already fixed | `BackupHoldsTest.aRestoredClusterCopiesTheManifestsPagesToo` |
 | Releasing one backup takes the files of a cluster that was restored from another | Already fixed | `BackupHoldsTest.releasingAReplacedBackupLeavesTheLaterOnesOfThatDay` |
-| `weft restore` checks neither `archive.url` nor the objects | True, and nothing is lost by it | The root keeps its URL once it has objects, and the status asks for an archiver with it. `AdoptJob` logs each missing file, and readers are told |
+| `weft restore` checks neither `archive.url` nor the objects | True, and nothing is lost by it | The root keeps its URL once it has objects, and the status asks for an archiver with it. The status names a missing file, and readers are told |
 | A recovery's plan can run on the caller's thread, as a backup did | False | Each of its steps in `Admin` goes through `Weft.start`, which hands it to the loop |
 | A clock that was ahead puts off sweeps | Fixed | [Its file](../bugs/bucket-clock-step-puts-off-sweeps.md) |
 | Tombstones age by that clock too | Already fixed | They age by `TidyClock` |
@@ -31,6 +31,9 @@ Suspicions from independent tests and from reading the code, and what became of 
 | While the store is away, a trim names no group | Fixed | `StoreFaultsTest.aTrimInAStoreThatIsAwayStillNamesWhatAGroupMayLose` |
 | A new Kafka group then gets no earliest offset, even of topics on the brokers | Fixed for Java, and not settled for other clients | [Its file](../bugs/bucket-away-stalls-kafkas-other-partitions.md) |
 | One object that cannot be deleted stops the archive | Fixed | [Its file](../bugs/bucket-undeletable-object-stops-sweeps.md) |
+| A full batch of such objects still stops it | Fixed | The same file |
+| After an outage, a Kafka replay stalls if the store is slower than `ArchivePatience`'s brief tries | False | A try's read goes on, and the next try finds it in the cache. `KafkaArchiveFaultsTest.aReplayGoesOnSoonAfterASlowStoreIsBack`. If other readers empty the cache within 5 s, the full wait of each minute ends it |
+| Objects from before a recovery stay until `weft admin release` | True, and kept | A root that went back may have forgotten a backup's hold. Snapshots of a running cluster's devices need a recovery of segments, and nothing else may show that they are a copy |
 | Amazon's directory buckets cannot be swept | Not settled, since none was at hand | Amazon's reference says that they lack `StartAfter`, which surveys need too |
 | An upload of over 120 s always fails, also in tidying | Already fixed | All go through `Job.upload`. `StoreFaultsTest.anUploadMayTakeMinutes` |
 | Uploads of ended jobs pile up on a slow link | Already fixed | A slow upload no longer ends its job. One whose job is fenced still runs to its end |

@@ -48,7 +48,9 @@ final class BackupCommand implements Callable<Integer> {
             history = weft.history();
             AdminCommand.await(
                     weft.admin(),
-                    report -> report.archive() != null && report.archive().adopting()
+                    report -> report.archive() != null
+                                    && report.archive().adopting()
+                                    && report.archive().problem().isEmpty()
                             ? "the restored cluster to copy the original's files"
                             : "");
             Status.Report status = weft.admin().status().join();

@@ -1,14 +1,14 @@
 package io.weft.core;
 
-import io.weft.core.archive.VoterPlaces;
-import io.weft.core.archive.VoterPlaces.VoterPlace;
-import io.weft.core.archive.PlaceReporter;
 import io.weft.core.access.Authenticator;
 import io.weft.core.access.KeyReporter;
 import io.weft.core.access.NodeKeys;
 import io.weft.core.access.UserTable;
 import io.weft.core.archive.ArchiveRegistry;
 import io.weft.core.archive.Archiver;
+import io.weft.core.archive.PlaceReporter;
+import io.weft.core.archive.VoterPlaces;
+import io.weft.core.archive.VoterPlaces.VoterPlace;
 import io.weft.core.archive.read.ArchiveServer;
 import io.weft.core.broker.Broker;
 import io.weft.core.broker.BrokerSettings;
@@ -224,9 +224,9 @@ public final class Node {
         root.start(machine -> {
             Consensus consensus = RaftConsensus.start(host, root.loop(), machine);
             agent.onJoined(root.loop(), cluster -> {
-consensus.onJoined(cluster);
-PlaceReporter.start(cluster, place);
-});
+                consensus.onJoined(cluster);
+                PlaceReporter.start(cluster, place);
+            });
             return consensus;
         });
         return root;

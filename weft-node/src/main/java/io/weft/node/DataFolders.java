@@ -1,6 +1,5 @@
 package io.weft.node;
 
-import java.nio.file.Files;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.weft.core.host.DataDisk;
 import io.weft.core.host.Disk;
@@ -9,6 +8,7 @@ import io.weft.core.host.Settings;
 import io.weft.node.DataFolder.Calls;
 import io.weft.node.watch.Metrics;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;

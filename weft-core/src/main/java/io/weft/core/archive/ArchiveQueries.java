@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 
 /** What the root tells jobs and readers of the archive's state. It changes nothing. */
 record ArchiveQueries(ArchiveRegistry archive) {
-    private static final int SWEPT_AT_ONCE = 1024;
+    static final int SWEPT_AT_ONCE = 1024;
 
     /** A task may have been overtaken between its planning and its lease. */
     JobInput inputOf(Leases.Lease lease) {

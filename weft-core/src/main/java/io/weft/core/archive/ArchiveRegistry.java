@@ -110,7 +110,7 @@ public final class ArchiveRegistry implements RootPart {
         return hasWholeLog() ? logEnd : kept.end();
     }
 
-    /** Whether it still lists objects of the cluster that it was restored from. */
+    /** Whether it has yet to go through the objects of the cluster that it was restored from. */
     public boolean isAdopting() {
         return adoption.isUnderWay();
     }
@@ -158,6 +158,7 @@ public final class ArchiveRegistry implements RootPart {
             return new Done();
         });
         requests.command(KeepRecords.class, leases::keep);
+        requests.command(JobMessages.PutOffDeletions.class, leases::putOff);
         requests.command(CommitJob.class, this::commit);
         requests.command(RevokeLease.class, this::revoke);
         requests.command(MoveLogStart.class, command -> {
@@ -218,7 +219,7 @@ public final class ArchiveRegistry implements RootPart {
                 planner.archivers(),
                 planner.problem(),
                 holds.describe(),
-                adoption.isUnderWay(),
+                adoption.needsOriginal(),
                 StoreSettings.linesFor(ArchiveBounds.in(root.view()).url(), settings));
     }
 

@@ -23,7 +23,8 @@ record Hold(long id, long number, Kind kind, long lastGeneration, SegmentHold se
         ENDING("that and earlier backups, for up to eight more days"),
         SHARED("a copy of this cluster, or its state before a move, a rollback or a recovery"),
         /** It has only the few files of the jobs that were running when all voters stopped, and operators are not shown it. */
-        INTERRUPTED("");
+        INTERRUPTED(""),
+        REFUSED("another attempt within an hour, since the store has refused to delete them");
 
         final String purpose;
 

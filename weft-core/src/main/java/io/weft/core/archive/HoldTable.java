@@ -1,6 +1,5 @@
 package io.weft.core.archive;
 
-import java.util.stream.Stream;
 import io.netty.buffer.ByteBuf;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.Refusal;
@@ -36,6 +35,7 @@ import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The root's {@link Hold}s. A backup holds segments while it copies them, and objects for as long as it may be restored.
@@ -100,8 +100,7 @@ final class HoldTable implements RootPart {
         });
         requests.command(AgeHolds.class, command -> {
             hour = Math.max(hour, command.hour);
-            those(this::isOver)
-                    .forEach(this::end);
+            those(this::isOver).forEach(this::end);
             return new Done();
         });
     }
@@ -158,13 +157,18 @@ final class HoldTable implements RootPart {
     }
 
     List<Status.Hold> describe() {
-        return those(hold -> hold.kind() != Hold.Kind.INTERRUPTED).stream().map(Hold::describe).toList();
+        return those(hold -> hold.kind() != Hold.Kind.INTERRUPTED).stream()
+                .map(Hold::describe)
+                .toList();
     }
 
     /** The series that must take an object of a generation which leaves another series, if any must. A copy of this cluster may have older holds too. */
     OptionalLong seriesFor(long generation, long leftSeries) {
         long newer = leftSeries < FileEntry.HELD ? Long.MAX_VALUE : leftSeries - FileEntry.HELD;
-        return Stream.concat(byNumber.headMap(newer, false).descendingMap().values().stream(), byNumber.tailMap(newer, false).values().stream().filter(hold -> hold.kind() == Hold.Kind.SHARED))
+        return Stream.concat(
+                        byNumber.headMap(newer, false).descendingMap().values().stream(),
+                        byNumber.tailMap(newer, false).values().stream()
+                                .filter(hold -> hold.kind() == Hold.Kind.SHARED))
                 .filter(hold -> generation <= hold.lastGeneration())
                 .mapToLong(hold -> FileEntry.HELD + hold.number())
                 .findFirst();
@@ -182,10 +186,7 @@ final class HoldTable implements RootPart {
 
     /** Holds all files up to a generation, for whoever else may list them. One hold serves all such. */
     void share(long generation) {
-        Hold shared = those(hold -> hold.kind() == Hold.Kind.SHARED).stream()
-                .findAny()
-                .orElseGet(() -> next(lastNumber + 1, SegmentHold.NONE));
-        put(shared.as(Hold.Kind.SHARED, generation, 0));
+        put(theOne(Hold.Kind.SHARED).as(Hold.Kind.SHARED, generation, 0));
     }
 
     /** Keeps what is put into it until the log begins at its present end. */
@@ -199,9 +200,22 @@ final class HoldTable implements RootPart {
         return FileEntry.HELD + hold.number();
     }
 
+    /** Keeps what is put into it until the next hour. */
+    long seriesOfRefused() {
+        Hold hold = theOne(Hold.Kind.REFUSED);
+        put(hold.as(Hold.Kind.REFUSED, -1, hour + 1));
+        return FileEntry.HELD + hold.number();
+    }
+
+    private Hold theOne(Hold.Kind kind) {
+        return those(hold -> hold.kind() == kind).stream()
+                .findAny()
+                .orElseGet(() -> next(lastNumber + 1, SegmentHold.NONE));
+    }
+
     private boolean isOver(Hold hold) {
         return switch (hold.kind()) {
-            case ENDING -> hold.end() <= hour;
+            case ENDING, REFUSED -> hold.end() <= hour;
             case INTERRUPTED -> hold.end() <= ArchiveBounds.logStart(root.view());
             case COPYING, BACKUP, SHARED -> false;
         };
@@ -256,7 +270,8 @@ final class HoldTable implements RootPart {
         if (!hasObjectStore()) {
             end(hold);
         } else if (hold.kind() != Hold.Kind.ENDING) {
-            List<Hold> joined = those(each -> each.equals(hold) || (each.kind() == Hold.Kind.ENDING && each.end() == endOfWeek()));
+            List<Hold> joined =
+                    those(each -> each.equals(hold) || (each.kind() == Hold.Kind.ENDING && each.end() == endOfWeek()));
             long generation =
                     joined.stream().mapToLong(this::lastNeededBy).max().orElseThrow();
             long id = joined.size() == 1 ? hold.id() : hold.number();

@@ -14,6 +14,7 @@ import io.weft.core.archive.file.ArchiveFile;
 import io.weft.core.host.FileStore;
 import io.weft.core.host.Steps;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.topic.TopicFollower;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
@@ -44,6 +45,7 @@ final class Job {
     private final List<Runnable> undoUploads = new ArrayList<>();
 
     private int idleTicks;
+    private long mostIdleTicks = MOST_IDLE_TICKS;
     private int uploads;
     private boolean ended;
 
@@ -136,7 +138,7 @@ final class Job {
 
     private void run() {
         everyTick(() -> {
-            if (uploads == 0 && ++idleTicks > MOST_IDLE_TICKS) {
+            if (uploads == 0 && ++idleTicks > mostIdleTicks) {
                 fail(STALLED);
             } else {
                 worker.cluster().askRoot(new RenewLease(generation), done -> {}, failure -> {});
@@ -152,6 +154,10 @@ final class Job {
 
     private CompletableFuture<JobResult> perform(JobInput input) {
         noteProgress();
+        if (input.task().kind() == Task.Kind.REFILL) {
+            // A recovery's plan waits for it, and it may be waiting for an index that only the recovery brings back.
+            mostIdleTicks = Times.REQUEST_NS / Archiver.TICK_NS;
+        }
         JobFiles files = new JobFiles(this, input);
         return switch (input.task().kind()) {
             case COPY_LOG, COPY_LAZILY, COPY_EAGERLY -> new CopyJob(this, input, files).run();

@@ -143,6 +143,10 @@ final class JobMessages {
     @Tag(0x41C4B024)
     record Swept(List<Unlisted> garbage) implements JobResult {}
 
+    /** Moves files that the store has refused to delete into a hold, since so many would crowd out the others. */
+    @Tag(0xBAC4B027)
+    record PutOffDeletions(long generation, List<Unlisted> refused) implements Request<Done>, Upgrade.Format5 {}
+
     /** A sweep that finds new marks ends with this too, and deletes nothing. */
     @Sized
     @Since(5)
@@ -159,9 +163,9 @@ final class JobMessages {
     @Tag(0xC4A6E506)
     record Shortened(List<FileEntry> removed, List<FileEntry> added) implements JobResult {}
 
-    /** {@code to} is the end of the last file that it looked at, or 0 if the series has no more. */
+    /** {@code to} is the end of the last file that it looked at, or 0 if the series has no more. {@code missed} is that of the first that it could not copy, or 0. */
     @Sized
     @Since(5)
     @Tag(0xBAC4B026)
-    record Adopted(List<FileEntry> copies, long to) implements JobResult {}
+    record Adopted(List<FileEntry> copies, long to, @Added long missed) implements JobResult {}
 }

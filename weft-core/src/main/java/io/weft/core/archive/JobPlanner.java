@@ -360,7 +360,7 @@ final class JobPlanner {
                         Task.of(kind));
             case SWEEP -> when(maySweep && manifest.garbage().stream().anyMatch(this::isDue), Task.of(kind));
             case REFILL, SURVEY, CHECK -> Stream.empty();
-            case ADOPT -> archive.adoption.due();
+            case ADOPT -> archive.adoption.due(loop.random());
         };
     }
 

@@ -184,6 +184,12 @@ final class Leases {
         return new Done();
     }
 
+    Done putOff(JobMessages.PutOffDeletions command) {
+        running(command.generation());
+        command.refused().forEach(manifest::putOff);
+        return new Done();
+    }
+
     /** Frees the archiver's slot, and what the copy did not reach of its range. */
     void park(Lease lease, Copied copied) {
         Task done = new Task(lease.task.kind(), lease.task.series(), lease.task.from(), copied.to());

@@ -226,6 +226,12 @@ final class ManifestHead {
         hold(new StoredFile(prefix, List.of()), holds.seriesOfInterrupted());
     }
 
+    void putOff(Unlisted refused) {
+        if (garbage.remove(refused)) {
+            hold(new StoredFile(refused.name(), List.of()), holds.seriesOfRefused());
+        }
+    }
+
     private void hold(StoredFile file, long series) {
         add(new FileEntry(series, new FileInfo(0, ++lastHeld, 0, 0, 0), file, new long[0]));
     }

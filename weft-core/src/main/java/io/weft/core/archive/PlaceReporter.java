@@ -24,7 +24,9 @@ public final class PlaceReporter {
     }
 
     private void report() {
-        if (!reported && cluster.view().hasFormat(5) && ArchiveBounds.in(cluster.view()).hasWholeLog()) {
+        if (!reported
+                && cluster.view().hasFormat(5)
+                && ArchiveBounds.in(cluster.view()).hasWholeLog()) {
             reported = true;
             cluster.askRoot(
                     new ReportPlace(own, cluster.self().incarnation()),

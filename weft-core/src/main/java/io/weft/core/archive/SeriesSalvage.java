@@ -160,7 +160,10 @@ final class SeriesSalvage {
                 lostTo,
                 Stream.concat(
                                 gone.stream().map(FileEntry::key),
-                                used.stream().flatMap(found -> Stream.ofNullable(found.heldAs())))
+                                used.stream()
+                                        .flatMap(found -> Stream.concat(
+                                                Stream.ofNullable(found.heldAs()),
+                                                Stream.ofNullable(found.jobHeldAs()))))
                         .toList(),
                 gone.stream()
                         .map(FileEntry::stored)

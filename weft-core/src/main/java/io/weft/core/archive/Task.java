@@ -28,7 +28,7 @@ record Task(Kind kind, long series, long from, long to) {
         /** Looks for objects of jobs that this root has not leased, from the generation {@code from} on. If {@code to} is 1, it leaves a mark. */
         @Since(5)
         SURVEY(5, 6),
-        /** Copies objects of the cluster that this one was restored from. */
+        /** Copies objects of the cluster that this one was restored from. If {@code to} is 1, it tries again those that were missing. */
         @Since(5)
         ADOPT(4, 5),
         /** Finds out whether the files that an old log of the root lists are still there. */

@@ -46,6 +46,7 @@ final class UnlistedFiles {
      *
      * @param sharedEnd its messages from here on are of a forgotten history
      * @param heldAs its key in a hold's series
+     * @param jobHeldAs that of all its job's files, if an old log knows the job as unfinished
      * @param forgotten its segments that the catalog does not have
      */
     record Found(
@@ -53,6 +54,7 @@ final class UnlistedFiles {
             FileLabel label,
             long sharedEnd,
             FileEntry.@Nullable Key heldAs,
+            FileEntry.@Nullable Key jobHeldAs,
             List<GivenUp.Cut> forgotten) {
         long generation() {
             return FileNames.generationOf(file.stored().name());
@@ -133,7 +135,7 @@ final class UnlistedFiles {
                 && label.info().from() < sharedEnd(label)
                 && !root.unwanted().contains(name)
                 && !root.unwanted().contains(prefix)
-                && !held.containsKey(prefix);
+                && (!held.containsKey(prefix) || UncheckedArchive.isIn(root.view()));
     }
 
     private long sharedEnd(FileLabel label) {
@@ -173,7 +175,13 @@ final class UnlistedFiles {
                                 label.info(),
                                 stored,
                                 TopicFilter.of(topic == null ? names : List.of()));
-                        found.add(new Found(file, label, sharedEnd(label), held.get(stored.name()), forgotten));
+                        found.add(new Found(
+                                file,
+                                label,
+                                sharedEnd(label),
+                                held.get(stored.name()),
+                                held.get(FileNames.prefixOf(stored.name())),
+                                forgotten));
                     }
                 })
                 .exceptionallyCompose(

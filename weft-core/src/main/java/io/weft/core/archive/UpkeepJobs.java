@@ -35,6 +35,7 @@ import java.util.stream.Stream;
 record UpkeepJobs(Job job, JobInput input) {
     private static final int EXPIRED_AT_ONCE = 512;
     private static final int DELETED_AT_ONCE = 16;
+    private static final int MOST_REFUSED = ArchiveQueries.SWEPT_AT_ONCE / 2;
 
     CompletableFuture<JobResult> expire() {
         Task task = input.task();
@@ -180,6 +181,10 @@ record UpkeepJobs(Job job, JobInput input) {
                                 file -> delete(store, file)
                                         .handle((done, thrown) -> thrown == null ? null : refused.put(file, thrown))))
                         .toArray(CompletableFuture<?>[]::new))
+                .thenCompose(done -> refused.size() >= MOST_REFUSED
+                                && job.worker.cluster().view().hasFormat(5)
+                        ? job.askRoot(new JobMessages.PutOffDeletions(job.generation, List.copyOf(refused.keySet())))
+                        : completedFuture(null))
                 .thenCompose(done ->
                         !refused.isEmpty() && refused.size() == input.garbage().size()
                                 ? failedFuture(refused.values().iterator().next())

@@ -63,6 +63,10 @@ public final class SimObjectStore {
         locked.add(name);
     }
 
+    public void unlockAll() {
+        locked.clear();
+    }
+
     /** The files themselves, for a test to lose, damage or put back. */
     public SortedMap<String, byte[]> files() {
         return files;

@@ -8,6 +8,7 @@ import io.weft.client.GroupInfo;
 import io.weft.client.Lag;
 import io.weft.client.Reader;
 import io.weft.client.ReaderBuilder;
+import io.weft.core.archive.HoldClock;
 import io.weft.core.host.FileStore;
 import io.weft.protocol.wire.Failure;
 import io.weft.testing.cluster.SimCluster;
@@ -18,6 +19,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -236,6 +238,38 @@ class StoreFaultsTest {
 
         assertThat(log.world.objectStore().files().keySet()).containsExactlyElementsOf(locked);
         assertThat(log.archive().problem()).contains("access denied");
+    }
+
+    @Test
+    void thousandsOfObjectsThatCannotBeDeletedStopNothingAndGoLater() {
+        KeptLog log = new KeptLog(cluster);
+        List<String> topics =
+                IntStream.range(0, 2200).mapToObj(i -> "kept-" + i).toList();
+        log.world.objectStore().setDelay(Duration.ofMillis(1));
+        topics.forEach(topic -> log.create(topic, KeptLog.FOR_EVER));
+        topics.forEach(topic -> log.publish(topic, 1));
+        log.trimAll();
+        log.world.run(ofSeconds(2));
+        Set<String> locked = Set.copyOf(log.world.objectStore().files().keySet());
+        locked.forEach(log.world.objectStore()::lock);
+        topics.forEach(topic -> cluster.await(log.weft.admin().topics().delete(topic)));
+        log.world.run(ofSeconds(60));
+
+        log.publish("plain", 1);
+        log.awaitArchive(
+                "it is archived", archive -> archive.end() == log.sent().size());
+        String later = log.world.objectStore().files().lastKey();
+        log.trimAll();
+        log.world.run(ofSeconds(15));
+        assertThat(log.world.objectStore().files().containsKey(later)).isFalse();
+        assertThat(log.archive().holds()).anyMatch(hold -> hold.purpose().contains("refused"));
+
+        log.world.objectStore().unlockAll();
+        HoldClock.advance(cluster, Duration.ofHours(1));
+        log.world.runUntil(
+                "no file is left",
+                ofSeconds(60),
+                () -> log.world.objectStore().files().isEmpty());
     }
 
     @Test

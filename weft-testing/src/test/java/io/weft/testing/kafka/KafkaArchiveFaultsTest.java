@@ -10,6 +10,7 @@ import io.weft.protocol.wire.Failure;
 import io.weft.testing.archive.KeptLog;
 import io.weft.testing.recovery.DamagedArchive;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -96,6 +97,26 @@ class KafkaArchiveFaultsTest {
                         .get(0)
                         .records())
                 .isNotEmpty();
+    }
+
+    @Test
+    void aReplayGoesOnSoonAfterASlowStoreIsBack() {
+        keepBelowTheLog(10_000);
+        SimFetching.Connection consumer = consumerBesideANewTopic();
+        Map<TopicPartition, Long> offsets = fromZero(List.of("old", "new"));
+        int served = 0;
+
+        for (int fetches = 0; fetches < 24; fetches++) {
+            SimFetching.Fetched old =
+                    log.cluster.await(consumer.fetch(offsets, 100_000, 100)).get(0);
+            offsets.put(old.partition(), old.next());
+            served += fetches >= 18 && !old.records().isEmpty() ? 1 : 0;
+            log.world.objectStore().refuse(fetches < 10 ? AWAY : null);
+            log.world.objectStore().setDelay(Duration.ofMillis(600));
+            log.world.run(ofSeconds(1));
+        }
+
+        assertThat(served).isEqualTo(6);
     }
 
     @Test

@@ -1,9 +1,5 @@
 package io.weft.testing.recovery;
 
-import java.util.Set;
-import java.util.HexFormat;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,9 +8,13 @@ import io.weft.protocol.wire.Failure;
 import io.weft.testing.archive.KeptLog;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimDisk;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two roots with one past use the same bucket: old copies of the disks run for a while, and then the latest come back. */
@@ -110,6 +110,22 @@ class SharedBucketTest {
         if (!copyTrims) {
             switchTo(log, original);
         }
+        log.trimAll();
+        log.world.run(ofSeconds(10));
+
+        assertThat(objects()).containsAll(listed);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/bucket-device-clone-deletes-objects.md")
+    void aCloneOfAnIdleClustersMachinesDeletesNothingThatItLists() {
+        KeptLog log = new KeptLog(cluster);
+        publishAndArchive(log, "plain", 100);
+        List<SimDisk.Backup> clone = copyVoters();
+        log.world.run(ofSeconds(30));
+        Set<String> listed = objects();
+
+        switchTo(log, clone);
         log.trimAll();
         log.world.run(ofSeconds(10));
 
