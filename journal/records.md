@@ -53,4 +53,6 @@ A review of release 0.4 drew 82 numbered faults from the README, the journal, th
 | 80 | Nodes are found slow when all are | One cause is fixed, and two are open | [The bug](bugs/order-even-overload-moves-roles.md) |
 | 22 | Slow Kafka consumers of very large records fill the memory for responses | Fixed. Large uploads still wait behind slow ones | [The bug](bugs/slow-readers-of-large-messages-hold-up-others.md) |
 | 25 | Regrouped descriptors made a node short of memory for frames | Traced: the patch only shifted the timing, and the cause is open | [The bug](bugs/small-reads-get-reader-cut-off.md) |
+| 2, 50 | Keys after a restore | Open | [The bug](bugs/rights/absent-node-keeps-replaced-keys-good.md) has the options |
+| 33 | Revocations that a node, a client or a backup does not know | True, and kept | `RevokedKeys` stores every revocation that a node has heard. One that is cut off or empty cannot ask first, since a root forms only over these connections. A client's only source would be the node in doubt, and a backup is older than the revocation |
 | 12 to 17, 19, 22 to 25, 30 to 33, 39, 41, 42, 45 to 47, 57, 59 to 64 | Untraced failures, stated limits and eased tests | Not settled | |

@@ -7,5 +7,6 @@ It is the price of [an earlier fix](fixes-backup-in-upgrade-not-held.md). The co
 **Cause.** Until the upgrade ends, a voter of 0.4 may lead at any time, and deletes a trimmed object whatever a backup needs. It would not do for upgraded leaders to put off sweeps, since one failover would then cost the backup.
 
 **What a fix needs.** The backup would have to copy the objects, and the restore to put them back. A large archive does not fit into a folder.
+No command of format 4 stops an old leader's sweeps. An upgraded archiver could sit on the sweep's lease, but loses it when it restarts. To go on without a hold would trade this refusal for a loss that nobody is told of.
 
 **Test.** `BackupHoldsTest.duringAnUpgradeAClusterWithAStoreIsBackedUp`, which is expected to fail.

@@ -15,3 +15,6 @@ still pass their keys round in any order. Any other replaced key, and a removed 
 
 **Open.** An absent voter or spare still keeps those keys good: the root cannot tell it from somebody who has stolen one. `weft admin revoke` ends one at once.
 `RestoredKeysTest.theOldKeyEndsWhileAVoterStaysAway` is expected to fail.
+
+**What a fix needs.** No rule of the root's will do: the state in which that test wants the key revoked is one in which a late voter may still bring it, and a revocation is for good.
+`weft restore` could refuse another node's key, but the manual of 0.4 lets nodes swap hosts. Or the handshake could admit such a key only with a secret from the restored folder. Neither has been built.
