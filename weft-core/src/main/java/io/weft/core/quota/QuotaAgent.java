@@ -32,6 +32,9 @@ public final class QuotaAgent {
     /** Until the root has said more, a new user gets its first batch through. */
     private static final double FIRST_BYTES_PER_S = 1;
 
+    /** What a publisher has saved up crosses the brokers' links at once, and others' batches queue behind it. */
+    private static final int BURSTS_IN_A_PERIOD = 4;
+
     private final Loop loop;
     private final Accounts accounts;
     private final UserMetrics metrics;
@@ -86,7 +89,8 @@ public final class QuotaAgent {
         }
 
         void setRate(double bytesPerS) {
-            allowance.setRate(bytesPerS, periodNs, loop.nowNs());
+            long depthNs = direction == Direction.PUBLISH ? periodNs / BURSTS_IN_A_PERIOD : periodNs;
+            allowance.setRate(bytesPerS, depthNs, loop.nowNs());
             account.known().complete(null);
             if (!claimed) {
                 allowance.whenEmpty(() -> loop.execute(this::onEmpty));
