@@ -9,7 +9,7 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 | Bug | What happened |
 | --- | --- |
 | [backup-refused-in-upgrade-with-bucket](backup-refused-in-upgrade-with-bucket.md) | During an upgrade from 0.4, this release's command does not back up a cluster that has an object store |
-| [bucket-unnoticed-copy-deletes-objects](bucket-unnoticed-copy-deletes-objects.md) | A copy of an idle cluster's folders can delete that cluster's objects |
+| [bucket-device-clone-deletes-objects](bucket-device-clone-deletes-objects.md) | A clone of an idle cluster's whole machines, at the same addresses, can delete that cluster's objects |
 | [groups-key-or-until-reader-told-falsely](groups-key-or-until-reader-told-falsely.md) | A reader of one key, or with an end, can be stopped by a trim of messages that it would never return |
 | [groups-share-told-of-message-hidden-before](groups-share-told-of-message-hidden-before.md) | A reader of a share of the keys gets `TrimmedException` for a message that was hidden before it began |
 | [kafka-held-change-on-open-connection](kafka-held-change-on-open-connection.md) | A Kafka admin call that the network holds up can undo later changes, unless its client is Java's or has closed the connection |
@@ -109,6 +109,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [bucket-restored-cluster-loses-files-after-a-week](bucket-restored-cluster-loses-files-after-a-week.md) | A restored cluster loses its archive's files a week after the backup, when the original deletes them |
 | [bucket-roles-keys-not-found](bucket-roles-keys-not-found.md) | A node cannot take an AWS role for its object store, though the manual says that it finds keys as Amazon's tools do |
 | [bucket-undeletable-object-stops-sweeps](bucket-undeletable-object-stops-sweeps.md) | One object that cannot be deleted fails every sweep, and in the end stops the archive |
+| [bucket-unnoticed-copy-deletes-objects](bucket-unnoticed-copy-deletes-objects.md) | A copy of an idle cluster's folders can delete that cluster's objects |
 | [bucket-wrong-endpoint-says-missing](bucket-wrong-endpoint-says-missing.md) | Readers on a node with a wrong `archive.endpoint` are told that files are missing |
 | [changes-disk-error-during-move-trims-log](changes-disk-error-during-move-trims-log.md) | Write errors on the broker that takes another's excess trim most of the log within seconds |
 | [changes-lifted-quota-leaves-producers-paused](changes-lifted-quota-leaves-producers-paused.md) | Java producers stay paused for up to 22 s after their quota is lifted |
@@ -150,6 +151,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [fixes-restored-0.4-backup-stops-archive](fixes-restored-0.4-backup-stops-archive.md) | A cluster never archives again if the eight oldest files that it lists are missing |
 | [fixes-start-of-compacted-topic-is-refused](fixes-start-of-compacted-topic-is-refused.md) | After dropped tombstones, a 410's `position` could be refused too, and the next one passed live keys |
 | [fixes-upgrade-restarts-sized-topics-retention](fixes-upgrade-restarts-sized-topics-retention.md) | After the upgrade from 0.4, topics with only `retention.bytes` stop expiring for a whole `retention.time` |
+| [flood-begins-with-burst](flood-begins-with-burst.md) | A flood's first 400 ms more than double another user's p99, in spite of a quota |
 | [floor-hides-tombstone-in-other-partition](floor-hides-tombstone-in-other-partition.md) | A deleted key comes back when a size or `DeleteRecords` hides its tombstone, and its value is in another partition |
 | [floor-hides-tombstone-of-moved-key](floor-hides-tombstone-of-moved-key.md) | A deleted key comes back when `retention.bytes` hides its tombstone in a partition that was added |
 | [forced-trim-hides-older-files-from-kafka](forced-trim-hides-older-files-from-kafka.md) | After a forced trim, a Kafka consumer cannot read the whole files that lie before the loss |
@@ -260,6 +262,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [record-second-reader-makes-catch-up-sleep](record-second-reader-makes-catch-up-sleep.md) | With a second reader in its client, a loop that caught up slept for its poll's whole timeout |
 | [record-sized-topic-hidden-early](record-sized-topic-hidden-early.md) | With no fault, a topic keeps less than its `retention.bytes` |
 | [recovery-excuses-offsets-that-lost-records](recovery-excuses-offsets-that-lost-records.md) | After a recovery gave up a partition's records, an older Kafka commit passed a later trim untold |
+| [recovery-plan-waits-for-stalled-refill](recovery-plan-waits-for-stalled-refill.md) | A recovery's plan waits for minutes when an object is lost and the topic index has stopped |
 | [recovery-reader-told-of-false-loss](recovery-reader-told-of-false-loss.md) | After a recovery, a reader below the brokers' first position was told of a loss that it did not have |
 | [reset-across-releases-skips-archive](reset-across-releases-skips-archive.md) | A new group's reset to the start skipped the archive, if the command or the next member was of release 0.4 |
 | [rights-chunked-posts-pass-the-quota](rights-chunked-posts-pass-the-quota.md) | Streamed HTTP publishes passed a user's `publish.rate` many times over |
@@ -350,6 +353,8 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [upgrade-retention-goes-on-under-old-leader](upgrade-retention-goes-on-under-old-leader.md) | In an upgrade with Kafka listeners, retention goes on while a node of 0.3 leads |
 | [upgrade-trim-succeeds-and-deletes-nothing](upgrade-trim-succeeds-and-deletes-nothing.md) | While a broker was down in an upgrade, `admin trim` reported success and deleted nothing |
 | [upkeep-recovered-cluster-stops-at-later-restart](upkeep-recovered-cluster-stops-at-later-restart.md) | After a recovery that moved the brokers' start, a later restart stopped the log |
+| [upkeep-restored-keeps-originals-page](upkeep-restored-keeps-originals-page.md) | A restored cluster that has copied everything still needs a page of the original's |
+| [upkeep-restored-never-copies-file-put-back](upkeep-restored-never-copies-file-put-back.md) | A restored cluster never copies an object that was missing for a moment |
 | [upkeep-sigterm-during-move-trims-log](upkeep-sigterm-during-move-trims-log.md) | A graceful restart of the broker that takes the others' excess trims the log |
 | [use-added-node-lacks-archive-url](use-added-node-lacks-archive-url.md) | A node added with the settings that `weft admin add` prints stops Kafka's consumers of archived topics |
 | [use-dispatch-spins-on-expired-events](use-dispatch-spins-on-expired-events.md) | The dispatch example hung where it should have refused to start |
