@@ -13,12 +13,15 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 | [groups-key-or-until-reader-told-falsely](groups-key-or-until-reader-told-falsely.md) | A reader of one key, or with an end, can be stopped by a trim of messages that it would never return |
 | [groups-share-told-of-message-hidden-before](groups-share-told-of-message-hidden-before.md) | A reader of a share of the keys gets `TrimmedException` for a message that was hidden before it began |
 | [kafka-held-change-on-open-connection](kafka-held-change-on-open-connection.md) | A Kafka admin call that the network holds up can undo later changes, unless its client is Java's or has closed the connection |
+| [kafka-idle-tools-reset-fails-once](kafka-idle-tools-reset-fails-once.md) | A reset by librdkafka's admin client can fail once if its connection has been idle since before the group's last commit |
 | [kafka-short-lived-producers-use-up-names](kafka-short-lived-producers-use-up-names.md) | Thirty runs of a short job with an idempotent Kafka producer use up the names, and new producers are refused for hours |
+| [kafka-topic-listing-repeats-nodes](kafka-topic-listing-repeats-nodes.md) | After listeners change, librdkafka's next listing of topics can repeat brokers, some at another's address |
 | [old-conditions-stall-after-takeover](publishing/old-conditions-stall-after-takeover.md) | After a takeover, conditions with old positions wait for seconds |
 | [order-even-overload-moves-roles](order-even-overload-moves-roles.md) | On equally thin links that ordering itself fills, the lead and shards move, and running nodes are declared dead |
 | [order-moves-keep-idle-publishers](order-moves-keep-idle-publishers.md) | Dead publishers never expire while their shard moves more often than `publisher.expiry` |
 | [recovery-gives-up-what-a-file-still-has](recovery-gives-up-what-a-file-still-has.md) | A recovery gives up a message that a kept topic's file still has |
 | [retention-lags-through-constant-restarts](retention-lags-through-constant-restarts.md) | Retention lags by several seconds while reads are slow and the leader restarts every second |
+| [retest-java-admin-without-retries-fails](retest-java-admin-without-retries-fails.md) | Java's Kafka admin client with `retries=0` fails a change that follows a second's silence |
 | [rights-kafka-flood-fails-stored-records](rights-kafka-flood-fails-stored-records.md) | Under a lasting flood over its quota, Kafka's producer reports many stored records as failed |
 | [small-reads-get-reader-cut-off](small-reads-get-reader-cut-off.md) | A slow reader is disconnected when the memory for answers fills while its small reads are on the disk |
 
@@ -265,6 +268,10 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [recovery-plan-waits-for-stalled-refill](recovery-plan-waits-for-stalled-refill.md) | A recovery's plan waits for minutes when an object is lost and the topic index has stopped |
 | [recovery-reader-told-of-false-loss](recovery-reader-told-of-false-loss.md) | After a recovery, a reader below the brokers' first position was told of a loss that it did not have |
 | [reset-across-releases-skips-archive](reset-across-releases-skips-archive.md) | A new group's reset to the start skipped the archive, if the command or the next member was of release 0.4 |
+| [retest-bulk-admin-calls-time-out](retest-bulk-admin-calls-time-out.md) | Pipelined Kafka admin calls each wait half a second, so a bulk deletion times out |
+| [retest-describe-cluster-lists-wrong-nodes](retest-describe-cluster-lists-wrong-nodes.md) | After a listener returns, librdkafka's `describe_cluster` repeats nodes and gives wrong addresses |
+| [retest-emptied-group-ends-idle-kcat](retest-emptied-group-ends-idle-kcat.md) | With one listener, a group that empties ends every `kcat -P` that waits for its first input |
+| [retest-other-groups-stall-assigned-commits](retest-other-groups-stall-assigned-commits.md) | While other groups come and go, commits of librdkafka's standalone consumers take seconds or fail |
 | [rights-chunked-posts-pass-the-quota](rights-chunked-posts-pass-the-quota.md) | Streamed HTTP publishes passed a user's `publish.rate` many times over |
 | [rights-conditional-publish-loses-lines-to-quota](rights-conditional-publish-loses-lines-to-quota.md) | Under a quota, `weft publish --if-unchanged-since` lost lines instead of slowing its input |
 | [rights-describe-names-hidden-topics](rights-describe-names-hidden-topics.md) | `weft groups describe` shows a Kafka group's offsets in topics that the user may not see |

@@ -7,7 +7,7 @@
 Two more gaps follow from the code, and have not been staged. A listener can pause in the one round trip between its last check and learning the revision.
 And a held commit can bring back a group that was deleted through another listener or by Weft's tools, if its coordinator does not hold it then.
 
-**What is left to try.** Refuse a change only if its topic has changed since the silence began, and close librdkafka's idle tools at such changes, as for resets. Check the connection after the revision is learned.
+**What is left to try.** Refuse a change only if its topic has changed since the silence began. Check the connection after the revision is learned.
 
 **What to do.** Delete and change topics with Java's tools or Weft's.
 

@@ -50,7 +50,6 @@ final class Control {
     final Listeners listeners;
     final ClusterLiveness liveness;
     final HangUps hangUps = new HangUps();
-    final Tools tools = new Tools();
 
     private final Loop loop;
     private final Discovery discovery;
@@ -76,8 +75,7 @@ final class Control {
                 weft.groups(),
                 listeners,
                 options.history(),
-                options.memory().share(MemoryUse.KAFKA_GROUPS),
-                tools::dismissSilent);
+                options.memory().share(MemoryUse.KAFKA_GROUPS));
         offsets = new Offsets(
                 weft.groups(),
                 coordinator,

@@ -18,6 +18,7 @@ import org.apache.kafka.common.requests.AbstractRequest;
  *
  * <p>One that may have waited out a pause of this listener is refused. One that ends a silence may have been held by the network.
  * Java's client is made to send that again. Others would not, so theirs waits to see if the end of its connection follows.
+ * The changes that are queued behind it share that wait.
  */
 final class LateChanges {
     private static final Set<ApiKeys> CHANGES = EnumSet.of(
@@ -32,10 +33,12 @@ final class LateChanges {
 
     private final Lane lane;
     private final Peer peer;
+    private long passedNs;
 
     LateChanges(Lane lane, Peer peer) {
         this.lane = lane;
         this.peer = peer;
+        this.passedNs = peer.connectedNs;
     }
 
     /** Completes on the lane when the request may begin. It throws or fails if it may not. */
@@ -49,11 +52,15 @@ final class LateChanges {
         }
         boolean endsSilence = endsSilence();
         refuseIf(mayHaveWaitedOutPause() || (endsSilence && caller.software() == Software.JAVA), caller);
+        boolean waits = endsSilence && System.nanoTime() - passedNs > Times.CALL_NS;
         CompletableFuture<Void> waited = new CompletableFuture<>();
-        lane.loop().schedule(endsSilence ? Times.SHORT_CALL_NS : 0, () -> waited.complete(null));
+        lane.loop().schedule(waits ? Times.SHORT_CALL_NS : 0, () -> waited.complete(null));
         // A listener that is cut off from the root waits here, where it can still drop the request.
         return waited.thenCompose(done -> lane.after(lane.control().topics.refresh()))
-                .thenRun(() -> refuseIf(!peer.isConnected() || mayHaveWaitedOutPause(), caller));
+                .thenRun(() -> {
+                    refuseIf(!peer.isConnected() || mayHaveWaitedOutPause(), caller);
+                    passedNs = System.nanoTime();
+                });
     }
 
     private boolean endsSilence() {

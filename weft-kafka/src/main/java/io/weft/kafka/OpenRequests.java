@@ -19,7 +19,8 @@ import org.apache.kafka.common.requests.ProduceRequest;
  *
  * <p>It closes a broker's connection when the address changes, and takes its records back in order. So a connection's first metadata
  * after a move lists each former leader again, at another address and then at its own. The connections that follow are younger
- * than the move, and get plain answers.
+ * than the move, and get plain answers. So does a request for no topic, whose answer names no leader, and an admin client's
+ * description of topics.
  */
 final class OpenRequests {
     private static final Pattern LIBRDKAFKA = Pattern.compile(".*rdkafka.*|confluent-kafka-.*");
@@ -33,6 +34,7 @@ final class OpenRequests {
     private boolean mayKeepOrder;
     private boolean isOld;
     private boolean produces;
+    private boolean asksLikeProducer;
 
     OpenRequests(Listeners listeners) {
         this.listeners = listeners;
@@ -46,7 +48,9 @@ final class OpenRequests {
             isOld = BEFORE_2_10.matcher(versions.data().clientSoftwareVersion()).matches();
         } else if (request instanceof MetadataRequest metadata) {
             askedNs = System.nanoTime();
-            produces |= metadata.allowAutoTopicCreation();
+            boolean namesTopics =
+                    !metadata.isAllTopics() && !metadata.data().topics().isEmpty();
+            asksLikeProducer = metadata.allowAutoTopicCreation() || (asksLikeProducer && !namesTopics);
         } else if (request instanceof ProduceRequest produce) {
             produces = true;
             mayKeepOrder &= !overlaps && produce.acks() != 0;
@@ -56,7 +60,10 @@ final class OpenRequests {
     }
 
     ApiMessage amend(ApiMessage response) {
-        if (mayKeepOrder && produces && response instanceof MetadataResponseData metadata) {
+        if (mayKeepOrder
+                && (produces || asksLikeProducer)
+                && response instanceof MetadataResponseData metadata
+                && !metadata.topics().isEmpty()) {
             List<Node> all = listeners.all();
             for (Node former : listeners.formerLeadersSince(toldNs)) {
                 boolean isListed = metadata.brokers().find(former.id()) != null;

@@ -73,7 +73,6 @@ final class ClassicGroup {
     private final FencedOffsets register;
     private final Idleness idleness;
     private final CommitOrder order;
-    private final Runnable onEmptied;
     private final Map<String, ClassicMember> members = new LinkedHashMap<>();
     private final int resumedGeneration;
     private State state;
@@ -86,8 +85,7 @@ final class ClassicGroup {
     private boolean assigned;
     private boolean deposed;
 
-    ClassicGroup(Loop loop, long process, Listeners listeners, FencedOffsets.Taken taken, Runnable onEmptied) {
-        this.onEmptied = onEmptied;
+    ClassicGroup(Loop loop, long process, Listeners listeners, FencedOffsets.Taken taken) {
         this.loop = loop;
         this.listeners = listeners;
         this.register = taken.register();
@@ -361,7 +359,6 @@ final class ClassicGroup {
         order.onNewGeneration();
         if (members.isEmpty()) {
             state = State.EMPTY;
-            onEmptied.run();
             write(new GroupRoster(protocolType, "", List.of()).toOffsets(generation));
             return;
         }

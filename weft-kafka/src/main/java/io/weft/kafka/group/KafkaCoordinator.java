@@ -65,7 +65,6 @@ public final class KafkaCoordinator {
     private final MemoryShare memory;
     private final Listeners listeners;
     private final MemberIds memberIds;
-    private final Runnable onResettable;
     private final long process;
     private final Map<String, ClassicGroup> groups = new HashMap<>();
     private final Map<String, CompletableFuture<Void>> loading = new HashMap<>();
@@ -76,15 +75,7 @@ public final class KafkaCoordinator {
 
     private List<Node> seenListeners = List.of();
 
-    /** @param onResettable runs when a group may have become empty here: its last member has gone, or groups have moved */
-    public KafkaCoordinator(
-            Loop loop,
-            Groups store,
-            Listeners listeners,
-            HistoryGate history,
-            MemoryShare memory,
-            Runnable onResettable) {
-        this.onResettable = onResettable;
+    public KafkaCoordinator(Loop loop, Groups store, Listeners listeners, HistoryGate history, MemoryShare memory) {
         this.memberIds = new MemberIds(history);
         this.memory = memory;
         this.loop = loop;
@@ -351,7 +342,7 @@ public final class KafkaCoordinator {
         }
         // Its size shows only now, so one group at most passes the limit.
         reserve(caller, ClassicGroup.OBJECT_BYTES, false, name);
-        ClassicGroup group = new ClassicGroup(loop, process, listeners, taken, onResettable);
+        ClassicGroup group = new ClassicGroup(loop, process, listeners, taken);
         groups.put(name, group);
         users.put(name, caller.principal().id());
         memory.take(group.bytes() - ClassicGroup.OBJECT_BYTES);
@@ -361,9 +352,6 @@ public final class KafkaCoordinator {
         List<Node> now = listeners.all();
         boolean moved = !now.equals(seenListeners);
         seenListeners = now;
-        if (moved) {
-            onResettable.run();
-        }
         for (Map.Entry<String, ClassicGroup> entry : List.copyOf(groups.entrySet())) {
             ClassicGroup group = entry.getValue();
             boolean idle = group.isEmpty() && loop.nowNs() - group.usedNs() > IDLE_NS;

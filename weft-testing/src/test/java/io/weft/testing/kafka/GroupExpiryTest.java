@@ -45,8 +45,7 @@ class GroupExpiryTest {
                 weft.groups(),
                 new Listeners(loop, weft, 1),
                 host.historyGate(),
-                host.memory().share(MemoryUse.KAFKA_GROUPS),
-                () -> {});
+                host.memory().share(MemoryUse.KAFKA_GROUPS));
         loop.execute(new Sweeper(loop, weft.groups(), coordinator, this::settings)::sweepLater);
         TopicTable topics = new TopicTable(loop, weft, 1);
         Offsets offsets = new Offsets(

@@ -9,6 +9,7 @@ import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes of topics and groups that reach a listener after their senders have given them up. */
@@ -94,6 +95,36 @@ class KafkaLateChangesTest extends OnThreeListeners {
             assertThat(abandoned.isClosedByListener()).isTrue();
         }
         assertThat(cluster.weft.groups().listAsync().join()).doesNotContain(group);
+    }
+
+    /** With half a second for each, they would outlast the minute that librdkafka gives them. */
+    @Test
+    @Timeout(60)
+    void pipelinedChangesShareOneWait() throws Exception {
+        int calls = 150;
+        cluster.create("last", 1);
+        try (Line tool = named(1, "librdkafka", "2.13.2")) {
+            Thread.sleep(HELD_MS);
+            for (int i = 0; i < calls; i++) {
+                tool.send(deletion("absent-" + i), 4);
+            }
+            tool.send(deletion("last"), 4);
+            while (exists("last")) {
+                Thread.sleep(50);
+            }
+        }
+        assertThat(exists("last")).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/retest-java-admin-without-retries-fails.md")
+    void javasTimelyChangeAfterASilenceNeedsNoRetry() throws Exception {
+        cluster.create("once", 1);
+        try (Line tool = named(1, "apache-kafka-java", "4")) {
+            Thread.sleep(HELD_MS);
+            tool.call(deletion("once"), 4, DeleteTopicsResponseData.class);
+        }
+        assertThat(exists("once")).isFalse();
     }
 
     private static DeleteTopicsRequestData deletion(String topic) {

@@ -29,6 +29,7 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Requests that carry no sequence number, and are served after their senders have given up on them and gone on. */
 class KafkaLateRequestsTest extends OnThreeListeners {
@@ -137,6 +138,40 @@ class KafkaLateRequestsTest extends OnThreeListeners {
             assertThat(changesAddress(librdkafka, "newcomer", 3)).isFalse();
             assertThat(changesAddress(java, "newcomer", 3)).isFalse();
         }
+    }
+
+    @Test
+    void librdkafkasDescriptionsListEachNodeOnceAfterAMove() throws Exception {
+        cluster.create("described", 12);
+        try (Line line = olderThanAMove("described")) {
+            MetadataRequestData ask = new MetadataRequestData().setAllowAutoTopicCreation(false);
+            assertThat(line.call(ask, 9, MetadataResponseData.class).brokers()).hasSize(3);
+            ask.setTopics(List.of(new MetadataRequestTopic().setName("described")));
+            assertThat(line.call(ask, 9, MetadataResponseData.class).brokers()).hasSize(3);
+
+            assertThat(changesAddress(line, "described", 3))
+                    .as("a producer is still told")
+                    .isTrue();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/kafka-topic-listing-repeats-nodes.md", withExceptions = AssertionError.class)
+    void soDoesItsListingOfATopic() throws Exception {
+        cluster.create("listed", 12);
+        try (Line line = olderThanAMove("listed")) {
+            assertThat(changesAddress(line, "listed", 3)).isFalse();
+        }
+    }
+
+    private Line olderThanAMove(String topic) throws Exception {
+        cluster.nodes.node(2).kill();
+        metadata(1, 2, List.of());
+        Line line = named(1, "librdkafka", "2.13.2");
+        changesAddress(line, topic, 3);
+        cluster.nodes.up();
+        metadata(1, 3, List.of());
+        return line;
     }
 
     /** Whether metadata gives a node another address. It must leave it with its own. */

@@ -14,18 +14,58 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Resets of groups whose members have left, by tools that do not try again. */
 class KafkaResetsTest extends OnThreeListeners {
+    private static final long SILENCE_MS = 3_000;
+
     @Test
-    void aSilentToolIsMadeToConnectAgainBeforeItResets() throws Exception {
+    void aGroupThatEmptiesLeavesIdleProducersAndOtherGroupsConsumersConnected() throws Exception {
+        String group = cluster.create("job", 1).get(0).topic();
+        int node = coordinator(coordinator(1, 0, group), 0, group);
+        String own = "own";
+        for (int i = 0; coordinator(node, 0, own) != node; i++) {
+            own = "own-" + i;
+        }
+        cluster.create(own, 1);
+        try (Line producer = named(node, "librdkafka", "2.13.2");
+                Line assigned = named(node, "librdkafka", "2.13.2")) {
+            commit(assigned, own, new JoinGroupResponseData(), 1).maybeThrow();
+            commitAndLeave(node, group);
+            Thread.sleep(SILENCE_MS);
+
+            assertThat(commit(assigned, own, new JoinGroupResponseData(), 2)).isEqualTo(Errors.NONE);
+            assertThat(producer.call(new MetadataRequestData(), 9, MetadataResponseData.class)
+                            .brokers())
+                    .isNotEmpty();
+        }
+    }
+
+    @Test
+    void aSilentToolsResetPassesOnItsNextConnection() throws Exception {
         String group = cluster.create("silent", 1).get(0).topic();
         int node = coordinator(coordinator(1, 0, group), 0, group);
         try (Line tool = named(node, "librdkafka", "2.13.2")) {
             commitAndLeave(node, group);
+            Thread.sleep(SILENCE_MS);
+            tool.send(commitOf(group, new JoinGroupResponseData(), 0), 8);
             assertThat(tool.isClosedByListener()).isTrue();
         }
         try (Line tool = named(node, "librdkafka", "2.13.2")) {
+            assertThat(commit(tool, group, new JoinGroupResponseData(), 0)).isEqualTo(Errors.NONE);
+        }
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/kafka-idle-tools-reset-fails-once.md")
+    void aSilentToolsTimelyResetPassesAtOnce() throws Exception {
+        String group = cluster.create("timely", 1).get(0).topic();
+        int node = coordinator(coordinator(1, 0, group), 0, group);
+        try (Line tool = named(node, "librdkafka", "2.13.2")) {
+            commitAndLeave(node, group);
+            Thread.sleep(SILENCE_MS);
+            coordinator(node % 3 + 1, 0, group);
             assertThat(commit(tool, group, new JoinGroupResponseData(), 0)).isEqualTo(Errors.NONE);
         }
     }

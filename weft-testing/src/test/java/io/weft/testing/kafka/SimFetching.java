@@ -152,8 +152,7 @@ public final class SimFetching {
                 weft.groups(),
                 new Listeners(loop, weft, 0),
                 host.historyGate(),
-                host.memory().share(MemoryUse.KAFKA_GROUPS),
-                () -> {});
+                host.memory().share(MemoryUse.KAFKA_GROUPS));
         Offsets offsets =
                 new Offsets(weft.groups(), coordinator, context.topics(), context.extents(), context.epochs());
         OffsetFetchRequestData request = new OffsetFetchRequestData()

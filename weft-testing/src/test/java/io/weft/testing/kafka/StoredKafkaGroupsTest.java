@@ -167,8 +167,7 @@ class StoredKafkaGroupsTest {
                 weft.groups(),
                 listeners,
                 host.historyGate(),
-                host.memory().share(MemoryUse.KAFKA_GROUPS),
-                () -> {});
+                host.memory().share(MemoryUse.KAFKA_GROUPS));
         admin = new GroupAdmin(weft.groups(), coordinator);
         offsets = new Offsets(weft.groups(), coordinator, topics, extents, () -> LeaderEpochs.NONE);
         cluster.world().run(ofSeconds(1));
