@@ -23,10 +23,12 @@ import org.jspecify.annotations.Nullable;
  * is fetched. But a broker pushes a segment in order, so a record beyond its last push is worth a short wait. If late pushes
  * were fetched as well, a busy broker would get more work, and be later still. So would the reader's own link if that is full.
  * The wait therefore doubles whenever a push beats the fetch that was to replace it, and halves when the fetch wins.
+ * If much comes both ways even so, the pushes are to stop.
  */
 final class PushedRecords {
     static final int MAX_AGE_TICKS = 20;
     private static final int FILTERED_TOLERANCE_BYTES = 256 << 10;
+    private static final int DOUBLED_TOLERANCE_BYTES = 256 << 10;
     private static final int RUN_OVERHEAD_BYTES = 256;
     private static final int LEAST_WAIT_TICKS = 2;
     /** A filtered reader of many brokers gets a push of each segment only now and then. */
@@ -41,6 +43,9 @@ final class PushedRecords {
     private long heldBytes;
     private long usedBytes;
     private long wastedBytes;
+    /** Pushed lately, and fetched too. Ageing would not show these while the reader is behind, which is when they harm it. */
+    private long doubledBytes;
+
     private int ticks;
     private int waitTicks = LEAST_WAIT_TICKS;
     /** Since the last tick, how many more late pushes have won than lost. */
@@ -62,6 +67,7 @@ final class PushedRecords {
         final List<Waiter> waiters = new ArrayList<>(0);
         int end;
         int tick;
+        int furthestFetched = -1;
         /** Whether a fetch has got further, so that its broker may have stopped. */
         boolean isOvertaken;
 
@@ -96,6 +102,7 @@ final class PushedRecords {
         Frontier frontier = frontiers.computeIfAbsent(segment, unused -> new Frontier());
         frontier.end = Math.max(frontier.end, offset + span);
         frontier.tick = ticks;
+        doubledBytes += offset <= frontier.furthestFetched ? run.unusedBytes : 0;
         frontier.isOvertaken = false;
         frontier.release(waiter -> waiter.offset < frontier.end, true);
     }
@@ -115,12 +122,18 @@ final class PushedRecords {
     /** A record has been fetched. */
     synchronized void onFetched(long segment, int offset) {
         Frontier frontier = frontiers.get(segment);
-        if (frontier != null && offset >= frontier.end) {
+        if (frontier == null) {
+            return;
+        }
+        Run run = runAt(segment, offset);
+        if (offset >= frontier.end) {
             pushesWon--;
             frontier.isOvertaken = true;
-        } else if (frontier != null && runAt(segment, offset) != null) {
+        } else if (run != null) {
             pushesWon++;
+            doubledBytes += run.place.offset > frontier.furthestFetched ? run.unusedBytes : 0;
         }
+        frontier.furthestFetched = Math.max(frontier.furthestFetched, offset);
     }
 
     /** Where the next run after a place begins, or the largest int. */
@@ -166,13 +179,15 @@ final class PushedRecords {
         evict();
         usedBytes -= usedBytes / MAX_AGE_TICKS;
         wastedBytes -= wastedBytes / MAX_AGE_TICKS;
+        doubledBytes -= doubledBytes / MAX_AGE_TICKS;
         long toleratedBytes = Math.min(limitBytes.getAsLong(), filtered ? FILTERED_TOLERANCE_BYTES : Long.MAX_VALUE);
-        return wastedBytes > (usedBytes + toleratedBytes) / 4;
+        return wastedBytes > (usedBytes + toleratedBytes) / 4 || doubledBytes > usedBytes / 8 + DOUBLED_TOLERANCE_BYTES;
     }
 
     /** No more pushes will come for now. It forgets what was wasted, and keeps the runs, which have crossed the link already. */
     synchronized void onStopped() {
         wastedBytes = 0;
+        doubledBytes = 0;
         frontiers.values().forEach(frontier -> frontier.release(waiter -> true, false));
         frontiers.clear();
     }
