@@ -268,6 +268,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [recovery-excuses-offsets-that-lost-records](recovery-excuses-offsets-that-lost-records.md) | After a recovery gave up a partition's records, an older Kafka commit passed a later trim untold |
 | [recovery-plan-waits-for-stalled-refill](recovery-plan-waits-for-stalled-refill.md) | A recovery's plan waits for minutes when an object is lost and the topic index has stopped |
 | [recovery-reader-told-of-false-loss](recovery-reader-told-of-false-loss.md) | After a recovery, a reader below the brokers' first position was told of a loss that it did not have |
+| [relays-wait-in-turn-for-a-slow-one](relays-wait-in-turn-for-a-slow-one.md) | Relay after relay waited for the same slow one |
 | [reset-across-releases-skips-archive](reset-across-releases-skips-archive.md) | A new group's reset to the start skipped the archive, if the command or the next member was of release 0.4 |
 | [retest-bulk-admin-calls-time-out](retest-bulk-admin-calls-time-out.md) | Pipelined Kafka admin calls each wait half a second, so a bulk deletion times out |
 | [retest-describe-cluster-lists-wrong-nodes](retest-describe-cluster-lists-wrong-nodes.md) | After a listener returns, librdkafka's `describe_cluster` repeats nodes and gives wrong addresses |
@@ -306,6 +307,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [slow-readers-of-large-messages-hold-up-others](slow-readers-of-large-messages-hold-up-others.md) | Slow readers of large messages keep readers of small ones waiting |
 | [small-answers-cut-reader-off](small-answers-cut-reader-off.md) | Several small answers from the disk cut a healthy reader off |
 | [starved-broker-raises-p99](starved-broker-raises-p99.md) | A broker with a fifth of its processor can raise publishers' p99 by more than half |
+| [starved-index-server-left-late](starved-index-server-left-late.md) | A reader stayed for over a second with a starved index server |
 | [starved-nodes-count-their-own-stalls](starved-nodes-count-their-own-stalls.md) | Starved nodes took their own stalls for others' silence, and batches timed out |
 | [starved-reader-downloads-twice](starved-reader-downloads-twice.md) | A reader on a starved link threw away pushed records, and fetched them again |
 | [starved-relay-hidden-by-small-delays](starved-relay-hidden-by-small-delays.md) | A reader stayed for over a second with a relay that was short of processors |

@@ -165,7 +165,9 @@ public final class Assembler implements ChunkSource {
         long lateTicks = pending.isEmpty() ? 0 : ticks - pending.element().cutAtTick;
         boolean keepsUp = lateTicks < 2;
         pushes.tick(heard && allCut && keepsUp && followsTail.getAsBoolean(), !(heard && keepsUp), lateTicks);
-        if (++ticks % (Delays.PERIOD_NS / TICK_NS) == 0 && cutPosition > probedPosition && followsTail.getAsBoolean()) {
+        // A starved server answers some echoes at once, so a verdict may take many.
+        boolean probeDue = ++ticks % (Delays.PERIOD_NS / TICK_NS) == 0 || entries.hasLateEcho();
+        if (probeDue && cutPosition > probedPosition && followsTail.getAsBoolean()) {
             probedPosition = cutPosition;
             loop.schedule(loop.random().nextLong(TICK_NS), entries::watchDelay);
         }

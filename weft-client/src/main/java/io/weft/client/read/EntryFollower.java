@@ -147,7 +147,12 @@ final class EntryFollower {
         return wasHeard;
     }
 
-    /** Times its server against another, and moves there if its own is slow. Call it every {@link Delays#PERIOD_NS}. */
+    /** Whether one of its server's last echoes was late. */
+    boolean hasLateEcho() {
+        return session != null && delays.lateEchoes(address) > 0;
+    }
+
+    /** Times its server against another, and moves there if its own is slow. Call it at least every {@link Delays#PERIOD_NS}. */
     void watchDelay() {
         List<String> servers = context.indexServers();
         if (session == null || servers.size() < 2) {

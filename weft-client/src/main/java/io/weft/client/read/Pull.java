@@ -57,6 +57,7 @@ public final class Pull implements ChunkSource {
     private int silentTicks;
     private List<String> ring = List.of();
     private boolean hasDelivered;
+    private boolean wentSilent;
     private boolean closed;
 
     public Pull(
@@ -91,6 +92,11 @@ public final class Pull implements ChunkSource {
     public Pull among(List<String> servers) {
         ring = servers;
         return this;
+    }
+
+    /** Whether it has failed for its server's silence. */
+    public boolean wentSilent() {
+        return wentSilent;
     }
 
     @Override
@@ -187,6 +193,7 @@ public final class Pull implements ChunkSource {
         linkFrames = link.frames;
         if (linkSilentTicks > LINK_PATIENCE_TICKS * client.patience() + graceTicks
                 || silentTicks > PULL_PATIENCE_TICKS + graceTicks) {
+            wentSilent = true;
             client.onSilence();
             link.session.close();
             fail(new Failure(Failure.Code.UNREACHABLE, server + " has gone silent"));

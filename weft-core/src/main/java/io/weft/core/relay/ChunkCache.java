@@ -56,9 +56,9 @@ final class ChunkCache {
     private long beats;
     private boolean beating;
 
-    /** Opens a source of whole batches. It is asked again after a passing failure. */
+    /** Opens a source of whole batches. It is asked again after a passing failure. {@code direct} rules out relays. */
     interface Upstream {
-        ChunkSource open(long from, long to, int bufferBytes, ChunkSource.Listener listener);
+        ChunkSource open(long from, long to, int bufferBytes, boolean direct, ChunkSource.Listener listener);
     }
 
     /** The upstream's sources draw on {@code reads}. While any waits for it, fills that nobody is asking are closed. */
@@ -192,6 +192,7 @@ final class ChunkCache {
     private final class Fill implements ChunkSource.Listener {
         private final ArrayDeque<ReadChunk> fetched = new ArrayDeque<>();
         private final List<PieceRequest> waiting = new ArrayList<>();
+        private final long from;
         private ChunkSource source;
         private long position;
         private long fetchedPosition;
@@ -201,10 +202,11 @@ final class ChunkCache {
         private boolean progressed;
 
         Fill(long from, long limit) {
+            this.from = from;
             this.position = from;
             this.fetchedPosition = from;
             this.limit = limit;
-            this.source = openSource();
+            this.source = openSource(false);
         }
 
         @Override
@@ -238,7 +240,8 @@ final class ChunkCache {
         @Override
         public void onFailure(Failure failure) {
             if (failure.isPassing()) {
-                source = openSource();
+                // The next relay may not have begun either, and would wait as long for the same silent one.
+                source = openSource(fetchedPosition == from && source instanceof Pull pull && pull.wentSilent());
             } else {
                 close().forEach(request -> request.onFailure().accept(failure));
             }
@@ -299,8 +302,8 @@ final class ChunkCache {
             }
         }
 
-        private ChunkSource openSource() {
-            return upstream.open(fetchedPosition, limit, fillBytes, this);
+        private ChunkSource openSource(boolean direct) {
+            return upstream.open(fetchedPosition, limit, fillBytes, direct, this);
         }
     }
 }

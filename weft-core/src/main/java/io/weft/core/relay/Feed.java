@@ -202,10 +202,12 @@ public final class Feed {
 
     /**
      * No relay is asked for what a recovery may have given up, since it may not have heard of that yet. */
-    private ChunkSource openUpstream(long from, long to, int bufferBytes, ChunkSource.Listener listener) {
+    private ChunkSource openUpstream(
+            long from, long to, int bufferBytes, boolean direct, ChunkSource.Listener listener) {
         FeedServers servers = servers();
-        String relay =
-                from < givenUp.endPosition() ? null : servers.upstream(cluster.self(), from, context.feeds()::isUsable);
+        String relay = direct || from < givenUp.endPosition()
+                ? null
+                : servers.upstream(cluster.self(), from, context.feeds()::isUsable);
         if (relay == null) {
             context.setZone(servers.zone(cluster.self().rack()));
             return new Assembler(context, from, to, bufferBytes, listener);
