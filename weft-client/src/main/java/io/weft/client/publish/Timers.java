@@ -23,6 +23,11 @@ final class Timers {
         return loop.nowNs();
     }
 
+    /** When to ring for a deadline that should be met closely: a little early, so that the last wait is short and hardly rounded. */
+    static long approachNs(long atNs, long nowNs) {
+        return atNs - LONGEST_TICK_NS > nowNs ? atNs - LONGEST_TICK_NS : atNs;
+    }
+
     /** Returns the time with which the timer will be {@linkplain DeadlineTimer#ring rung}. That cannot be undone. */
     long schedule(long atNs, DeadlineTimer timer) {
         long nowNs = loop.nowNs();
