@@ -99,7 +99,9 @@ final class Deadlines {
     /** When there may next be something to do. */
     long nextNs(long nowNs) {
         Batch oldest = inFlight.get(0);
-        return oldest.state == State.QUEUED ? Timers.approachNs(endNs(oldest), nowNs) : Math.min(endNs(oldest), askNs(oldest, nowNs));
+        return oldest.state == State.QUEUED
+                ? Timers.approachNs(endNs(oldest), nowNs)
+                : Math.min(endNs(oldest), askNs(oldest, nowNs));
     }
 
     /** Whether even the request to give up has gone unanswered for too long. */

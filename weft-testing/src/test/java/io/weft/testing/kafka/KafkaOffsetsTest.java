@@ -358,9 +358,21 @@ class KafkaOffsetsTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 30, 700})
     void aProducerWaitsForOneMoreRoundTripThanAPublisher(int pauseMs) {
-        SimCluster cluster = new SimCluster(1, 1);
-        int node = cluster.addNode("relay");
         Duration roundTrip = ofMillis(2);
+        // The network's jitter moves the median of one short run by up to a third of a round trip.
+        long[] atFirstNs = LongStream.rangeClosed(1, 10)
+                .flatMap(seed -> Arrays.stream(extraWaitsNs(seed, 21, pauseMs, roundTrip)))
+                .toArray();
+
+        for (long[] moreNs : List.of(atFirstNs, extraWaitsNs(1, 201, pauseMs, roundTrip))) {
+            Arrays.sort(moreNs);
+            assertThat(moreNs[moreNs.length / 2]).isLessThan(roundTrip.toNanos() * 5 / 4);
+        }
+    }
+
+    private long[] extraWaitsNs(long seed, int sends, int pauseMs, Duration roundTrip) {
+        SimCluster cluster = new SimCluster(seed, 1);
+        int node = cluster.addNode("relay");
         create(cluster.start()).world().network().setDelay(roundTrip.dividedBy(2));
         SimListener.Connection producer = new SimListener(cluster, node).connect(Software.JAVA);
         // A publisher waits from when its batch leaves until half a round trip after its outcome has.
@@ -374,7 +386,7 @@ class KafkaOffsetsTest {
             return Verdict.DELIVER;
         });
 
-        long[] moreNs = new long[21];
+        long[] moreNs = new long[sends];
         for (int i = 0; i < moreNs.length; i++) {
             cluster.world().run(ofMillis(pauseMs));
             publishingNs.clear();
@@ -385,9 +397,7 @@ class KafkaOffsetsTest {
             moreNs[i] = cluster.world().nowNs() - startNs - publishNs;
         }
 
-        Arrays.sort(moreNs);
-        // The network's jitter moves the median by about a tenth of a round trip.
-        assertThat(moreNs[moreNs.length / 2]).isLessThan(roundTrip.toNanos() * 5 / 4);
+        return moreNs;
     }
 
     private record ReaderOf(String topic) implements Principal {
