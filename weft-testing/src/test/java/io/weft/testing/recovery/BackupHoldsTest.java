@@ -1,5 +1,7 @@
 package io.weft.testing.recovery;
 
+import io.weft.testing.sim.SimDisk;
+
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -278,6 +280,13 @@ class BackupHoldsTest {
         KeptLog log = new KeptLog(KeptLog.clusterOf(1, false));
         SimMachine vault = log.cluster.clientMachine("vault");
         Set<String> left = new HashSet<>();
+        // A segment that outlives the trim is copied again under its name, so only a deletion shows that the old file went.
+        vault.disk().failWhere((operation, path) -> {
+            if (operation == SimDisk.Operation.DELETE) {
+                left.remove(path);
+            }
+            return false;
+        });
 
         for (int run = 0; run < 2; run++) {
             log.publish("plain", 10_000);
