@@ -162,7 +162,8 @@ final class NameSalvage implements EpochSalvage.Visitor {
         return byFirstIdentity.values().stream()
                 .filter(tally -> {
                     long ordered = orderedOf(tally);
-                    long most = tally.hasLost ? ordered - (tally.seen - tally.beforeLoss) : ordered;
+                    // An earlier recovery may have taken some of those after the loss out of the count already.
+long most = ordered - Math.max(0, tally.seen - Math.max(tally.beforeLoss, tally.beforeRecovery));
                     return safeCount(tally, ordered) < most;
                 })
                 .mapToLong(tally -> tally.name.firstId())

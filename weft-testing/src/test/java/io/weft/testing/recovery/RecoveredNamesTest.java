@@ -1,5 +1,11 @@
 package io.weft.testing.recovery;
 
+import java.util.List;
+
+import io.netty.buffer.Unpooled;
+
+import java.nio.charset.StandardCharsets;
+
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -92,6 +98,35 @@ class RecoveredNamesTest {
         cluster.awaitHealthy();
 
         assertThat(openKey(site).orderedBefore()).isZero();
+    }
+
+    @Test
+    void aSecondRecoveryLetsNoNameRepeatUntold() throws IOException {
+        SimCluster cluster = new SimCluster(1, 1).start();
+        Site site = new Site(cluster);
+        for (String word : List.of("kept", "middle", "last")) {
+            Publisher loader = cluster.await(site.client().publisher().name("loader").openAsync());
+            cluster.await(loader.publish("t", (word + "-line").getBytes(StandardCharsets.UTF_8)));
+            site.restartAll();
+        }
+        for (String word : List.of("last", "middle")) {
+            site.killAll();
+            for (int node : cluster.ids()) {
+                StoredCopies.lose(site.disk(node), site.segmentsWith(node, Unpooled.copiedBuffer(word + "-line", StandardCharsets.UTF_8)));
+            }
+            cluster.ids().forEach(cluster::start);
+            cluster.world().run(ofSeconds(5));
+            assertThat(LossRecoveryTest.recover(cluster).lostMessages()).isPositive();
+            cluster.awaitHealthy();
+        }
+
+        long count = cluster.await(site.client()
+                .publisher()
+                .name("loader")
+                .openAsync()
+                .handle((again, refused) -> refused == null ? again.orderedBefore() : -1L));
+
+        assertThat(count).as("the count, or -1 for a refusal").isIn(1L, -1L);
     }
 
     private static Publisher openKey(Site site) {

@@ -92,8 +92,12 @@ public final class Site {
 
     /** A broker's segments that hold checkpoints. */
     List<Long> segmentsWithCheckpoints(int node) throws IOException {
+        return segmentsWith(node, END_OF_A_CHECKPOINT);
+    }
+
+    List<Long> segmentsWith(int node, ByteBuf bytes) throws IOException {
         return StoredCopies.on(disk(node)).entrySet().stream()
-                .filter(copy -> ByteBufUtil.indexOf(END_OF_A_CHECKPOINT, copy.getValue()) >= 0)
+                .filter(copy -> ByteBufUtil.indexOf(bytes, copy.getValue()) >= 0)
                 .map(Map.Entry::getKey)
                 .toList();
     }
