@@ -18,6 +18,6 @@
 
 **Cost.** Where keys are scattered, a reader may get hidden tombstones that it does not need. A partition with such a tombstone also keeps its last hidden message in its file, unseen, for exact counts. Readers hash the keys between the lowest floor and the highest.
 
-**Limits.** The tombstone goes with the value, and does not age first, so a reader that stands between them just then misses it. For keys that only added partitions have moved, a reader that resumes between the two passes it over.
+**Limits.** The tombstone goes with the value, and does not age first, so a reader that stands between them just then misses it.
 
 **Tests.** `HiddenTombstonesTest`, and `CompactionTest.norOneThatItsWriterPutInAnotherPartitionThanTheValue` and the two after it.

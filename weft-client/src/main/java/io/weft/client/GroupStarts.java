@@ -114,8 +114,13 @@ record GroupStarts(Weft weft, ReadLoop home, Log log, Groups groups) {
 
     private CompletableFuture<Attempt> complete(
             String group, Floors floors, PendingReset pending, GroupState state, long revision) {
-        PassedFloors gone = new PassedFloors(
-                pending.marksFor(floors.topics(), state.offsets(), floors.gone().marks()));
+        PassedFloors goneNow = floors.gone();
+        List<Offset> ofAdded = floors.topics().stream()
+                .filter(topic -> !state.topics().contains(topic) && pending.time() == null && pending.from() == 0)
+                .map(topic -> PassedFloors.tombstoneMark(topic, goneNow.tombstones(topic, 0)))
+                .toList();
+        PassedFloors gone = new PassedFloors(pending.marksFor(floors.topics(), state.offsets(), goneNow.marks()))
+                .and(new PassedFloors(ofAdded));
         long start = Math.min(pending.logStart(), floors.lowestUnder(gone));
         long seenTo = Collections.disjoint(state.topics(), floors.topics())
                 ? 0

@@ -5,20 +5,14 @@ import io.weft.client.read.Floors;
 import io.weft.client.read.Floors.Fate;
 import io.weft.protocol.batch.Routing;
 import io.weft.protocol.topic.Topic;
-import java.util.BitSet;
 
 /**
  * Keeps a reader from passing over a hidden tombstone whose key's value it may have got from another partition. That takes a message that lies
  * outside its key's own partition, so most readers pass over them all. It belongs to the application's thread.
  */
 final class ScatteredKeys {
-    private static final int HASHES = 1 << 20;
-
     private final Floors floors;
     private final AcceptedLosses accepted;
-
-    /** By hash, the keys that it has got values of from before added partitions moved them. */
-    private final BitSet moved = new BitSet();
 
     ScatteredKeys(Floors floors, AcceptedLosses accepted) {
         this.floors = floors;
@@ -37,10 +31,12 @@ final class ScatteredKeys {
         int hash = Routing.ofKey(key);
         int partition = topic.partitionOf(position, KafkaPartitions.partitioning(message));
         boolean isAstray = partition != topic.partitionOf(position, hash);
+        int name = hash ^ topic.name().hashCode();
+        boolean hasMovedValue =
+                topic.spans().size() > 1 && accepted.of(message.slot()).hasMovedKey(name, position);
         if (fate == Fate.PASSED) {
-            boolean mayHaveValue = isAstray
-                    || moved.get(hash % HASHES)
-                    || accepted.of(message.slot()).hasStrayKeys(position);
+            boolean mayHaveValue =
+                    isAstray || hasMovedValue || accepted.of(message.slot()).hasStrayKeys(position);
             return message.valueLength() < 0 && mayHaveValue && position >= topic.floorOfTombstones()
                     ? Fate.KEPT
                     : fate;
@@ -48,8 +44,8 @@ final class ScatteredKeys {
             return fate;
         } else if (isAstray && !accepted.of(message.slot()).hasStrayKeys(position)) {
             accepted.onStrayKey(floors.end());
-        } else if (!isAstray && partition != hash % topic.partitions()) {
-            moved.set(hash % HASHES);
+        } else if (!isAstray && !hasMovedValue && partition != hash % topic.partitions()) {
+            accepted.onMovedKey(name, floors.end());
         }
         return fate;
     }

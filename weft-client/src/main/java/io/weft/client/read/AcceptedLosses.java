@@ -183,6 +183,11 @@ public final class AcceptedLosses {
         marks.update(Slots.ALL, own -> own.withStrayKeysTo(hiddenEnd));
     }
 
+    /** See {@link PassedFloors#hasMovedKey}. */
+    public synchronized void onMovedKey(int hash, long hiddenEnd) {
+        marks.update(Slots.ALL, own -> own.withMovedKeyTo(hash, hiddenEnd));
+    }
+
     public synchronized void close() {
         await(Slots.ALL, ANSWERED);
     }

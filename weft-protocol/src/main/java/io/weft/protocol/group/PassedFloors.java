@@ -47,6 +47,7 @@ public final class PassedFloors {
     /** What release 0.4 stores in place of a {@link PendingReset}. */
     public static final Offset PENDING = new Offset(PREFIX + "*", 0, "");
 
+    private static final int MOVED_MARKS = 32;
     static final int MOST_IN_GROUP = 2048;
     private static final int MOST_BYTES_IN_REQUEST = 1 << 20;
 
@@ -63,7 +64,7 @@ public final class PassedFloors {
                 return mark.name().equals(FILES) ? position : Long.MAX_VALUE;
             } else if (mark.name().equals(FILES)
                     || mark.name().equals(HANDED)
-                    || mark.name().equals(STRAY)
+                    || mark.name().startsWith(STRAY)
                     || (isOfTombstones(mark) && passed.isNew(position))) {
                 return Long.MAX_VALUE;
             }
@@ -225,7 +226,20 @@ public final class PassedFloors {
     }
 
     public PassedFloors withStrayKeysOf(PassedFloors other) {
-        return withStrayKeysTo(other.get(STRAY));
+        return and(other.only(mark -> mark.name().startsWith(STRAY)));
+    }
+
+    /** The same for a key that added partitions have moved. Keys share a few marks by their hashes, so that bookmarks stay short. */
+    public boolean hasMovedKey(int hash, long position) {
+        return position < get(movedName(hash));
+    }
+
+    public PassedFloors withMovedKeyTo(int hash, long position) {
+        return with(new Offset(movedName(hash), position, ""));
+    }
+
+    private static String movedName(int hash) {
+        return STRAY + Math.floorMod(hash, MOVED_MARKS);
     }
 
     public boolean hasReadOnlyFiles(long position) {

@@ -54,5 +54,7 @@ class HiddenTombstonesTest extends OnKeptLog {
         hide("t", 0, 0, 0, 2);
 
         read(reader("t", "plain")).assertIs(List.of(0L, 1L));
+        consume(member("t", "plain"), 1).assertIs(List.of(0L));
+        read(member("t", "plain")).assertIs(List.of(1L));
     }
 }

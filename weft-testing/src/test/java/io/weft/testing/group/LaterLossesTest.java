@@ -134,6 +134,20 @@ class LaterLossesTest extends OnKeptLog {
     }
 
     @Test
+    void butATopicThatIsAddedAfterSuchAResetBeginsAnew() {
+        log.create("older", BRIEF_TOMBSTONES);
+        log.create("t", BRIEF_TOMBSTONES);
+        publish("older", 10);
+        publish("t", 10);
+        consume(member("older"), 2);
+        dropTombstoneOf("key-1");
+
+        await(log.weft.groups().resetToKeptAsync("g", 0));
+
+        assertThat(read(member("older", "t")).messages()).hasSize(20);
+    }
+
+    @Test
     void aResetToTheStartBeginsAnew() {
         log.create("t", BRIEF_TOMBSTONES);
         publish("t", 10);
