@@ -285,3 +285,6 @@ These were checked by a reader who had not made the change.
 | `formats/records.txt` | No | Released records only gain optional fields, and `Compared` wraps the same bytes. `KeptTopic`'s last field and `GiveUpAndMend` changed, but were never released |
 | `HiddenFromUsersTest`, `CompactionTest`, `OffsetsBelowTheDisksTest`, `ArchiveLossTest.aNameWhoseCountIsLostDoesNotResumeFromAGuess` | No | Stricter. Each keeps its case, with more cases or assertions |
 | `ArchiveFileTest`, `LaterLossesTest`, `TrimRig`, `loss-as-mark.patch` and the rest | No | As strict: helpers, arguments, and marks of expected failures that went. The first still has sections of 32 KiB |
+| `KafkaOffsetsTest`, a producer's extra wait | Yes. The median of 21 sends failed 3 of 85 seeds at f7aa1dbf, and the mean wait has not changed | The same bound now holds for the first 21 sends of ten seeds together, and for 201 of one. That form is the reader's, who found a first replacement weaker |
+| `BackupHoldsTest.backupsThatKeepFailingDoNotFillTheirDisk` | Yes. It took a new copy of a surviving segment for the old file | As strict, and it fails without its fix. Neither form checks drafts |
+| `KafkaResetsTest.aSilentToolsResetPassesOnItsNextConnection` | In part. It required that idle connections are closed, which ended other clients | **Asks less:** a timely reset now [fails once](bugs/kafka-idle-tools-reset-fails-once.md). `aSilentToolsTimelyResetPassesAtOnce` keeps that promise, and is expected to fail |

@@ -268,12 +268,15 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [recovery-excuses-offsets-that-lost-records](recovery-excuses-offsets-that-lost-records.md) | After a recovery gave up a partition's records, an older Kafka commit passed a later trim untold |
 | [recovery-plan-waits-for-stalled-refill](recovery-plan-waits-for-stalled-refill.md) | A recovery's plan waits for minutes when an object is lost and the topic index has stopped |
 | [recovery-reader-told-of-false-loss](recovery-reader-told-of-false-loss.md) | After a recovery, a reader below the brokers' first position was told of a loss that it did not have |
+| [redo-second-recovery-repeats-untold](redo-second-recovery-repeats-untold.md) | After a second recovery, a name whose count is only a lower bound opens without consent, and repeats kept messages |
 | [relays-wait-in-turn-for-a-slow-one](relays-wait-in-turn-for-a-slow-one.md) | Relay after relay waited for the same slow one |
 | [reset-across-releases-skips-archive](reset-across-releases-skips-archive.md) | A new group's reset to the start skipped the archive, if the command or the next member was of release 0.4 |
 | [retest-bulk-admin-calls-time-out](retest-bulk-admin-calls-time-out.md) | Pipelined Kafka admin calls each wait half a second, so a bulk deletion times out |
 | [retest-describe-cluster-lists-wrong-nodes](retest-describe-cluster-lists-wrong-nodes.md) | After a listener returns, librdkafka's `describe_cluster` repeats nodes and gives wrong addresses |
 | [retest-emptied-group-ends-idle-kcat](retest-emptied-group-ends-idle-kcat.md) | With one listener, a group that empties ends every `kcat -P` that waits for its first input |
+| [retest-kept-reset-false-loss-of-added-topic](retest-kept-reset-false-loss-of-added-topic.md) | After a reset to `kept:0`, a member was told of the tombstones of a topic that it added |
 | [retest-other-groups-stall-assigned-commits](retest-other-groups-stall-assigned-commits.md) | While other groups come and go, commits of librdkafka's standalone consumers take seconds or fail |
+| [retest-resumed-reader-misses-hidden-tombstone](retest-resumed-reader-misses-hidden-tombstone.md) | A reader that resumed passed over a hidden tombstone, if added partitions had moved its key |
 | [rights-chunked-posts-pass-the-quota](rights-chunked-posts-pass-the-quota.md) | Streamed HTTP publishes passed a user's `publish.rate` many times over |
 | [rights-conditional-publish-loses-lines-to-quota](rights-conditional-publish-loses-lines-to-quota.md) | Under a quota, `weft publish --if-unchanged-since` lost lines instead of slowing its input |
 | [rights-describe-names-hidden-topics](rights-describe-names-hidden-topics.md) | `weft groups describe` shows a Kafka group's offsets in topics that the user may not see |
@@ -356,6 +359,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [topics-unlimited-bytes-deletes-messages](topics-unlimited-bytes-deletes-messages.md) | Raising a topic's `retention.bytes` to unlimited deletes its archived messages |
 | [try-publish-waits-for-room](try-publish-waits-for-room.md) | `tryPublish` can wait for room |
 | [two-processes-behind-one-address](two-processes-behind-one-address.md) | Two processes behind one address each formed a root with another voter |
+| [unsent-batch-times-out-late](unsent-batch-times-out-late.md) | A batch that never left is reported lost up to 2 ms after its timeout |
 | [upgrade-failed-trim-deletes-later](upgrade-failed-trim-deletes-later.md) | An `admin trim` that had failed deleted the messages later |
 | [upgrade-forced-trim-kills-old-voters](upgrade-forced-trim-kills-old-voters.md) | A forced trim during an upgrade from 0.3 stopped the voters that still ran 0.3 |
 | [upgrade-from-0.1-full-disks-elect-no-leader](upgrade-from-0.1-full-disks-elect-no-leader.md) | Data of 0.1 on full disks elected no leader, so it could not be read |

@@ -163,7 +163,7 @@ final class NameSalvage implements EpochSalvage.Visitor {
                 .filter(tally -> {
                     long ordered = orderedOf(tally);
                     // An earlier recovery may have taken some of those after the loss out of the count already.
-long most = ordered - Math.max(0, tally.seen - Math.max(tally.beforeLoss, tally.beforeRecovery));
+                    long most = ordered - Math.max(0, tally.seen - Math.max(tally.beforeLoss, tally.beforeRecovery));
                     return safeCount(tally, ordered) < most;
                 })
                 .mapToLong(tally -> tally.name.firstId())

@@ -1,7 +1,5 @@
 package io.weft.testing.recovery;
 
-import io.weft.testing.sim.SimDisk;
-
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,6 +12,7 @@ import io.weft.protocol.wire.Failure;
 import io.weft.testing.archive.KeptLog;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.formats.StoredArchive;
+import io.weft.testing.sim.SimDisk;
 import io.weft.testing.sim.SimMachine;
 import java.io.IOException;
 import java.time.Duration;
@@ -280,7 +279,8 @@ class BackupHoldsTest {
         KeptLog log = new KeptLog(KeptLog.clusterOf(1, false));
         SimMachine vault = log.cluster.clientMachine("vault");
         Set<String> left = new HashSet<>();
-        // A segment that outlives the trim is copied again under its name, so only a deletion shows that the old file went.
+        // A segment that outlives the trim is copied again under its name, so only a deletion shows that the old file
+        // went.
         vault.disk().failWhere((operation, path) -> {
             if (operation == SimDisk.Operation.DELETE) {
                 left.remove(path);

@@ -1,14 +1,9 @@
 package io.weft.testing.recovery;
 
-import java.util.List;
-
-import io.netty.buffer.Unpooled;
-
-import java.nio.charset.StandardCharsets;
-
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.Unpooled;
 import io.weft.client.PlannedRecovery;
 import io.weft.client.Publisher;
 import io.weft.client.Weft;
@@ -19,6 +14,8 @@ import io.weft.protocol.publish.OpenPublisher;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.recovery.LossRecoveryTest.Loss;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -105,14 +102,17 @@ class RecoveredNamesTest {
         SimCluster cluster = new SimCluster(1, 1).start();
         Site site = new Site(cluster);
         for (String word : List.of("kept", "middle", "last")) {
-            Publisher loader = cluster.await(site.client().publisher().name("loader").openAsync());
+            Publisher loader =
+                    cluster.await(site.client().publisher().name("loader").openAsync());
             cluster.await(loader.publish("t", (word + "-line").getBytes(StandardCharsets.UTF_8)));
             site.restartAll();
         }
         for (String word : List.of("last", "middle")) {
             site.killAll();
             for (int node : cluster.ids()) {
-                StoredCopies.lose(site.disk(node), site.segmentsWith(node, Unpooled.copiedBuffer(word + "-line", StandardCharsets.UTF_8)));
+                StoredCopies.lose(
+                        site.disk(node),
+                        site.segmentsWith(node, Unpooled.copiedBuffer(word + "-line", StandardCharsets.UTF_8)));
             }
             cluster.ids().forEach(cluster::start);
             cluster.world().run(ofSeconds(5));
