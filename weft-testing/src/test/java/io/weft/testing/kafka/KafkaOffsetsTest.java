@@ -363,7 +363,6 @@ class KafkaOffsetsTest {
         long[] atFirstNs = LongStream.rangeClosed(1, 10)
                 .flatMap(seed -> Arrays.stream(extraWaitsNs(seed, 21, pauseMs, roundTrip)))
                 .toArray();
-
         for (long[] moreNs : List.of(atFirstNs, extraWaitsNs(1, 201, pauseMs, roundTrip))) {
             Arrays.sort(moreNs);
             assertThat(moreNs[moreNs.length / 2]).isLessThan(roundTrip.toNanos() * 5 / 4);
