@@ -6,6 +6,6 @@
 
 **Cause.** What the group had seen counted for all of the member's topics.
 
-**Fix.** A topic that is added, and read from position 0, passes over the tombstones that have gone by then.
+**Fix.** The reset notes the tombstones that have gone in other topics, and the member passes over those. The first fix passed over all that had gone by the join, and so [hid later losses](kinds-kept-reset-forgets-seen-topic.md).
 
 **Test.** `LaterLossesTest.butATopicThatIsAddedAfterSuchAResetBeginsAnew`.

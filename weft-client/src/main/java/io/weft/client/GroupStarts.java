@@ -16,7 +16,6 @@ import io.weft.protocol.group.SlotMarks;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Guarded;
 import java.time.Instant;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -114,17 +113,11 @@ record GroupStarts(Weft weft, ReadLoop home, Log log, Groups groups) {
 
     private CompletableFuture<Attempt> complete(
             String group, Floors floors, PendingReset pending, GroupState state, long revision) {
-        PassedFloors goneNow = floors.gone();
-        List<Offset> ofAdded = floors.topics().stream()
-                .filter(topic -> !state.topics().contains(topic) && pending.time() == null && pending.from() == 0)
-                .map(topic -> PassedFloors.tombstoneMark(topic, goneNow.tombstones(topic, 0)))
-                .toList();
-        PassedFloors gone = new PassedFloors(pending.marksFor(floors.topics(), state.offsets(), goneNow.marks()))
-                .and(new PassedFloors(ofAdded));
+        PassedFloors gone = new PassedFloors(
+                pending.marksFor(floors.topics(), state.offsets(), floors.gone().marks()));
         long start = Math.min(pending.logStart(), floors.lowestUnder(gone));
-        long seenTo = Collections.disjoint(state.topics(), floors.topics())
-                ? 0
-                : new PassedFloors(state.offsets()).handedTo();
+        // Any earlier member may have named these topics, whichever the last one did.
+        long seenTo = new PassedFloors(state.offsets()).handedTo();
         return find(pending.from(), pending.time(), floors).thenCompose(found -> {
             // What has gone since the reset may have moved the time's position up.
             long from =

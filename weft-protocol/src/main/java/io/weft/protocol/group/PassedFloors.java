@@ -379,7 +379,7 @@ public final class PassedFloors {
         return OF_PARTITION.matcher(mark.name()).matches();
     }
 
-    private long get(String name) {
+    long get(String name) {
         return marks.getOrDefault(name, 0L);
     }
 

@@ -98,6 +98,10 @@ public record PendingReset(long from, @Nullable Instant time, long logStart, lon
                 marks.addAll(more);
             }
         }
+        PassedFloors.ofTombstones(goneOfOthers).stream()
+                .filter(mark -> !PassedFloors.topicOf(mark).isEmpty())
+                .limit(most - marks.size())
+                .forEach(marks::add);
         Stream.of(listOf(WHOLE, whole), listOf(AS_LOG, asLog))
                 .filter(list -> !list.note().isEmpty())
                 .forEach(marks::add);
@@ -107,14 +111,12 @@ public record PendingReset(long from, @Nullable Instant time, long logStart, lon
     /** What a member passes over. Where the reset left no mark of a topic, that is what is gone now and may have been then. */
     public List<Offset> marksFor(List<String> topics, List<Offset> stored, List<Offset> goneNow) {
         Map<String, List<Offset>> noted = byTopic(stored);
+        PassedFloors passed = new PassedFloors(stored);
         Stream<Offset> rest = goneNow.stream()
                 .filter(mark -> PassedFloors.isOfTombstones(mark) || !noted.containsKey(PassedFloors.topicOf(mark)))
                 .map(mark -> PassedFloors.topicOf(mark).isEmpty()
                         ? mark
-                        : new Offset(
-                                mark.name(),
-                                Math.min(mostGone(PassedFloors.topicOf(mark), stored), mark.offset()),
-                                ""));
+                        : new Offset(mark.name(), Math.min(mostAccepted(mark, passed, stored), mark.offset()), ""));
         return Stream.concat(topics.stream().flatMap(topic -> noted.getOrDefault(topic, List.of()).stream()), rest)
                 .toList();
     }
@@ -127,6 +129,14 @@ public record PendingReset(long from, @Nullable Instant time, long logStart, lon
                 .mapToLong(topic -> noted.containsKey(topic) ? passed.floor(topic) : mostGone(topic, stored))
                 .reduce(logStart, Math::min);
         return Math.max(from, start);
+    }
+
+    /** A group that may have been handed values goes without only those tombstones that the reset has noted as gone. */
+    private long mostAccepted(Offset mark, PassedFloors passed, List<Offset> stored) {
+        long noted = passed.get(mark.name());
+        return PassedFloors.isOfTombstones(mark) && passed.handedTo() > 0
+                ? noted
+                : Math.max(noted, mostGone(PassedFloors.topicOf(mark), stored));
     }
 
     /** At the reset, a topic had lost nothing from this position on. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.client.Reader;
+import io.weft.client.ReaderBuilder;
 import io.weft.testing.archive.KeptLog;
 import io.weft.testing.sim.SimMachine;
 import java.time.Duration;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a reader has accepted, by a seek or by being new, covers no loss that comes afterwards. */
@@ -145,6 +147,30 @@ class LaterLossesTest extends OnKeptLog {
         await(log.weft.groups().resetToKeptAsync("g", 0));
 
         assertThat(read(member("older", "t")).messages()).hasSize(20);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"t u, u, t u", "t, u, t", "'', '', t", "t, t, t u"})
+    void aChangeOfTopicsAfterSuchAResetAcceptsNoLaterLoss(String first, String second, String third) {
+        log.create("t", BRIEF_TOMBSTONES);
+        log.create("u", BRIEF_TOMBSTONES);
+        publish("t", 10);
+        consume(memberOf(first), 10);
+        publish("u", 1);
+        read(memberOf(second));
+        log.send("t", "key-0", 0);
+        log.world.run(Duration.ofMillis(200));
+        await(log.weft.groups().resetToKeptAsync("g", 0));
+
+        log.send("t", "last", 10);
+        run(60);
+        log.trimAll();
+
+        read(memberOf(third)).assertTold();
+    }
+
+    private ReaderBuilder memberOf(String topics) {
+        return topics.isEmpty() ? member() : member(topics.split(" "));
     }
 
     @Test
