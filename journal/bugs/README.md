@@ -82,6 +82,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [backup-late-begin-revives-hold](backup-late-begin-revives-hold.md) | A late copy of a backup's first request brings back a hold that was released |
 | [backup-lost-file-hides-older-ones-from-kafka](backup-lost-file-hides-older-ones-from-kafka.md) | A recovery that drops one archive file hides all of the topic's older, whole files from Kafka's consumers |
 | [backup-lost-page-drops-every-kept-topic](backup-lost-page-drops-every-kept-topic.md) | Giving up one small archive segment drops the files of up to every kept topic, though all are whole |
+| [backup-of-restored-cluster-lists-missing-object](backup-of-restored-cluster-lists-missing-object.md) | A backup of a restored cluster lists an object that it cannot hold |
 | [backup-plan-id-accepts-another-loss](backup-plan-id-accepts-another-loss.md) | `recover --plan` accepts the loss of another topic's archive under an old plan's id |
 | [backup-prints-local-start](backup-prints-local-start.md) | With an object store, a backup says that its log begins later than it does |
 | [backup-recovery-empties-compacted-topic](backup-recovery-empties-compacted-topic.md) | A recovery that gives up one archive segment empties a compacted topic whose messages the log still has |

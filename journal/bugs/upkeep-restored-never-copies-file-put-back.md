@@ -10,4 +10,4 @@ Found by an independent test of the operator's tools. The status said that all w
 
 **Test.** `AdoptionTest.objectsThatArePutBackAreCopiedAndMeanwhileShownAsMissing`.
 
-**Limits.** Backups do not wait for such a file, since it may never come back. One that is made meanwhile refers to the original's object, and cannot hold it.
+Backups [went on meanwhile](backup-of-restored-cluster-lists-missing-object.md) at first.

@@ -92,12 +92,8 @@ final class Adoption implements RootPart {
         return archive.manifest.lacksInTree(lastEdit);
     }
 
-    boolean isUnderWay() {
-        return reached != null || awaitsFold();
-    }
-
     boolean needsOriginal() {
-        return isUnderWay() || !missed.isEmpty();
+        return reached != null || awaitsFold() || !missed.isEmpty();
     }
 
     void onAdopted(Task task, Adopted adopted) {

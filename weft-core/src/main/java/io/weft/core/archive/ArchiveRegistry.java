@@ -110,9 +110,9 @@ public final class ArchiveRegistry implements RootPart {
         return hasWholeLog() ? logEnd : kept.end();
     }
 
-    /** Whether it has yet to go through the objects of the cluster that it was restored from. */
+    /** Whether it still lists objects of the cluster that it was restored from, even missing ones. */
     public boolean isAdopting() {
-        return adoption.isUnderWay();
+        return adoption.needsOriginal();
     }
 
     public Mending mending() {

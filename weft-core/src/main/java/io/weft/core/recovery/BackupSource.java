@@ -92,7 +92,8 @@ public final class BackupSource {
         if (archive.isAdopting()) {
             throw new Refusal(
                     Failure.Code.INVALID,
-                    "the cluster is still copying the files of the one that it was restored from, and cannot hold those: see `weft status`");
+                    "the cluster is still copying the files of the one that it was restored from, and cannot hold those."
+                            + " If `weft status` names one as missing, put it back, or give it up with `weft admin recover`");
         }
         if (request.run() == 0 && !archive.prepareBackup(request.ticket())) {
             throw new Refusal(Failure.Code.UNAVAILABLE, "the archive has yet to hold its files for the backup");

@@ -2,6 +2,7 @@ package io.weft.testing.recovery;
 
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.testing.archive.KeptLog;
 import io.weft.testing.cluster.SimCluster;
@@ -44,25 +45,41 @@ class AdoptionTest {
     @Test
     void objectsThatArePutBackAreCopiedAndMeanwhileShownAsMissing() {
         KeptLog log = new KeptLog(cluster);
+        Map<String, byte[]> missing = restoreWithoutATopic(log);
+        assertThat(cluster.status().archive().adopting()).isTrue();
+        assertThat(cluster.status().archive().problem()).contains("put it back");
+        assertThatThrownBy(() -> site.backUp("second")).hasMessageContaining("still copying");
+
+        bucket.putAll(missing);
+        log.awaitArchive("it has its own files", archive -> !archive.adopting());
+        assertThat(site.backUp("second").end()).isEqualTo(101);
+        bucket.keySet().removeAll(missing.keySet());
+        site.restartAll();
+
+        assertThat(log.read("audit")).isEqualTo(log.sent("audit"));
+    }
+
+    @Test
+    void backupsGoOnOnceARecoveryHasGivenUpTheMissingObjects() {
+        KeptLog log = new KeptLog(cluster);
+        restoreWithoutATopic(log);
+
+        new DamagedArchive(log).recover();
+
+        assertThat(site.backUp("second").end()).isEqualTo(101);
+    }
+
+    /** Returns the objects that are missing. */
+    private Map<String, byte[]> restoreWithoutATopic(KeptLog log) {
         log.create("audit", KeptLog.FOR_EVER);
         log.publish("audit", 100);
         log.trimAll();
         log.world.run(ofSeconds(5));
         Map<String, byte[]> missing = new TreeMap<>(bucket);
         archiveFiles(log, 1);
-
         restoreWithout(log, missing.keySet());
         log.world.run(ofSeconds(20));
-        assertThat(cluster.status().archive().adopting()).isTrue();
-        assertThat(cluster.status().archive().problem()).contains("put it back");
-        assertThat(site.backUp("second").end()).isEqualTo(101);
-
-        bucket.putAll(missing);
-        log.awaitArchive("it has its own files", archive -> !archive.adopting());
-        bucket.keySet().removeAll(missing.keySet());
-        site.restartAll();
-
-        assertThat(log.read("audit")).isEqualTo(log.sent("audit"));
+        return missing;
     }
 
     private static void archiveFiles(KeptLog log, int count) {
