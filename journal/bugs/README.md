@@ -231,6 +231,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [model-seek-accepts-later-loss](model-seek-accepts-later-loss.md) | After `seek(e.start())`, a reader silently skips messages that are removed after the seek |
 | [model-shared-group-misses-kept-message](model-shared-group-misses-kept-message.md) | Readers of a kept topic passed over a hole in the whole log's files, though the topic's own files had those messages |
 | [name-with-lost-count-repeats-messages](name-with-lost-count-repeats-messages.md) | After a recovery that lost a name's records, its publisher resumed too early and repeated messages |
+| [name-without-resume-accepts-repeats](name-without-resume-accepts-repeats.md) | `weft publish --name` without `--resume` accepted repeats unasked, after a recovery had lost the name's count |
 | [operator-backup-fails-under-read-quota](operator-backup-fails-under-read-quota.md) | Under a low read quota a backup fails, and says that no broker serves a segment |
 | [operator-one-added-node-binds-cluster-to-bucket](operator-one-added-node-binds-cluster-to-bucket.md) | One added node with an archive.url binds the cluster to that bucket for good |
 | [operator-one-brokers-limit-trims-whole-log](operator-one-brokers-limit-trims-whole-log.md) | A limit for one broker deleted most of the log, though the others could take its copies |
@@ -268,6 +269,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [record-second-reader-makes-catch-up-sleep](record-second-reader-makes-catch-up-sleep.md) | With a second reader in its client, a loop that caught up slept for its poll's whole timeout |
 | [record-sized-topic-hidden-early](record-sized-topic-hidden-early.md) | With no fault, a topic keeps less than its `retention.bytes` |
 | [recovery-excuses-offsets-that-lost-records](recovery-excuses-offsets-that-lost-records.md) | After a recovery gave up a partition's records, an older Kafka commit passed a later trim untold |
+| [recovery-ignores-accept-repeats](recovery-ignores-accept-repeats.md) | `weft admin recover --accept-repeats` ignored that flag while the root had no leader |
 | [recovery-plan-waits-for-stalled-refill](recovery-plan-waits-for-stalled-refill.md) | A recovery's plan waits for minutes when an object is lost and the topic index has stopped |
 | [recovery-reader-told-of-false-loss](recovery-reader-told-of-false-loss.md) | After a recovery, a reader below the brokers' first position was told of a loss that it did not have |
 | [redo-second-recovery-repeats-untold](redo-second-recovery-repeats-untold.md) | After a second recovery, a name whose count is only a lower bound opens without consent, and repeats kept messages |

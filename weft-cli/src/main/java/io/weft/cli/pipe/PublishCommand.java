@@ -54,7 +54,7 @@ public final class PublishCommand implements Callable<Integer> {
 
     @Option(
             names = "--trust-input",
-            description = "Lets --resume skip lines that it has no way to check, or repeat some after a recovery.")
+            description = "Lets --resume skip lines that it cannot check, and a name repeat some after a recovery.")
     private boolean trustInput;
 
     @Option(
@@ -142,7 +142,7 @@ public final class PublishCommand implements Callable<Integer> {
                 .deliveryTimeout(Duration.ofSeconds(timeoutSeconds))
                 .timeFromProgress()
                 .giveUpTimeout(Duration.ofSeconds(timeoutSeconds));
-        return name == null ? builder : builder.name(name).acceptRepeats(!resume || trustInput);
+        return name == null ? builder : builder.name(name).acceptRepeats(trustInput);
     }
 
     private LineSender sender(Weft weft, Publisher publisher, Receipts receipts, LineSender.Format format) {
