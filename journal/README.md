@@ -90,6 +90,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [What may a refusal or a restart cost a publisher?](refusals-and-resuming.md) | Only the refused message. A resumed load checks that its input is the same |
 | [How is a compare-and-set checked without the root?](conditions.md) | In the key's shard, from soft state. A failed condition fails for good, so no call is remembered |
 | [How is an open safe to repeat?](identity-leases.md) | The shard stores its nonce, and the expiry that it promised |
+| [How does silence count when a shard moves?](idle-marks.md) | Each owner records it for those that it has never heard from |
 
 ## Speed
 

@@ -18,7 +18,6 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 | [kafka-topic-listing-repeats-nodes](kafka-topic-listing-repeats-nodes.md) | After listeners change, librdkafka's next listing of topics can repeat brokers, some at another's address |
 | [old-conditions-stall-after-takeover](publishing/old-conditions-stall-after-takeover.md) | After a takeover, conditions with old positions wait for seconds |
 | [order-even-overload-moves-roles](order-even-overload-moves-roles.md) | On equally thin links that ordering itself fills, the lead and shards move, and running nodes are declared dead |
-| [order-moves-keep-idle-publishers](order-moves-keep-idle-publishers.md) | Dead publishers never expire while their shard moves more often than `publisher.expiry` |
 | [recovery-gives-up-what-a-file-still-has](recovery-gives-up-what-a-file-still-has.md) | A recovery gives up a message that a kept topic's file still has |
 | [retention-lags-through-constant-restarts](retention-lags-through-constant-restarts.md) | Retention lags by several seconds while reads are slow and the leader restarts every second |
 | [retest-java-admin-without-retries-fails](retest-java-admin-without-retries-fails.md) | Java's Kafka admin client with `retries=0` fails a change that follows a second's silence |
@@ -248,6 +247,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [order-leader-losing-large-packets-keeps-lead](order-leader-losing-large-packets-keeps-lead.md) | A leader that receives no full-sized packets stops all publishing, and keeps the lead and its shards |
 | [order-leader-sending-no-large-packets-keeps-lead](order-leader-sending-no-large-packets-keeps-lead.md) | A leader whose large packets reach no follower commits nothing, and keeps the lead |
 | [order-move-to-slow-node-waits-unexplained](order-move-to-slow-node-waits-unexplained.md) | `admin move` to a node that is listed as slow waits without saying why |
+| [order-moves-keep-idle-publishers](order-moves-keep-idle-publishers.md) | Dead publishers never expired while their shard moved more often than `publisher.expiry` |
 | [order-one-large-batch-jams-all-brokers](order-one-large-batch-jams-all-brokers.md) | One batch that took over 10 s to copy stopped publishing on all brokers |
 | [order-open-batches-pass-the-buffer](order-open-batches-pass-the-buffer.md) | Many lingering publishers take more memory than the client's `bufferBytes` |
 | [order-queued-closes-leave-identities](order-queued-closes-leave-identities.md) | A distant client that closes thousands of publishers leaves many of their identities behind |

@@ -10,5 +10,5 @@
 | `admin move` to a slow node waits unexplained | Fixed | [The bug](../bugs/order-move-to-slow-node-waits-unexplained.md) |
 | Open batches pass `bufferBytes` | Fixed | [The bug](../bugs/order-open-batches-pass-the-buffer.md) |
 | With the list full, a leader with broken links cannot hand over | Fixed with [stalled work](../stalled-work.md) | `StalledWorkTest.aLeaderWithBrokenLinksTakesThePlaceOfANodeThatIsOnlySlow`. Sequencers that it has condemned still report it |
-| Frequent moves keep publishers from expiring | Open | [The bug](../bugs/order-moves-keep-idle-publishers.md) |
+| Frequent moves keep publishers from expiring | Fixed | [The bug](../bugs/order-moves-keep-idle-publishers.md) |
 | A refused batch of 16 MiB makes a disk full for small ones | True by reading, and kept | The writer never gives that batch up, so it needs the room. Small batches would take whatever a trim frees, and starve it. A disk counts as full at most 16 MiB early |

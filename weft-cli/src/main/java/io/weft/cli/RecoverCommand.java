@@ -54,8 +54,9 @@ final class RecoverCommand implements Callable<Integer> {
         try (Weft weft = server.builder().connectLazily()) {
             Status.Report report = weft.admin().status().join();
             if (report.rootLeader() == 0 && acceptsRepeats) {
-                throw new IllegalStateException("--accept-repeats needs a leader, and the root has none: start the voters, or"
-                        + " recover them without that flag, and then run this again. Nothing has been changed");
+                throw new IllegalStateException(
+                        "--accept-repeats needs a leader, and the root has none: start the voters, or"
+                                + " recover them without that flag, and then run this again. Nothing has been changed");
             } else if (report.rootLeader() == 0) {
                 recoverRoot(weft, report);
             } else if (!recoverSegments(weft, this::decide, PlannedRecovery::accept) && !acceptsRepeats) {

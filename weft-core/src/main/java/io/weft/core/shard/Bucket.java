@@ -31,10 +31,12 @@ final class Bucket {
     private static final int HAS_TENANT = 1;
     private static final int HAS_LEASES = 2;
     private static final int HAS_CHARGES = 4;
+    private static final int HAS_IDLE_MARKS = 8;
 
     final int number;
     final Notes notes = new Notes();
     final IdentityLeases leases = new IdentityLeases();
+    final IdleMarks idleMarks = new IdleMarks();
 
     private final Publishers publishers;
     private final Tenant<?> tenant;
@@ -214,6 +216,8 @@ final class Bucket {
             leases.put(leased);
         } else if (change instanceof Change.Charged charged) {
             chargesBySlot.put(Buckets.slot(charged.publisher()), charged);
+        } else if (change instanceof Change.Idle mark) {
+            idleMarks.put(mark);
         } else if (change instanceof Change.ExpiredEarly expired) {
             leases.put(expired);
         } else if (change instanceof Change.PublisherEnded ended) {
@@ -226,6 +230,7 @@ final class Bucket {
             history.onDeleted(name.text, name.term, name.stamp());
             kafkaNames -= OpenPublisher.isKafkaProducers(name.text) ? 1 : 0;
             notes.drop(name.firstId);
+            idleMarks.drop(name.firstId);
             namesBySlot.remove(Buckets.slot(name.firstId));
             chargesBySlot.remove(Buckets.slot(name.firstId));
             publishers.remove(row(name));
@@ -251,13 +256,17 @@ final class Bucket {
         history.save(out);
         out.writeByte((tenantState == null ? 0 : HAS_TENANT)
                 | (leases.isEmpty() ? 0 : HAS_LEASES)
-                | (chargesBySlot.isEmpty() ? 0 : HAS_CHARGES));
+                | (chargesBySlot.isEmpty() ? 0 : HAS_CHARGES)
+                | (idleMarks.isEmpty() ? 0 : HAS_IDLE_MARKS));
         if (!leases.isEmpty()) {
             leases.save(out);
         }
         if (!chargesBySlot.isEmpty()) {
             out.writeInt(chargesBySlot.size());
             chargesBySlot.values().forEach(charged -> Wire.write(out, Change.Charged.class, charged));
+        }
+        if (!idleMarks.isEmpty()) {
+            idleMarks.save(out);
         }
         if (tenantState != null) {
             tenantState.save(out);
@@ -277,6 +286,9 @@ final class Bucket {
         }
         for (int left = (parts & HAS_CHARGES) == 0 ? 0 : in.readInt(); left > 0; left--) {
             apply(Wire.read(in, Change.Charged.class));
+        }
+        if ((parts & HAS_IDLE_MARKS) != 0) {
+            idleMarks.load(in);
         }
         if ((parts & HAS_TENANT) != 0) {
             tenantState().load(in);
@@ -305,6 +317,7 @@ final class Bucket {
                 publishers.keepNewest(row(old), Outcomes.WINDOW_BATCHES);
             }
         }
+        idleMarks.drop(opened.publisher());
         publishers.open(opened.publisher(), opened.principal(), flags);
     }
 
@@ -333,6 +346,7 @@ final class Bucket {
             publishers.set(row, Publishers.CLOSED);
         } else {
             leases.drop(publishers.id(row));
+            idleMarks.drop(publishers.id(row));
             publishers.remove(row);
         }
     }

@@ -40,6 +40,15 @@ sealed interface Change {
         }
     }
 
+    /** From format 5 on: an identity has been silent at this sequence for at least so long. See {@link IdleMarks}. */
+    @Tag(0x4B7E2D93)
+    record Idle(long publisher, long nextSequence, long idleNs) implements Change {
+        @Override
+        public int bucket() {
+            return Buckets.ofPublisher(publisher);
+        }
+    }
+
     /** From format 5 on: a name that a node has just made counts as this user's. */
     @Tag(0x38F2A6D1)
     record Charged(long publisher, long user) implements Change {

@@ -33,6 +33,7 @@ final class Checkpointer {
     private final BucketRange buckets;
     private final Slices slices;
     private final Identities identities;
+    private final IdleMarker idleMarker;
     private final SegmentWriter writer;
     private final long roundNs;
     private final Map<Long, Unstored> unstored = new LinkedHashMap<>();
@@ -59,12 +60,14 @@ final class Checkpointer {
             BucketRange buckets,
             Slices slices,
             Identities identities,
+            IdleMarker idleMarker,
             int firstBucket) {
         this.context = context;
         this.shard = shard;
         this.buckets = buckets;
         this.slices = slices;
         this.identities = identities;
+        this.idleMarker = idleMarker;
         this.writer = new SegmentWriter(
                 context.host(), context.cluster(), SegmentInfo.Kind.CHECKPOINTS, shard.id(), this::onStored);
         ShardSettings settings = context.settings();
@@ -91,6 +94,7 @@ final class Checkpointer {
         int limit = Math.min(buckets.end(), cursor + MAX_BUCKETS_IN_STEP);
         while (step.end < limit && step.record.size() < STEP_BYTES) {
             Bucket bucket = buckets.get(step.end++);
+            idleMarker.correct(bucket);
             identities.expireIdle(bucket);
             identities.forgetOutcomes(bucket);
             bucket.tidy(slices.grants());

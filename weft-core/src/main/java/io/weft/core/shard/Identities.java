@@ -256,7 +256,7 @@ final class Identities {
         return true;
     }
 
-    /** Ends the publishers without a name, and deletes the temporary names, that this generation has long not heard from. */
+    /** Ends the publishers without a name, and deletes the temporary names, that have long not been heard from. */
     void expireIdle(Bucket bucket) {
         long kafkaExpiryNs = kafkaExpiryNs(bucket);
         table.forEach(bucket.number, row -> {

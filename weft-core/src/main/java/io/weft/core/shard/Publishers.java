@@ -163,7 +163,7 @@ final class Publishers {
         rows.set(row, PACKED, rows.get(row, PACKED) | flag);
     }
 
-    /** When the publisher was last heard from, counted from the start of this generation. */
+    /** When the publisher was last heard from, counted from the start of this generation. An {@link IdleMarker} may put it before that. */
     long activeNs(int row) {
         return rows.get(row, ACTIVE_NS);
     }

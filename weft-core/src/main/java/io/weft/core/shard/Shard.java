@@ -28,6 +28,7 @@ final class Shard {
     private final Slices slices;
     private final OwnershipCheck ownership;
     private final ShardMemory memory;
+    private final IdleMarker idleMarker;
     private final Checkpointer checkpointer;
     private final Loop.Timer ticks;
     private boolean stopped;
@@ -44,7 +45,9 @@ final class Shard {
         this.ownership = new OwnershipCheck(context.cluster(), info.generation());
         this.identities = new Identities(context, buckets, memory, slices, startNs);
         this.orderer = new Orderer(context, buckets, memory, slices, segments, identities, startNs);
-        this.checkpointer = new Checkpointer(context, info, buckets, slices, identities, follower.stalestBucket());
+        this.idleMarker = new IdleMarker(context, buckets, slices, startNs);
+        this.checkpointer =
+                new Checkpointer(context, info, buckets, slices, identities, idleMarker, follower.stalestBucket());
         this.ticks = context.loop().every(Times.TICK_NS, this::onTick);
         context.metrics().gauges().show(info.id(), info.generation(), orderer::holds, identities::publishers);
         // Segments may have begun to close since the generation began.
@@ -102,6 +105,7 @@ final class Shard {
         if (ownership.isInDoubt()) {
             return; // Whoever waits for an answer is silent through no fault of its own.
         }
+        idleMarker.onTick();
         for (int bucket = buckets.first(); bucket < buckets.end() && !isFull(); bucket++) {
             if (buckets.get(bucket).hasTenantState()) {
                 tick(buckets.get(bucket).tenantState(), bucket);

@@ -109,7 +109,9 @@ class RecoveryCommandsTest {
             assertThat(weft.run("admin recover").expect(2).out()).contains("confirms the loss");
             weft.run("admin recover --accept-data-loss").expect(0);
             assertThat(weft.feed("", "publish --name n").expect(1).err()).contains("may have lost this name's count");
-            assertThat(weft.feed("f\n", "publish --acks --name n --trust-input").expect(0).lines())
+            assertThat(weft.feed("f\n", "publish --acks --name n --trust-input")
+                            .expect(0)
+                            .lines())
                     .containsExactly("4");
 
             loseDisks(cluster);
@@ -146,7 +148,9 @@ class RecoveryCommandsTest {
 
             assertThat(token.run("status").expect(1).err()).contains("--tls-cert node-1.pem");
             assertThat(token.run("admin recover").expect(1).err()).contains("--tls-cert node-1.pem");
-            assertThat(node.run("admin recover --accept-data-loss --accept-repeats").expect(1).err())
+            assertThat(node.run("admin recover --accept-data-loss --accept-repeats")
+                            .expect(1)
+                            .err())
                     .contains("--accept-repeats needs a leader");
             assertThat(node.run("admin recover --accept-data-loss").expect(0).out())
                     .contains("ends at position 0");
