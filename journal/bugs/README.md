@@ -10,15 +10,19 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 | --- | --- |
 | [backup-refused-in-upgrade-with-bucket](backup-refused-in-upgrade-with-bucket.md) | During an upgrade from 0.4, this release's command does not back up a cluster that has an object store |
 | [bucket-device-clone-deletes-objects](bucket-device-clone-deletes-objects.md) | A clone of an idle cluster's whole machines, at the same addresses, can delete that cluster's objects |
+| [floor-hides-tombstone-in-other-partition](floor-hides-tombstone-in-other-partition.md) | A reader of a compacted topic can keep a deleted key, untold, if floors hide its value and tombstone in two partitions while it stands between them |
+| [forced-trim-past-every-sample-resets-commits](forced-trim-past-every-sample-resets-commits.md) | After a forced trim or a recovery, a Kafka commit that has lost nothing can be out of range, at once or at a later trim |
 | [groups-key-or-until-reader-told-falsely](groups-key-or-until-reader-told-falsely.md) | A reader of one key, or with an end, can be stopped by a trim of messages that it would never return |
 | [groups-share-told-of-message-hidden-before](groups-share-told-of-message-hidden-before.md) | A reader of a share of the keys gets `TrimmedException` for a message that was hidden before it began |
 | [kafka-held-change-on-open-connection](kafka-held-change-on-open-connection.md) | A Kafka admin call that the network holds up can undo later changes, unless its client is Java's or has closed the connection |
 | [kafka-idle-tools-reset-fails-once](kafka-idle-tools-reset-fails-once.md) | A reset by librdkafka's admin client can fail once if its connection has been idle since before the group's last commit |
 | [kafka-short-lived-producers-use-up-names](kafka-short-lived-producers-use-up-names.md) | Thirty runs of a short job with an idempotent Kafka producer use up the names, and new producers are refused for hours |
 | [kafka-topic-listing-repeats-nodes](kafka-topic-listing-repeats-nodes.md) | After listeners change, librdkafka's next listing of topics can repeat brokers, some at another's address |
+| [ledger-repeat-stored-twice-after-topic-recreated](ledger-repeat-stored-twice-after-topic-recreated.md) | A repeat of a conditional POST with an `Idempotency-Key` is stored again if its topic was deleted and created again, and the log has trimmed the first attempt |
 | [old-conditions-stall-after-takeover](publishing/old-conditions-stall-after-takeover.md) | After a takeover, conditions with old positions wait for seconds |
 | [order-even-overload-moves-roles](order-even-overload-moves-roles.md) | On equally thin links that ordering itself fills, the lead and shards move, and running nodes are declared dead |
 | [recovery-gives-up-what-a-file-still-has](recovery-gives-up-what-a-file-still-has.md) | A recovery gives up a message that a kept topic's file still has |
+| [recovery-reader-told-of-false-loss](recovery-reader-told-of-false-loss.md) | After a recovery that loses the index's counts, a reader below the log's start is told of a loss that it may not have had |
 | [retention-lags-through-constant-restarts](retention-lags-through-constant-restarts.md) | Retention lags by several seconds while reads are slow and the leader restarts every second |
 | [retest-java-admin-without-retries-fails](retest-java-admin-without-retries-fails.md) | Java's Kafka admin client with `retries=0` fails a change that follows a second's silence |
 | [rights-kafka-flood-fails-stored-records](rights-kafka-flood-fails-stored-records.md) | Under a lasting flood over its quota, Kafka's producer reports many stored records as failed |
@@ -136,6 +140,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [crash-slow-uplink-stops-archive-for-good](crash-slow-uplink-stops-archive-for-good.md) | An upload that takes over two minutes is thrown away, so a slow link never archives a backlog |
 | [crash-woken-archivers-object-stays](crash-woken-archivers-object-stays.md) | An archiver that wakes after two minutes leaves an object in the bucket that nothing ever deletes |
 | [damaged-file-stops-other-topics-sizes](damaged-file-stops-other-topics-sizes.md) | One topic's damaged file stops `retention.bytes` for other topics |
+| [delete-records-in-upgrade-hides-nothing](delete-records-in-upgrade-hides-nothing.md) | During an upgrade, `DeleteRecords` below a forced trim's loss succeeded and hid nothing |
 | [empty-voter-follows-foreign-log](empty-voter-follows-foreign-log.md) | A voter with an empty disk follows another cluster's log, and the voter with the right one stops |
 | [excess-moves-waste-ticks](excess-moves-waste-ticks.md) | A broker's excess moves more slowly than `repair.rate` allows |
 | [fixes-accepted-loss-hides-later-tombstones](fixes-accepted-loss-hides-later-tombstones.md) | A group that accepted one topic's loss was not told when another's tombstones were dropped later |
@@ -155,10 +160,8 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [fixes-start-of-compacted-topic-is-refused](fixes-start-of-compacted-topic-is-refused.md) | After dropped tombstones, a 410's `position` could be refused too, and the next one passed live keys |
 | [fixes-upgrade-restarts-sized-topics-retention](fixes-upgrade-restarts-sized-topics-retention.md) | After the upgrade from 0.4, topics with only `retention.bytes` stop expiring for a whole `retention.time` |
 | [flood-begins-with-burst](flood-begins-with-burst.md) | A flood's first 400 ms more than double another user's p99, in spite of a quota |
-| [floor-hides-tombstone-in-other-partition](floor-hides-tombstone-in-other-partition.md) | A deleted key comes back when a size or `DeleteRecords` hides its tombstone, and its value is in another partition |
 | [floor-hides-tombstone-of-moved-key](floor-hides-tombstone-of-moved-key.md) | A deleted key comes back when `retention.bytes` hides its tombstone in a partition that was added |
 | [forced-trim-hides-older-files-from-kafka](forced-trim-hides-older-files-from-kafka.md) | After a forced trim, a Kafka consumer cannot read the whole files that lie before the loss |
-| [forced-trim-past-every-sample-resets-commits](forced-trim-past-every-sample-resets-commits.md) | A forced trim almost to the log's end, or a recovery that lost all stored counts, put Kafka commits out of range that had lost nothing |
 | [forced-trim-resets-commits-that-lost-nothing](forced-trim-resets-commits-that-lost-nothing.md) | A forced trim put Kafka commits out of range that had lost nothing |
 | [groups-crash-at-first-delivery-misses-tombstones](groups-crash-at-first-delivery-misses-tombstones.md) | A new group whose member crashes right after its first poll misses tombstones untold |
 | [groups-forgotten-topic-loss-untold-in-archive](groups-forgotten-topic-loss-untold-in-archive.md) | A reader in the archive was not told of trimmed messages of a forgotten topic |
@@ -218,7 +221,6 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [late-pushes-fetched-too](late-pushes-fetched-too.md) | A reader on a starved link kept pushes that it also fetched |
 | [ledger-410-position-skips-kept-topic](ledger-410-position-skips-kept-topic.md) | After a plain trim, a 410's `position` skips what a kept topic has in the archive |
 | [ledger-repeat-gets-409-after-compaction-off](ledger-repeat-gets-409-after-compaction-off.md) | Once compaction is switched off, the repeat of a stored conditional POST gets 409 |
-| [ledger-repeat-stored-twice-after-topic-recreated](ledger-repeat-stored-twice-after-topic-recreated.md) | A conditional POST with an Idempotency-Key is stored twice if its topic is deleted and created again |
 | [loss-of-scattered-records-after-renumbering-untold](loss-of-scattered-records-after-renumbering-untold.md) | After a forced trim or a recovery, a Kafka group was not always told that it had lost records that lay among others |
 | [merged-sections-outgrow-small-nodes](merged-sections-outgrow-small-nodes.md) | Compaction writes sections so large that a small node may refuse a reader of nine topics |
 | [model-delete-records-hides-later-records](model-delete-records-hides-later-records.md) | After a forced trim, `DeleteRecords` hides archived records beyond its offset |
@@ -271,7 +273,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [recovery-excuses-offsets-that-lost-records](recovery-excuses-offsets-that-lost-records.md) | After a recovery gave up a partition's records, an older Kafka commit passed a later trim untold |
 | [recovery-ignores-accept-repeats](recovery-ignores-accept-repeats.md) | `weft admin recover --accept-repeats` ignored that flag while the root had no leader |
 | [recovery-plan-waits-for-stalled-refill](recovery-plan-waits-for-stalled-refill.md) | A recovery's plan waits for minutes when an object is lost and the topic index has stopped |
-| [recovery-reader-told-of-false-loss](recovery-reader-told-of-false-loss.md) | After a recovery, a reader below the brokers' first position was told of a loss that it did not have |
+| [recovery-without-loss-renumbers-last-record](recovery-without-loss-renumbers-last-record.md) | A recovery that lost no message gave the log's last record a new Kafka offset |
 | [redo-second-recovery-repeats-untold](redo-second-recovery-repeats-untold.md) | After a second recovery, a name whose count is only a lower bound opens without consent, and repeats kept messages |
 | [relays-wait-in-turn-for-a-slow-one](relays-wait-in-turn-for-a-slow-one.md) | Relay after relay waited for the same slow one |
 | [reset-across-releases-skips-archive](reset-across-releases-skips-archive.md) | A new group's reset to the start skipped the archive, if the command or the next member was of release 0.4 |

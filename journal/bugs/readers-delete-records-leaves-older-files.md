@@ -10,4 +10,4 @@
 
 **Test.** `RecordDeletionTest.theFilesBeforeAndBetweenLossesAreCutAtTheOffset`.
 
-**Limit.** Until an upgrade from 0.4 has ended, the index does not search those files, and such a cut moves no floor. Kafka's consumers cannot read them then, but Weft's readers can. Repeat the deletion afterwards.
+**Limit.** Until an upgrade from 0.4 has ended, the index does not search those files, and such a cut [fails](delete-records-in-upgrade-hides-nothing.md).

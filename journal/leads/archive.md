@@ -4,7 +4,7 @@ Suspicions from independent tests, and what became of each.
 
 | Suspicion | Verdict | Test or reason |
 | --- | --- | --- |
-| A partition's floor hides a tombstone whose value is in another partition | Fixed for keys that Weft moved | [Its file](../bugs/floor-hides-tombstone-of-moved-key.md). [It remains true where writers chose two partitions](../bugs/floor-hides-tombstone-in-other-partition.md) for a key, or an admin deletes the tombstone with `DeleteRecords` |
+| A partition's floor hides a tombstone whose value is in another partition | Fixed for keys that Weft moved | [Its file](../bugs/floor-hides-tombstone-of-moved-key.md). [Other keys](../bugs/floor-hides-tombstone-in-other-partition.md) are fixed in part |
 | A paused archiver shortens a tombstone's age | Fixed | [Its file](../bugs/held-up-archiver-shortens-tombstones.md) |
 | A group that turns to the log after a failed read of files later misses tombstones | Already fixed | `ArchiveReadTest.butAGroupWaitsForTheFilesAndSoNeverGetsTheDeletedValue`, `DroppedTombstonesTest.aGroupThatTurnsFromTheFilesToTheLogNeedsTheTombstonesAgain` |
 | A member whose slots stand at the start gets fresh marks, which then cover other slots | False as tested | `ArchiveReadTest.aSlotAtTheStartDoesNotHideTheTombstonesThatOthersHaveMissed`. Slots that it takes over later were not tried |

@@ -37,7 +37,10 @@ final class ScatteredKeys {
         if (fate == Fate.PASSED) {
             boolean mayHaveValue =
                     isAstray || hasMovedValue || accepted.of(message.slot()).hasStrayKeys(position);
-            return message.valueLength() < 0 && mayHaveValue && position >= topic.floorOfTombstones()
+            // A floor that has risen since may hide a value that it has got.
+            return message.valueLength() < 0
+                            && mayHaveValue
+                            && position >= accepted.of(message.slot()).in(topic).floorOfTombstones()
                     ? Fate.KEPT
                     : fate;
         } else if (message.valueLength() < 0) {

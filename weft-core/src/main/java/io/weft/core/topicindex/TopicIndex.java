@@ -210,7 +210,8 @@ public final class TopicIndex implements RootPart {
         }
         // Offsets go on from the log's end in any case: a commit that was salvaged from a forgotten history may be as
         // high.
-        long firstUnsure = Math.max(0, Math.min(root.end() - 1, lostCounts ? start : Math.max(start, firstLost)));
+        long latest = lostCounts || !root.view().hasFormat(5) ? root.end() - 1 : root.end();
+        long firstUnsure = Math.max(0, Math.min(latest, lostCounts ? start : Math.max(start, firstLost)));
         countAgain(lostCounts ? plan.skippingTo(start) : plan, Math.min(firstUnsure, firstHole));
     }
 
@@ -380,6 +381,8 @@ public final class TopicIndex implements RootPart {
         Numbering numbering = plan.numbering().plus(firstUnsure, root.end());
         if (numbering.ranges().length > plan.numbering().ranges().length) {
             onNewRange.accept(firstUnsure);
+        } else if (firstUnsure == root.end() && firstUnsure > 0) {
+            numbering = numbering.withBaseAt(firstUnsure);
         }
         if (numbering.ranges().length > 2 * MAX_RANGES) {
             numbering = numbering.plus(numbering.ranges()[1], numbering.ranges()[2]);

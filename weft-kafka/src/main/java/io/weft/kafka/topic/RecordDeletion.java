@@ -128,20 +128,22 @@ public final class RecordDeletion {
     }
 
     /** Each cut has three places: its partition's start and end, and the first record that stays. Below the start there may be files
-     * from before a loss. Unless the index has searched those, it gives the start for a cut there, which would hide them all. */
+     * from before a loss. Unless the index has searched those, it gives the start for a cut there, which would hide them all.
+     * So that cut fails until the upgrade has ended. */
     private static long[] floors(Cuts topic, Answer answer) {
         List<Place> places = answer.places();
-        boolean isOfAllFiles = answer.numbersFiles() && topic.topic.settings().outlivesLog();
+        boolean hasFiles = topic.topic.settings().outlivesLog();
         long[] floors = new long[topic.topic.partitions()];
         for (int i = 0; i < topic.cuts.size(); i++) {
             Cut cut = topic.cuts.get(i);
+            Place start = places.get(3 * i);
             Place end = places.get(3 * i + 1);
             if (cut.offset > end.offset()) {
                 cut.result.setErrorCode(Errors.OFFSET_OUT_OF_RANGE.code());
-            } else if (cut.offset < 0
-                    || isOfAllFiles
-                    || cut.offset >= places.get(3 * i).offsetAfterLast()) {
+            } else if (cut.offset < 0 || (hasFiles && answer.numbersFiles()) || cut.offset >= start.offsetAfterLast()) {
                 floors[cut.partition] = (cut.offset < 0 ? end : places.get(3 * i + 2)).lastEnd();
+            } else if (hasFiles && cut.offset > 0 && start.lastEnd() > topic.topic.floor(cut.partition)) {
+                cut.result.setErrorCode(Errors.REQUEST_TIMED_OUT.code());
             }
         }
         return floors;

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * <p>No offset exceeds its position. So a new range only raises offsets, and a consumer with an older one repeats records
  * and skips none.
  *
- * @param ranges the first position and the end of each, in rising order and apart
+ * @param ranges the first position and the end of each, in rising order and apart. From format 5 on, one may be empty
  */
 @Sized
 public record Numbering(long[] ranges) {
@@ -53,9 +53,15 @@ public record Numbering(long[] ranges) {
 
     /** With one more range, which is joined to those that it touches. */
     public Numbering plus(long from, long to) {
-        if (from >= to) {
-            return this;
-        }
+        return from >= to ? this : joining(from, to);
+    }
+
+    /** With an empty range. Offsets go on from its position, and the records below keep theirs. */
+    public Numbering withBaseAt(long position) {
+        return joining(position, position);
+    }
+
+    private Numbering joining(long from, long to) {
         int below = 0;
         while (below < ranges.length && ranges[below + 1] < from) {
             below += 2;
@@ -75,7 +81,7 @@ public record Numbering(long[] ranges) {
     public Numbering plus(Numbering more) {
         Numbering all = this;
         for (int i = 0; i < more.ranges.length; i += 2) {
-            all = all.plus(more.ranges[i], more.ranges[i + 1]);
+            all = all.joining(more.ranges[i], more.ranges[i + 1]);
         }
         return all;
     }

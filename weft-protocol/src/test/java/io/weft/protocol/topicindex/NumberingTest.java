@@ -38,4 +38,16 @@ class NumberingTest {
         assertThat(numbering.offsetAt(40, 21)).isEqualTo(21);
         assertThat(numbering.after(20)).isEqualTo(Numbering.DENSE);
     }
+
+    @Test
+    void anEmptyRangeRaisesOnlyLaterOffsets() {
+        Numbering numbering = Numbering.DENSE.plus(Numbering.DENSE.withBaseAt(20));
+
+        assertThat(numbering.offsetAt(19, 3)).isEqualTo(3);
+        assertThat(numbering.offsetAt(20, 4)).isEqualTo(20);
+        assertThat(numbering.offsetAt(30, 21)).isEqualTo(21);
+        assertThat(numbering.withBaseAt(20)).isEqualTo(numbering);
+        assertThat(numbering.plus(10, 25)).isEqualTo(Numbering.DENSE.plus(10, 25));
+        assertThat(numbering.after(20)).isEqualTo(Numbering.DENSE);
+    }
 }

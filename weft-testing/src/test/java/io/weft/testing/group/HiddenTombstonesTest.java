@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One partition's floor hides a tombstone, and another keeps its key's value. With a plain topic too, a reader reads the log. */
 class HiddenTombstonesTest extends OnKeptLog {
@@ -30,6 +31,29 @@ class HiddenTombstonesTest extends OnKeptLog {
         run(20);
 
         read(member(topics.split(" "))).assertIs(List.of(1L));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void itGetsItInTheLogThoughTheValueHasBeenHiddenSince(int ownPartition) {
+        resumeAfterTheValueIsHidden(ownPartition, "t", "plain").assertIs(List.of(1L));
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/floor-hides-tombstone-in-other-partition.md")
+    void inTheFilesItThenGetsItOrIsTold() {
+        Got got = resumeAfterTheValueIsHidden(0, "t");
+
+        if (got.told() == null) {
+            got.assertIs(List.of(1L));
+        }
+    }
+
+    @Test
+    void aReaderThatBeginsAfterBothAreHiddenGetsNeither() {
+        resumeAfterTheValueIsHidden(0, "t", "plain");
+
+        read(reader("t", "plain")).assertIs(List.of());
     }
 
     @ParameterizedTest
@@ -56,5 +80,17 @@ class HiddenTombstonesTest extends OnKeptLog {
         read(reader("t", "plain")).assertIs(List.of(0L, 1L));
         consume(member("t", "plain"), 1).assertIs(List.of(0L));
         read(member("t", "plain")).assertIs(List.of(1L));
+    }
+
+    private Got resumeAfterTheValueIsHidden(int ownPartition, String... topics) {
+        String key = KeptLog.keyOf(ownPartition, 3);
+        log.send("t", 0, key, 10);
+        log.send("t", 1, key, 0);
+        run(5);
+        hide("t", 0, 2);
+        consume(member(topics), 1).assertIs(List.of(0L));
+        hideAll("t");
+        run(20);
+        return read(member(topics));
     }
 }

@@ -10,20 +10,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.weft.client.GroupInfo.Offset;
-import io.weft.client.KafkaGroups;
 import io.weft.core.store.StoredCopies;
 import io.weft.protocol.topic.TopicChange;
 import io.weft.testing.archive.KeptLog;
-import io.weft.testing.archive.KeptLog.Sent;
-import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.kafka.SimFetching.Fetched;
 import io.weft.testing.kafka.SimFetching.Seen;
 import io.weft.testing.recovery.DamagedArchive;
 import io.weft.testing.sim.SimDisk;
 import io.weft.testing.sim.SimMachine;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -33,16 +28,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
 /** Forced trims and recoveries give records their positions as offsets. A consumer that goes on from any offset then skips nothing. */
-class RenumberedOffsetsTest {
-    private static final TopicPartition PARTITION = new TopicPartition("t", 0);
-    private static final Map<String, String> COPIED_SOON = Map.of("retention.time", "unlimited", "index.keys", "true");
-    private static final List<Integer> VOTERS = List.of(1, 2, 3);
-    private static final List<Integer> BROKERS = List.of(4, 5);
-
-    private final SimCluster cluster = new SimCluster(1, 1);
-    private KeptLog log;
-    private SimFetching listener;
-
+class RenumberedOffsetsTest extends OnRenumberedLog {
     @Test
     void afterAForcedTrimARecordHasOneOffsetInTheLogAndInItsFile() {
         archiveAfterOthers(COPIED_SOON);
@@ -364,17 +350,6 @@ class RenumberedOffsetsTest {
         assertThat(consume(cluster.await(listener.committed("g", PARTITION)))).hasSize(80);
     }
 
-    private void start() {
-        VOTERS.forEach(id -> cluster.set(id, "roles", "root,sequencer"));
-        BROKERS.forEach(id -> cluster.addNode("broker"));
-        log = new KeptLog(cluster);
-    }
-
-    private void create(Map<String, String> settings) {
-        cluster.await(log.weft.admin().topics().create("t", 1, settings));
-        listener = new SimFetching(cluster, 1);
-    }
-
     private void archiveAfterOthers(Map<String, String> settings) {
         start();
         create(settings);
@@ -409,57 +384,5 @@ class RenumberedOffsetsTest {
         cluster.await(listener.deleteRecords(PARTITION, renumbered.get(deleted).offset()));
         log.trimAll();
         return fetch(renumbered.get(read).offset());
-    }
-
-    private void publishUpToASample() {
-        for (int i = 0; i < 20_000; i++) {
-            log.send("other", "key", 10);
-        }
-        log.world.run(ofSeconds(15));
-    }
-
-    private void recover() {
-        cluster.awaitStatus("the loss is known", report -> report.waitingFor().contains("weft admin recover"));
-        log.world.run(ofSeconds(15));
-        KafkaOffsetsTest.recover(cluster);
-        cluster.awaitHealthy();
-        log.reconnect();
-        listener = new SimFetching(cluster, 1);
-    }
-
-    private void commit(TopicPartition partition, long offset) {
-        String name = partition.topic() + "/" + partition.partition();
-        cluster.await(log.weft
-                .groups()
-                .commitOffsetsAsync("g", 1, Map.of(KafkaGroups.IDLE, new Offset(0, ""), name, new Offset(offset, ""))));
-    }
-
-    private List<Long> positions() {
-        return log.sent("t").stream().map(Sent::position).toList();
-    }
-
-    private List<Seen> consume(long from) {
-        return consume(from, offsetAt(LATEST_TIMESTAMP));
-    }
-
-    private List<Seen> consume(long from, long to) {
-        List<Seen> all = new ArrayList<>();
-        for (long next = from; next < to; ) {
-            Fetched fetched = fetch(next);
-            assertThat(fetched.error()).isEqualTo(Errors.NONE);
-            assertThat(fetched.next()).as("it gets on").isGreaterThan(next);
-            all.addAll(fetched.records());
-            next = fetched.next();
-        }
-        return all;
-    }
-
-    private Fetched fetch(long offset) {
-        return cluster.await(listener.connect().fetch(Map.of(PARTITION, offset), 1 << 20, 2000))
-                .get(0);
-    }
-
-    private long offsetAt(long timeMs) {
-        return cluster.await(listener.connect().list(PARTITION, timeMs)).offset();
     }
 }

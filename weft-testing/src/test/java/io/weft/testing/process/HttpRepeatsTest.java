@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Repeats of conditional requests under an Idempotency-Key, once messages have gone. */
 @Timeout(300)
@@ -115,6 +116,20 @@ class HttpRepeatsTest {
         weft.admin().topics().create("t", Map.of("conditional", "true")).join();
         assertThat(post("k").body()).isEqualTo(answer);
         assertThat(post("other").body()).contains("\"position\":1");
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/ledger-repeat-stored-twice-after-topic-recreated.md")
+    void norIsItStoredAgainOnceTheLogHasTrimmedThatAttempt() {
+        weft.admin().topics().create("t", Map.of("conditional", "true")).join();
+        post("k");
+        weft.admin().topics().delete("t").join();
+        weft.admin().trim(1).join();
+        weft.admin().topics().create("t", Map.of("conditional", "true")).join();
+
+        post("k");
+
+        assertThat(weft.log().bounds().end()).isEqualTo(1);
     }
 
     private HttpResponse<String> post(String key) {

@@ -20,6 +20,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The topic index after a recovery and after a restore. */
 class RecoveredIndexTest {
@@ -75,6 +76,16 @@ class RecoveredIndexTest {
 
     @Test
     void aReaderThatHadReadAllThatWasTrimmedIsToldOfNoLoss() {
+        assertQuietReaderOutlastsTheBrokersDisks(List.of());
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/recovery-reader-told-of-false-loss.md")
+    void norIfTheIndexersHaveRestartedToo() {
+        assertQuietReaderOutlastsTheBrokersDisks(List.of(1, 2, 3));
+    }
+
+    private static void assertQuietReaderOutlastsTheBrokersDisks(List<Integer> restarted) {
         SimCluster cluster = LossRecoveryTest.cluster(1);
         KeptLog log = new KeptLog(cluster);
         log.publish("quiet", 10);
@@ -88,6 +99,8 @@ class RecoveredIndexTest {
             cluster.machine(broker).cutPower();
             cluster.machine(broker).disk().wipe();
         }
+        restarted.forEach(id -> cluster.machine(id).kill());
+        restarted.forEach(cluster::start);
         LossRecoveryTest.BROKERS.forEach(cluster::start);
         cluster.world().run(ofSeconds(15));
         LossRecoveryTest.recover(cluster);

@@ -1,0 +1,84 @@
+package io.weft.testing.kafka;
+
+import static java.time.Duration.ofSeconds;
+import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIMESTAMP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.testing.kafka.SimFetching.Seen;
+import io.weft.testing.sim.SimDisk;
+import io.weft.testing.sim.SimMachine;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A consumer that has lost nothing goes on from its offset after a forced trim or a recovery. */
+class CaughtUpOffsetsTest extends OnRenumberedLog {
+    private static final String OPEN = "journal/bugs/forced-trim-past-every-sample-resets-commits.md";
+
+    @Test
+    void aRecoveryThatLosesNoMessageChangesNoOffset() {
+        start();
+        create(COPIED_SOON);
+        log.publish("other", 100);
+        log.publish("t", 10);
+        List<Seen> before = consume(0);
+
+        rollBackVoters();
+
+        assertThat(consume(0)).isEqualTo(before);
+        assertThat(offsetAt(LATEST_TIMESTAMP)).isEqualTo(10);
+        log.publish("t", 5);
+        assertThat(consume(10)).extracting(Seen::offset).containsExactly(110L, 111L, 112L, 113L, 114L);
+        List<Seen> inLog = consume(0);
+        log.trimAll();
+        assertThat(consume(0)).isEqualTo(inLog);
+        assertThat(fetch(112).records()).startsWith(inLog.get(12));
+    }
+
+    @Test
+    @ExpectedToFail(OPEN)
+    void itsOffsetOutlastsALaterTrimOfWhatItHasRead() {
+        publishAmongOthers();
+        cluster.await(log.weft.admin().forceTrim(220));
+        log.publish("other", 10);
+        log.trimAll();
+
+        assertThat(fetch(100).error()).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    @ExpectedToFail(OPEN)
+    void andAForcedTrimWhileNoSampleCanBeStored() {
+        publishAmongOthers();
+        BROKERS.forEach(id -> cluster.machine(id).kill());
+        cluster.await(log.weft.admin().forceTrim(220));
+        BROKERS.forEach(cluster::start);
+        cluster.awaitHealthy();
+
+        assertThat(fetch(100).error()).isEqualTo(Errors.NONE);
+    }
+
+    private void publishAmongOthers() {
+        start();
+        create(Map.of());
+        log.publish("other", 200);
+        log.publish("t", 100);
+    }
+
+    /** They forget only that a topic was created. */
+    private void rollBackVoters() {
+        log.world.run(ofSeconds(15));
+        List<SimDisk.Backup> old =
+                VOTERS.stream().map(id -> cluster.machine(id).disk().backUp()).toList();
+        cluster.await(log.weft.admin().topics().create("forgotten", 1, Map.of()));
+        commit(PARTITION, 10);
+        log.world.run(ofSeconds(90));
+        cluster.machines().forEach(SimMachine::kill);
+        VOTERS.forEach(id -> cluster.machine(id).disk().restore(old.get(id - 1)));
+        BROKERS.forEach(id -> cluster.set(id, "accept.root.loss", "true"));
+        cluster.ids().forEach(cluster::start);
+        recover();
+    }
+}
