@@ -218,6 +218,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [kafka-wide-time-search-never-ends](kafka-wide-time-search-never-ends.md) | A Kafka search by time over a few hundred partitions never ended |
 | [kept-topics-fill-the-catalog](kept-topics-fill-the-catalog.md) | Kept topics' files fill the catalog, and no trim gives publishers room again |
 | [kinds-kept-reset-forgets-seen-topic](kinds-kept-reset-forgets-seen-topic.md) | After a reset to `kept:0`, a group that changed its topics missed later tombstones untold |
+| [key-that-moved-back-returns](key-that-moved-back-returns.md) | A deleted key came back if partitions were added twice, and a floor hid the tombstone from in between |
 | [late-pushes-fetched-too](late-pushes-fetched-too.md) | A reader on a starved link kept pushes that it also fetched |
 | [ledger-410-position-skips-kept-topic](ledger-410-position-skips-kept-topic.md) | After a plain trim, a 410's `position` skips what a kept topic has in the archive |
 | [ledger-repeat-gets-409-after-compaction-off](ledger-repeat-gets-409-after-compaction-off.md) | Once compaction is switched off, the repeat of a stored conditional POST gets 409 |

@@ -47,9 +47,15 @@ final class ScatteredKeys {
             return fate;
         } else if (isAstray && !accepted.of(message.slot()).hasStrayKeys(position)) {
             accepted.onStrayKey(floors.end());
-        } else if (!isAstray && !hasMovedValue && partition != hash % topic.partitions()) {
+        } else if (!isAstray && !hasMovedValue && hasMovedSince(topic, position, hash)) {
             accepted.onMovedKey(name, floors.end());
         }
         return fate;
+    }
+
+    /** Its tombstone may lie in any partition that it has had since, even if it is back in the first. */
+    private static boolean hasMovedSince(Topic topic, long position, int hash) {
+        int partition = topic.partitionOf(position, hash);
+        return topic.spans().stream().anyMatch(span -> span.from() > position && hash % span.partitions() != partition);
     }
 }

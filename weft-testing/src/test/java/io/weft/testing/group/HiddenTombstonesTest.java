@@ -82,6 +82,20 @@ class HiddenTombstonesTest extends OnKeptLog {
         read(member("t", "plain")).assertIs(List.of(1L));
     }
 
+    @Test
+    void soIsOneOfAKeyThatFurtherPartitionsHaveMovedBack() {
+        String key = KeptLog.keyOf(15, 60);
+        log.send("t", key, 10);
+        run(1);
+        await(log.weft.admin().topics().setPartitions("t", 4));
+        log.send("t", key, 0);
+        run(5);
+        await(log.weft.admin().topics().setPartitions("t", 5));
+        hide("t", 0, 0, 0, 2);
+
+        read(reader("t", "plain")).assertIs(List.of(0L, 1L));
+    }
+
     private Got resumeAfterTheValueIsHidden(int ownPartition, String... topics) {
         String key = KeptLog.keyOf(ownPartition, 3);
         log.send("t", 0, key, 10);
