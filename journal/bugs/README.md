@@ -10,19 +10,19 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 | --- | --- |
 | [backup-refused-in-upgrade-with-bucket](backup-refused-in-upgrade-with-bucket.md) | During an upgrade from 0.4, this release's command does not back up a cluster that has an object store |
 | [bucket-device-clone-deletes-objects](bucket-device-clone-deletes-objects.md) | A clone of an idle cluster's whole machines, at the same addresses, can delete that cluster's objects |
-| [floor-hides-tombstone-in-other-partition](floor-hides-tombstone-in-other-partition.md) | A reader of a compacted topic can keep a deleted key, untold, if floors hide its value and tombstone in two partitions while it stands between them |
-| [forced-trim-past-every-sample-resets-commits](forced-trim-past-every-sample-resets-commits.md) | After a forced trim or a recovery, a Kafka commit that has lost nothing can be out of range, at once or at a later trim |
+| [floor-hides-tombstone-in-other-partition](floor-hides-tombstone-in-other-partition.md) | A deleted key comes back when a size or `DeleteRecords` hides its tombstone, and its value is in another partition |
+| [forced-trim-past-every-sample-resets-commits](forced-trim-past-every-sample-resets-commits.md) | A forced trim almost to the log's end, or a recovery that lost all stored counts, put Kafka commits out of range that had lost nothing |
 | [groups-key-or-until-reader-told-falsely](groups-key-or-until-reader-told-falsely.md) | A reader of one key, or with an end, can be stopped by a trim of messages that it would never return |
 | [groups-share-told-of-message-hidden-before](groups-share-told-of-message-hidden-before.md) | A reader of a share of the keys gets `TrimmedException` for a message that was hidden before it began |
 | [kafka-held-change-on-open-connection](kafka-held-change-on-open-connection.md) | A Kafka admin call that the network holds up can undo later changes, unless its client is Java's or has closed the connection |
 | [kafka-idle-tools-reset-fails-once](kafka-idle-tools-reset-fails-once.md) | A reset by librdkafka's admin client can fail once if its connection has been idle since before the group's last commit |
 | [kafka-short-lived-producers-use-up-names](kafka-short-lived-producers-use-up-names.md) | Thirty runs of a short job with an idempotent Kafka producer use up the names, and new producers are refused for hours |
 | [kafka-topic-listing-repeats-nodes](kafka-topic-listing-repeats-nodes.md) | After listeners change, librdkafka's next listing of topics can repeat brokers, some at another's address |
-| [ledger-repeat-stored-twice-after-topic-recreated](ledger-repeat-stored-twice-after-topic-recreated.md) | A repeat of a conditional POST with an `Idempotency-Key` is stored again if its topic was deleted and created again, and the log has trimmed the first attempt |
+| [ledger-repeat-stored-twice-after-topic-recreated](ledger-repeat-stored-twice-after-topic-recreated.md) | A conditional POST with an Idempotency-Key is stored twice if its topic is deleted and created again |
 | [old-conditions-stall-after-takeover](publishing/old-conditions-stall-after-takeover.md) | After a takeover, conditions with old positions wait for seconds |
 | [order-even-overload-moves-roles](order-even-overload-moves-roles.md) | On equally thin links that ordering itself fills, the lead and shards move, and running nodes are declared dead |
 | [recovery-gives-up-what-a-file-still-has](recovery-gives-up-what-a-file-still-has.md) | A recovery gives up a message that a kept topic's file still has |
-| [recovery-reader-told-of-false-loss](recovery-reader-told-of-false-loss.md) | After a recovery that loses the index's counts, a reader below the log's start is told of a loss that it may not have had |
+| [recovery-reader-told-of-false-loss](recovery-reader-told-of-false-loss.md) | After a recovery, a reader below the brokers' first position was told of a loss that it did not have |
 | [retention-lags-through-constant-restarts](retention-lags-through-constant-restarts.md) | Retention lags by several seconds while reads are slow and the leader restarts every second |
 | [retest-java-admin-without-retries-fails](retest-java-admin-without-retries-fails.md) | Java's Kafka admin client with `retries=0` fails a change that follows a second's silence |
 | [rights-kafka-flood-fails-stored-records](rights-kafka-flood-fails-stored-records.md) | Under a lasting flood over its quota, Kafka's producer reports many stored records as failed |
@@ -216,9 +216,10 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [kafka-wide-fetch-crashes-node](kafka-wide-fetch-crashes-node.md) | One Kafka consumer of very many partitions ran its listener's node out of memory |
 | [kafka-wide-produce-refused-for-room](kafka-wide-produce-refused-for-room.md) | An idle listener refused part of one wide produce request, and with `acks=0` those records vanished |
 | [kafka-wide-time-search-never-ends](kafka-wide-time-search-never-ends.md) | A Kafka search by time over a few hundred partitions never ended |
+| [keeper-restored-voters-sign-originals-origin](keeper-restored-voters-sign-originals-origin.md) | After a restore, a healthy voter could be shut out for good, so that one failure stopped the log |
 | [kept-topics-fill-the-catalog](kept-topics-fill-the-catalog.md) | Kept topics' files fill the catalog, and no trim gives publishers room again |
-| [kinds-kept-reset-forgets-seen-topic](kinds-kept-reset-forgets-seen-topic.md) | After a reset to `kept:0`, a group that changed its topics missed later tombstones untold |
 | [key-that-moved-back-returns](key-that-moved-back-returns.md) | A deleted key came back if partitions were added twice, and a floor hid the tombstone from in between |
+| [kinds-kept-reset-forgets-seen-topic](kinds-kept-reset-forgets-seen-topic.md) | After a reset to `kept:0`, a group that changed its topics missed later tombstones untold |
 | [late-pushes-fetched-too](late-pushes-fetched-too.md) | A reader on a starved link kept pushes that it also fetched |
 | [ledger-410-position-skips-kept-topic](ledger-410-position-skips-kept-topic.md) | After a plain trim, a 410's `position` skips what a kept topic has in the archive |
 | [ledger-repeat-gets-409-after-compaction-off](ledger-repeat-gets-409-after-compaction-off.md) | Once compaction is switched off, the repeat of a stored conditional POST gets 409 |

@@ -109,10 +109,10 @@ final class OriginCheck {
         return mine == null ? null : mine.origin();
     }
 
-    /** By the entries that have been applied, which takes no replay. */
+    /** By the entries that have been applied, which takes no replay. Before a restore's own entry, those are the original's. */
     @Nullable
     Origin appliedOrigin() {
-        return Origin.of(machine.view());
+        return live.applied() < RestoredLog.FIRST_ENTRY ? null : Origin.of(machine.view());
     }
 
     /**
