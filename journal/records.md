@@ -53,6 +53,6 @@ A review of release 0.4 drew 82 numbered faults from the README, the journal, th
 | 61 | `UserQuotaTest` was eased | The old test was wrong | `soItDoesInItsFirstTenSeconds` has its 10 s again |
 | 62 | Bounds were checked in one partition, and once | Restored | `TrimTest.boundsAreExactAtEveryMomentMeanwhile` and `andInEachOfTensOfThousandsOfPartitions` |
 | 63 | Weaker checks of trims and of full peers | Both restored | `SimulationTest`'s trims pass the index's checker. `SegmentWriterTest.aFullDiskStartsNoPause` fails if a full peer is paused |
-| 65 | Nine earlier reproductions no longer stage | Five have a test that is as strict: many partitions, wiped voters, an odd list, a bad block and a short outage. **Four have none:** a recovery in an upgrade, `--read '*'`, cancelled subscriptions and a deleted journal | [Each verdict](tests-asking-less.md#reproductions-that-no-longer-stage). The other 111 passed at c99e93d1, and sarama has not been run |
+| 65 | Nine earlier reproductions no longer stage | All nine have a test that is as strict. Four of those are new, and found no fault: a recovery in an upgrade, `--read '*'`, cancelled subscriptions and a deleted journal | [Each verdict](tests-asking-less.md#reproductions-that-no-longer-stage). The other 111 passed at c99e93d1, and sarama has not been run |
 | 69 to 75, 77 to 82 | False statements in the manual | Corrected | Those of rows 70, 74, 78 and 80 now state limits that the code still has |
 | 80 | Nodes are found slow when all are | One cause is fixed, and two are open | [The bug](bugs/order-even-overload-moves-roles.md) |

@@ -192,7 +192,8 @@ These too were checked by a reader who had not made the change. No other test of
 
 ## Reproductions that no longer stage
 
-Nine reproductions of earlier bugs no longer stage their case. Each was compared with today's tests, by reading alone. They ran real processes, and these tests are simulated.
+Nine reproductions of earlier bugs no longer stage their case. They ran real processes, and all these tests but one are simulated. The first five were compared with today's tests by reading alone.
+The last four had none as strict, so each got a new one. None of those found a fault.
 
 | Reproduction | Test | As strict? |
 | --- | --- | --- |
@@ -201,10 +202,10 @@ Nine reproductions of earlier bugs no longer stage their case. Each was compared
 | [An odd list of groups](bugs/rights/odd-list-request-stops-node.md) | `MultipliedInputTest.aListOfNoBucketIsRefusedAndKeepsNoOtherWaiting` | Yes. The request comes first, and behind a valid one, and each answer is checked |
 | [A bad block](bugs/storage/bad-block-keeps-node-down.md) | `DiskErrorsTest.aBadBlockKeepsNoNodeFromStartingOrFromUsingItsLog` | Yes. It spoils every file of a kind, and reads all after another broker is lost too |
 | [A short outage on full disks](bugs/storage/short-outage-leaves-cluster-full.md) | `RepairRoomTest.publishersHaveRoomDuringAnOutageAndAllOfItAfterwards` | Yes. It also publishes during the outage, and wants the room back |
-| [A recovery in an upgrade](bugs/recovery/recovery-in-upgrade.md) | `FormatsTest.aRecoveryAtTheFirstStartBeginsAHistory` and `aClientOfTheInheritedHistoryIsRefusedAfterARecovery` | **No.** They have no paused publisher or reader. Nothing rolls from 0.1 any more, but `UpgradeStepsTest.aRollbackInAnUpgradeCanBeAccepted`, which rolls from 0.3, checks neither the history nor an old client |
-| [`--read '*'` fetches groups and names](bugs/rights/read-all-fetches-groups-and-names.md) | `HiddenFromUsersTest.theRightToReadEveryTopicGivesMessagesAndNothingElse` | **No.** It fetches one place that holds a name. The script fetched all segments from every node, and also looked for a group and both kinds of note |
-| [Cancelled subscriptions fill the heap](bugs/rights/subscribe-and-cancel-exhausts-heap.md) | `ReturnedMemoryTest.subscriptionsThatAreCancelledAtOnceStartNothing` | **No.** It guards the known cause, with 5,000 pairs for 600,000. It checks a share and not the heap, and the bug was memory that no share counted |
-| [A deleted journal](bugs/storage/deleted-journal.md) | `DiskErrorsTest.deletedExtentsAreMadeAgainAndCostOneCopy` | **No,** though those files are gone. Today's are made again and nothing is lost, but it does not bound the segments that close with another node down, as the script did |
+| [A recovery in an upgrade](bugs/recovery/recovery-in-upgrade.md) | `RecoveryInAnUpgradeTest` | Yes. Nothing rolls from 0.1 any more, so it rolls from 0.3 and 0.4, and adds a rollback. The paused publisher and reader must both fail with the cause. It fails if the history is kept during an upgrade. The script passes too when it begins with 0.3 or 0.4 |
+| [`--read '*'` fetches groups and names](bugs/rights/read-all-fetches-groups-and-names.md) | `HiddenFromUsersTest.noSegmentOfAnyNodeGivesItAGroupANameOrANote` | Yes. It asks every node for every record, at three moments, and looks for the same four words. A node's own rights must get them all. It fails without the check of a copy's kind |
+| [Cancelled subscriptions fill the heap](bugs/rights/subscribe-and-cancel-exhausts-heap.md) | `CancelledPullsTest`, on real processes | Yes. It has the same user, heap and 600,000 pairs, and the live heap may grow by only 32 MiB. Without the fix the node runs out of memory. The script passes too with today's greeting |
+| [A deleted journal](bugs/storage/deleted-journal.md) | `DiskErrorsTest.andTheirBrokerThenTakesTheLoadOfANodeThatDies` | Yes, for the extents that have replaced those files. It has the same load, size of segments and bound of 40, and every message must be acknowledged. The fault cannot be put back, since its code is gone. The script closed 11 segments when it deleted extents |
 
 ## Release 0.5
 

@@ -12,6 +12,6 @@ history before anybody is answered. A recovery is refused while a voter that it 
 could lead.
 
 **Test.** `FormatsTest.aRecoveryAtTheFirstStartBeginsAHistory` and `aClientOfTheInheritedHistoryIsRefusedAfterARecovery`.
-The first tests went with the rolling upgrade from 0.1.
+The first tests went with the rolling upgrade from 0.1. `RecoveryInAnUpgradeTest` has the paused clients in upgrades from 0.3 and 0.4.
 
 **Cost.** Voters must be upgraded before a recovery, and nodes of 0.1 before they join again.

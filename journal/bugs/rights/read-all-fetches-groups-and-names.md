@@ -8,6 +8,6 @@
 
 **Fix.** Only an admin or a node is served a copy that the replica does not know to hold batches. Others are told "not here". `Locate` needs `--read '*'`.
 
-**Test.** `HiddenFromUsersTest.theRightToReadEveryTopicGivesMessagesAndNothingElse` and `aUserWithoutItIsNotToldWhereASegmentIs`.
+**Test.** `HiddenFromUsersTest.theRightToReadEveryTopicGivesMessagesAndNothingElse`, `noSegmentOfAnyNodeGivesItAGroupANameOrANote` and `aUserWithoutItIsNotToldWhereASegmentIs`.
 
 **Cost.** A broker that has restarted learns its copies' kinds from its inventory. Until then such users read from the other replicas.

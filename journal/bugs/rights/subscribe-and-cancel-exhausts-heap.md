@@ -10,6 +10,6 @@
 memory is free: a heartbeat after a subscription has stopped, or when a cache has answered a plain pull's last demand.
 
 **Test** `ReturnedMemoryTest.subscriptionsThatAreCancelledAtOnceStartNothing` and
-`aCancelledPullCountsWhileTheCacheKeepsItsDemand`.
+`aCancelledPullCountsWhileTheCacheKeepsItsDemand`. `CancelledPullsTest` measures a real node's heap.
 
 **Cost** A cancelled pull keeps its part of `filters` for up to a second.

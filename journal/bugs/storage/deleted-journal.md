@@ -8,6 +8,6 @@
 
 **Fix.** A file that a commit has failed in is deleted after its checkpoint, and missing files are created again. That also replaces one with a bad block.
 
-**Test.** `DiskErrorsTest.deletedExtentsAreMadeAgainAndCostOneCopy`, for the files that have replaced the journal.
+**Test.** `DiskErrorsTest.deletedExtentsAreMadeAgainAndCostOneCopy` and `andTheirBrokerThenTakesTheLoadOfANodeThatDies`, for the files that have replaced the journal.
 
 **Cost.** The appends of one commit still fail, and their writers move to new segments.

@@ -23,6 +23,7 @@ import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.net.Session;
+import io.weft.protocol.record.Records;
 import io.weft.protocol.segment.FetchMessages;
 import io.weft.protocol.segment.Locate;
 import io.weft.protocol.wire.Failure;
@@ -158,6 +159,42 @@ class HiddenFromUsersTest {
         read.addAll(reader.poll(Duration.ZERO));
 
         assertThat(read).hasSize(MESSAGES);
+    }
+
+    @Test
+    void noSegmentOfAnyNodeGivesItAGroupANameOrANote() throws IOException {
+        List<String> secrets = List.of("private-group", "private-offset-note", "private-name", "private-name-note");
+        Publisher publisher =
+                cluster.await(admin.publisher().name("private-name").openAsync());
+        cluster.await(publisher.keepNoteAsync("private-name-note".getBytes(StandardCharsets.UTF_8)));
+        cluster.await(admin.groups()
+                .commitOffsetsAsync("private-group", 1, Map.of("x", new GroupInfo.Offset(7, "private-offset-note"))));
+
+        // The segments are open at first, then closed, and then known only from the disks.
+        for (Runnable change : List.<Runnable>of(
+                () -> cluster.world().run(ofSeconds(2)), () -> cluster.world().run(ofSeconds(30)), this::restartAll)) {
+            change.run();
+            String toReader = fetchAllAs("reader", new Only(Principal.Right.READ));
+
+            assertThat(fetchAllAs("node", Principal.TRUSTED)).contains(secrets);
+            assertThat(toReader).contains("a message").doesNotContain(secrets).doesNotContain(NAME);
+        }
+    }
+
+    /** What all nodes send when they are asked for each record of each copy that they have. */
+    private String fetchAllAs(String machine, Principal principal) throws IOException {
+        StringBuilder all = new StringBuilder();
+        for (SimMachine node : cluster.machines()) {
+            for (Map.Entry<Long, ByteBuf> copy : StoredCopies.on(node.disk()).entrySet()) {
+                ByteBuf bytes = copy.getValue();
+                int length;
+                for (int at = 0; at + Records.HEADER_BYTES <= bytes.writerIndex(); at += length) {
+                    length = Records.claimedLength(bytes, at);
+                    all.append(fetchAs(machine, principal, new Place(node, copy.getKey(), at, length)));
+                }
+            }
+        }
+        return all.toString();
     }
 
     @Test

@@ -3,12 +3,20 @@ package io.weft.testing.store;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.client.Publisher;
 import io.weft.core.host.Disk;
+import io.weft.core.store.StoredCopies;
+import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimDisk.Operation;
 import io.weft.testing.sim.SimHost;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -103,13 +111,8 @@ class DiskErrorsTest {
     @Test
     void deletedExtentsAreMadeAgainAndCostOneCopy() throws IOException {
         FilledCluster filled = filled(2);
-        Disk folder = filled.disk(4).folder("data/segments");
 
-        for (String name : folder.list()) {
-            if (name.endsWith(".extent")) {
-                folder.delete(name);
-            }
-        }
+        deleteExtents(filled, 4);
         filled.publish(40).run(2);
 
         assertThat(filled.files(4, ".extent")).isNotEmpty();
@@ -118,6 +121,23 @@ class DiskErrorsTest {
         filled.cluster.machine(4).cutPower();
         filled.cluster.start(4);
         filled.readAll();
+    }
+
+    @Test
+    void andTheirBrokerThenTakesTheLoadOfANodeThatDies() throws IOException {
+        FilledCluster filled = new FilledCluster(new SimCluster(1, 1).set("segment.bytes", "128MiB")).publish(250);
+        deleteExtents(filled, 2);
+        publishSteadily(filled);
+        filled.cluster.awaitHealthy();
+
+        filled.cluster.machine(3).kill();
+        Set<Long> before = StoredCopies.on(filled.disk(1)).keySet();
+        publishSteadily(filled);
+
+        assertThat(StoredCopies.on(filled.disk(1)).keySet())
+                .filteredOn(segment -> !before.contains(segment))
+                .hasSizeBetween(1, 40);
+        filled.publish(1).readAll();
     }
 
     @Test
@@ -141,6 +161,30 @@ class DiskErrorsTest {
             found += host.metrics().counter("weft.store.damaged").count();
         }
         assertThat(found).isPositive();
+    }
+
+    private static void deleteExtents(FilledCluster filled, int node) throws IOException {
+        Disk folder = filled.disk(node).folder("data/segments");
+        assertThat(filled.files(node, ".extent")).isNotEmpty();
+        for (String name : folder.list()) {
+            if (name.endsWith(".extent")) {
+                folder.delete(name);
+            }
+        }
+    }
+
+    /** Eight publishers send 100 messages a second each for 20 s, and all are acknowledged. */
+    private static void publishSteadily(FilledCluster filled) {
+        List<Publisher> publishers = Stream.generate(
+                        () -> filled.cluster.await(filled.weft.publisher().openAsync()))
+                .limit(8)
+                .toList();
+        List<CompletableFuture<Long>> outcomes = new ArrayList<>();
+        for (int i = 0; i < 2000; i++) {
+            publishers.forEach(publisher -> outcomes.add(publisher.publish("t", new byte[1000])));
+            filled.cluster.world().run(Duration.ofMillis(10));
+        }
+        outcomes.forEach(filled.cluster::await);
     }
 
     private static void assertUsesItsLog(FilledCluster filled) {
