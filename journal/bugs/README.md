@@ -294,6 +294,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [rights-limited-http-reader-gets-false-410](rights-limited-http-reader-gets-false-410.md) | Over HTTP, a user with limited rights is told of a loss when only others' messages were trimmed |
 | [rights-lowered-quota-loses-lines](rights-lowered-quota-loses-lines.md) | Lowering a quota made a running `weft publish` lose lines |
 | [rights-metrics-name-other-users](rights-metrics-name-other-users.md) | Any user's `/metrics` names the other users and their traffic |
+| [rights-one-http-user-crowds-out-others](rights-one-http-user-crowds-out-others.md) | In a full cluster, the HTTP user with the most connections took nearly all of its node's share |
 | [rights-one-user-takes-all-connections](rights-one-user-takes-all-connections.md) | One user within its quota takes every connection, and the admin cannot get in to revoke it |
 | [rights-one-user-takes-all-groups](rights-one-user-takes-all-groups.md) | One user's groups can take all the room, and another user's first group is refused |
 | [rights-one-user-takes-all-idempotency-keys](rights-one-user-takes-all-idempotency-keys.md) | One user within its quota uses up the `Idempotency-Key`s of all users for a day |

@@ -18,7 +18,7 @@
 | A lowered quota meets a batch that has grown too large for it | True, and not fixed | [A batch under way](../bugs/rights-lowered-quota-loses-lines.md) must fit into the timeout |
 | Just after a deletion, a topic that HTTP or Kafka brings back counts for its earlier owner | True, and meant | `TopicEditor.use` keeps the owner if the node names none |
 | A user at its quota of topics fills a node's queue of creations | True, and [fixed](../bugs/rights-small-gaps.md) | `SharedLimitsTest` |
-| A node's HTTP users get one share of a full cluster together | True by the code, and not fixed | `CallQueue` knows a user by its connection's principal, and HTTP publishes as the node. A fix needs a connection to each broker for each user, in that user's name. It was not staged |
+| A node's HTTP users get one share of a full cluster together | True, and [fixed](../bugs/rights-one-http-user-crowds-out-others.md) | `UserSharesTest` |
 | What a limited HTTP read passes over, a throttled pull's read-ahead, and an old condition's search over HTTP are not charged | True, and meant | `read.rate` bounds what a user's readers receive, and none of these bytes reach them |
 | An old condition's search times out under a small `read.rate` | Possible, and meant | The client reads for it, within the quota, and the call reports its timeout. It was not staged |
 | A limited reader of thousands of topics cannot resume after a trim | [Already fixed](../bugs/reader-of-many-topics-told-falsely.md) | `ResumeSearch` counts the readable topics in parts, as it does named ones in `WideResumeTest` |

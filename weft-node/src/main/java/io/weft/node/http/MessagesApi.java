@@ -32,6 +32,7 @@ public final class MessagesApi {
     private final Node node;
     private final Throttle publishQuota;
     private final Throttle readQuota;
+    private final UserShares shares;
     private final AtomicLong readBytes = new AtomicLong();
 
     // Made when first needed, so that a node without such requests has no client.
@@ -44,6 +45,7 @@ public final class MessagesApi {
         loop = (NettyLoop) host.newLoop("http");
         publishQuota = new Throttle(loop, host.accounts(), Direction.PUBLISH);
         readQuota = new Throttle(loop, host.accounts(), Direction.READ);
+        shares = new UserShares(loop);
     }
 
     static void require(Principal caller, Principal.Right right, String topic) {
@@ -109,6 +111,10 @@ public final class MessagesApi {
         return readQuota;
     }
 
+    UserShares shares() {
+        return shares;
+    }
+
     Weft weft() {
         if (weft == null) {
             weft = Weft.inGateway(
@@ -116,6 +122,7 @@ public final class MessagesApi {
                     NodeSettings.address(host.settings()),
                     memory(MemoryUse.HTTP_READS),
                     memory(MemoryUse.HTTP_BATCHES));
+            weft.publishFor(shares::storingUsers);
         }
         return weft;
     }

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,6 +77,8 @@ final class PublishRequest implements Throttle.Waiter {
 
     void start(Principal principal) {
         caller = principal;
+        api.shares().onRequest(user());
+        api.shares().count(holder(), heldBytes);
         exchange.whenEnded(() -> api.publishQuota().leave(principal.name(), this));
         awaitQuota();
         api.publishQuota().inTurn(principal.name(), this);
@@ -163,9 +166,10 @@ final class PublishRequest implements Throttle.Waiter {
         body = EMPTY;
         hold(lines.stream().mapToLong(Line::heapBytes).sum());
         int count = lines.size();
-        CompletableFuture<Long> stored = unchangedSince.isPresent()
-                ? new ConditionalPublish(api.weft(), api.loop(), lines, unchangedSince.get(), once).start()
-                : api.publishing().publish(principal.name(), topics, lines, once);
+        Supplier<CompletableFuture<Long>> store = unchangedSince.isPresent()
+                ? new ConditionalPublish(api.weft(), api.loop(), lines, unchangedSince.get(), once)::start
+                : () -> api.publishing().publish(principal.name(), topics, lines, once);
+        CompletableFuture<Long> stored = api.shares().inTurn(user(), length, store);
         publishing = true;
         stored.whenCompleteAsync(
                 (position, thrown) -> {
@@ -212,14 +216,29 @@ final class PublishRequest implements Throttle.Waiter {
     /** A body that is alone may be of any size. Large ones can fill the share for minutes, so small ones may take a quarter more. */
     private void hold(long bytes) {
         long more = bytes - heldBytes;
+        countForUser(-heldBytes);
         heldBytes = bytes;
+        countForUser(bytes);
         if (more <= 0) {
             memory.giveBack(-more);
         } else if (!memory.take(more)
                 && api.bodyBytes() > bytes
                 && (bytes > PROGRESS_BYTES || memory.usedBytes() > memory.limitBytes() / 4 * 5)) {
             throw ApiException.noRoom(memory);
+        } else if (caller != null && api.shares().hasTooMuch(holder(), bytes, memory)) {
+            throw Problem.UNAVAILABLE.because(
+                    "this user's requests have their share of the node's memory: try again, or use another node");
         }
+    }
+
+    private void countForUser(long bytes) {
+        if (caller != null) {
+            api.shares().count(holder(), bytes);
+        }
+    }
+
+    private UserShares.Holder holder() {
+        return new UserShares.Holder(user(), heldBytes <= PROGRESS_BYTES);
     }
 
     private void releaseIfIdle() {

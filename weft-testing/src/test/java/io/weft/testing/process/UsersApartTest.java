@@ -159,6 +159,30 @@ class UsersApartTest {
     }
 
     @Test
+    void oneUserLeavesMemoryToOthersBodies() throws Exception {
+        HttpUser bulk = newUser("bulk --publish bulk");
+        HttpUser plain = newUser("plain --publish plain");
+        String body = "{\"value\":\"" + "v".repeat(900_000) + "\"}";
+        assertThat(plain.post("topic=plain", body).statusCode()).isEqualTo(200);
+        List<Socket> stalled = new ArrayList<>();
+        try {
+            for (int i = 0; i < 40; i++) {
+                stalled.add(bulk.begin("POST", "topic=bulk", "Content-Length: 500001"));
+                stalled.get(i).getOutputStream().write(new byte[500_000]);
+            }
+            assertThat(stalled.get(39).getInputStream().read())
+                    .as("the answer to the last body")
+                    .isPositive();
+
+            assertThat(plain.post("topic=plain", body).statusCode()).isEqualTo(200);
+        } finally {
+            for (Socket socket : stalled) {
+                socket.close();
+            }
+        }
+    }
+
+    @Test
     void oneUserLeavesKeysToOthers() throws IOException {
         HttpUser busy = newUser("busy --publish busy");
         assertThat(IntStream.range(0, 300)
