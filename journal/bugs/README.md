@@ -181,6 +181,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [groups-seek-to-snapshot-hides-later-loss](groups-seek-to-snapshot-hides-later-loss.md) | A seek to a snapshot after a `TrimmedException` skipped hidden messages beyond it |
 | [groups-standby-not-told-once-topic-is-kept](groups-standby-not-told-once-topic-is-kept.md) | A standby was not told of its group's trimmed messages |
 | [held-up-archiver-shortens-tombstones](held-up-archiver-shortens-tombstones.md) | Tombstones go early if the archiver is held up between a cleaning and its commit |
+| [hidden-tombstone-dropped-untold](hidden-tombstone-dropped-untold.md) | A group that had got a moved key's value missed its hidden tombstone after a cleaning, and was not told |
 | [http-410-for-each-hidden-message](http-410-for-each-hidden-message.md) | An HTTP reader of two topics got a 410 for every hidden message |
 | [http-410-gives-no-position-to-go-on](http-410-gives-no-position-to-go-on.md) | On a compacted topic, HTTP's 410 named the position that it had refused |
 | [http-conditions-time-out-after-topic-recreated](http-conditions-time-out-after-topic-recreated.md) | Once a conditional topic had hidden messages, shards stopped loading its keys |

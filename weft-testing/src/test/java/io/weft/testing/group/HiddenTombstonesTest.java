@@ -96,6 +96,42 @@ class HiddenTombstonesTest extends OnKeptLog {
         read(reader("t", "plain")).assertIs(List.of(0L, 1L));
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, t", "0, t kept", "30, t kept"})
+    void aGroupIsToldOnceACleaningHasDroppedThatOfAMovedKey(int secondsBefore, String topics) {
+        log.create("kept", KeptLog.FOR_EVER);
+        log.send("t", KeptLog.keyOf(0, 12), 10);
+        log.send("t", KeptLog.keyOf(3, 4), 10);
+        run(1);
+        await(log.weft.admin().topics().setPartitions("t", 4));
+        log.send("t", KeptLog.keyOf(3, 4), 0);
+        run(1);
+        hide("t", 0, 0, 0, 3);
+        run(secondsBefore);
+
+        resumeAfterATrim(List.of(0L, 1L), topics.split(" ")).assertTold();
+        read(reader(topics.split(" "))).assertIs(List.of(0L));
+    }
+
+    @Test
+    void butNotIfNoKeyCanHaveMoved() {
+        log.create("kept", KeptLog.FOR_EVER);
+        log.send("t", KeptLog.keyOf(0, 3), 10);
+        log.send("t", KeptLog.keyOf(1, 3), 10);
+        log.send("t", KeptLog.keyOf(1, 3), 0);
+        run(1);
+        hide("t", 0, 3);
+
+        resumeAfterATrim(List.of(0L), "t", "kept").assertIs(List.of());
+    }
+
+    private Got resumeAfterATrim(List<Long> first, String... topics) {
+        consume(member(topics), first.size()).assertIs(first);
+        run(30);
+        log.trimAll();
+        return read(member(topics));
+    }
+
     private Got resumeAfterTheValueIsHidden(int ownPartition, String... topics) {
         String key = KeptLog.keyOf(ownPartition, 3);
         log.send("t", 0, key, 10);

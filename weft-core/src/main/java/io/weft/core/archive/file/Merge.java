@@ -234,23 +234,36 @@ public final class Merge {
 
     /**
      * A hidden tombstone stays while another partition has an older value of its key. Its partition's last hidden message then stays too,
-     * unseen, so that the count at the floor lies in no gap.
+     * unseen, so that the count at the floor lies in no gap. One that added partitions may have moved counts as dropped when it goes, since a
+     * reader may have the value from earlier files or from the log.
      */
     private void copyHidden(Topic topic, Rows rows, int row, FileWriter out) {
         UnevenFloors floors = uneven.get(topic.name());
         int partition = rows.partition(row);
         if (floors == null || rows.position(row) < floors.from) {
             out.trim(rows, row);
-        } else if (rules.onlyJoins() || isNeededTombstone(topic, rows, row)) {
+            return;
+        }
+        boolean isMoved = mayBeMovedTombstone(topic, rows, row);
+        if (rules.onlyJoins() || isNeededTombstone(topic, rows, row) || (isMoved && rows.position(row) >= cleanTo)) {
             floors.withTombstone.set(partition);
             out.copy(rows, row);
-        } else if (!floors.withTombstone.get(partition)) {
+            return;
+        } else if (isMoved) {
+            tombstoneEnds.put(topic.name(), rows.position(row) + 1);
+        }
+        if (!floors.withTombstone.get(partition)) {
             out.trim(rows, row);
         } else if (rows.position(row) == floors.lastHidden[partition]) {
             out.copy(rows, row);
         } else {
             out.hide(rows, row);
         }
+    }
+
+    private boolean mayBeMovedTombstone(Topic topic, Rows rows, int row) {
+        byte[] key = topic.spans().size() > 1 && rows.isTombstone(row, body) ? body.key() : null;
+        return key != null && mayHaveMoved(topic, key, rows.routing(row));
     }
 
     private boolean isNeededTombstone(Topic topic, Rows rows, int row) {
