@@ -19,6 +19,8 @@ import java.util.Objects;
  * @param trimNumber rises with each new trim point
  * @param askedAt the log's end when the trim point was named, or 0 before format 5
  * @param isAhead whether it was named before it was due, at an empty epoch where the indexers take a sample
+ * @param forcedTo an earlier {@code skippedTo} of a forced trim, which a recovery has replaced. The counts that outlived that recovery
+ *     still lack messages below it. It is 0 before format 5
  */
 @Sized
 @Tag(0x4A7C19E2)
@@ -30,8 +32,9 @@ public record IndexPlan(
         long trimPoint,
         long trimNumber,
         @Added long askedAt,
-        @Added boolean isAhead) {
-    static final IndexPlan NONE = new IndexPlan(0, 0, 0, Numbering.DENSE, 0, 0, 0, false);
+        @Added boolean isAhead,
+        @Added long forcedTo) {
+    static final IndexPlan NONE = new IndexPlan(0, 0, 0, Numbering.DENSE, 0, 0, 0, false, 0);
 
     public static IndexPlan in(ClusterView view) {
         return Objects.requireNonNullElse(view.fact(IndexPlan.class), NONE);
@@ -43,20 +46,27 @@ public record IndexPlan(
     }
 
     IndexPlan withTrimPoint(long position, long end, boolean ahead) {
-        return new IndexPlan(generation, countedFrom, skippedTo, numbering, position, trimNumber + 1, end, ahead);
+        return new IndexPlan(generation, countedFrom, skippedTo, numbering, position, trimNumber + 1, end, ahead, forcedTo);
     }
 
     IndexPlan withNumbering(Numbering next) {
-        return new IndexPlan(generation, countedFrom, skippedTo, next, trimPoint, trimNumber, askedAt, isAhead);
+        return new IndexPlan(generation, countedFrom, skippedTo, next, trimPoint, trimNumber, askedAt, isAhead, forcedTo);
     }
 
     IndexPlan skippingTo(long position) {
-        return new IndexPlan(generation, position, position, numbering, trimPoint, trimNumber, askedAt, isAhead);
+        return new IndexPlan(generation, position, position, numbering, trimPoint, trimNumber, askedAt, isAhead, forcedTo);
+    }
+
+    /** Call it before a recovery moves {@code skippedTo}. A forced trim has numbered by position all that it skipped. */
+    IndexPlan keepingForcedTrim() {
+        long forced = numbering.isByPosition(skippedTo - 1) ? skippedTo : forcedTo;
+        return new IndexPlan(
+                generation, countedFrom, skippedTo, numbering, trimPoint, trimNumber, askedAt, isAhead, forced);
     }
 
     IndexPlan inNextGeneration() {
         return new IndexPlan(
-                generation + 1, countedFrom, skippedTo, numbering, trimPoint, trimNumber, askedAt, isAhead);
+                generation + 1, countedFrom, skippedTo, numbering, trimPoint, trimNumber, askedAt, isAhead, forcedTo);
     }
 
     Numbering numberingOf(Topic topic) {

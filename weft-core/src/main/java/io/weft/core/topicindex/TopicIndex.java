@@ -212,7 +212,8 @@ public final class TopicIndex implements RootPart {
         // high.
         long latest = lostCounts || !root.view().hasFormat(5) ? root.end() - 1 : root.end();
         long firstUnsure = Math.max(0, Math.min(latest, lostCounts ? start : Math.max(start, firstLost)));
-        countAgain(lostCounts ? plan.skippingTo(start) : plan, Math.min(firstUnsure, firstHole));
+        IndexPlan kept = root.view().hasFormat(5) ? plan.keepingForcedTrim() : plan;
+        countAgain(lostCounts ? kept.skippingTo(start) : plan, Math.min(firstUnsure, firstHole));
     }
 
     @Override
@@ -251,7 +252,7 @@ public final class TopicIndex implements RootPart {
     public void onFormatRaised(int format) {
         if (format == 4) {
             Numbering open = Numbering.DENSE.plus(0, root.end() == 0 ? 0 : Long.MAX_VALUE);
-            set(new IndexPlan(1, root.view().start(), 0, open, 0, 0, 0, false));
+            set(new IndexPlan(1, root.view().start(), 0, open, 0, 0, 0, false, 0));
             release();
         }
     }

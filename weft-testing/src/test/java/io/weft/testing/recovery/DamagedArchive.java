@@ -4,6 +4,8 @@ import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.Unpooled;
+import io.weft.protocol.batch.Topics;
 import io.weft.client.PlannedRecovery;
 import io.weft.core.store.StoredCopies;
 import io.weft.protocol.admin.RecoveryMessages.Fate;
@@ -117,6 +119,12 @@ public final class DamagedArchive {
                         && range.fate() == fate
                         && range.first() <= position
                         && position < range.end());
+    }
+
+    /** The segments in which a topic's id stands, as it does in the index's samples. */
+    public List<Long> segmentsOf(String topic) throws IOException {
+        String id = Unpooled.copyLong(Topics.id(topic)).toString(StandardCharsets.ISO_8859_1);
+        return segmentsWith(Pattern.compile(id, Pattern.LITERAL));
     }
 
     /** Of every kind. */
