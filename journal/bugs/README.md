@@ -228,8 +228,10 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [merged-sections-outgrow-small-nodes](merged-sections-outgrow-small-nodes.md) | Compaction writes sections so large that a small node may refuse a reader of nine topics |
 | [model-delete-records-hides-later-records](model-delete-records-hides-later-records.md) | After a forced trim, `DeleteRecords` hides archived records beyond its offset |
 | [model-file-gets-wrong-offsets](model-file-gets-wrong-offsets.md) | With a bucket, a kept topic's file can get wrong offsets, so that Kafka's consumers skip records |
+| [model-first-bookmark-misses-tombstones](model-first-bookmark-misses-tombstones.md) | A program that resumed from a bookmark of before its first poll missed a deletion untold |
 | [model-group-without-commit-misses-tombstones](model-group-without-commit-misses-tombstones.md) | A new group that was handed values, and never committed, missed their tombstones untold |
 | [model-kafka-consumer-not-told-of-floor](model-kafka-consumer-not-told-of-floor.md) | The simulation wanted a consumer to be told of a hidden record that a recovery had given up since |
+| [model-recovery-forgets-forced-trim](model-recovery-forgets-forced-trim.md) | After a forced trim and a later recovery, a quiet partition's offsets fell, and Kafka's consumers missed records untold |
 | [model-recovery-hides-trim-from-kafka](model-recovery-hides-trim-from-kafka.md) | After a recovery that loses the topic index's counts, a Kafka consumer was not told of an earlier trim |
 | [model-second-loss-hides-behind-first](model-second-loss-hides-behind-first.md) | A reader that had accepted one recovery's loss was not told of a later one at lower positions |
 | [model-seek-accepts-later-loss](model-seek-accepts-later-loss.md) | After `seek(e.start())`, a reader silently skips messages that are removed after the seek |

@@ -230,8 +230,9 @@ public final class Reader implements AutoCloseable {
 
     /** Its {@link #position}, with the losses that it has accepted, for a program that stores its own place. */
     public Bookmark bookmark() {
+        long position = cursor.position();
         return new Bookmark(
-                cursor.position(), accepted.common(owned.slots(), slot -> owned.positionOf(slot, cursor.position())));
+                position, accepted.forBookmark(owned.slots(), slot -> owned.positionOf(slot, position), position));
     }
 
     /** The receipt for all that has been returned so far. After a poll, that is the poll's receipt. */

@@ -305,8 +305,9 @@ public final class ReaderBuilder {
             ReadLoop home, ReadOptions options, Floors floors, long asked, long end, boolean kept, PassedFloors given) {
         Bounds bounds = new Bounds(floors.bounds().start(), floors.bounds().end());
         if (!kept) {
-            return checkStart(home, options, floors.bounds(), asked, end, given)
-                    .thenApply(position -> new Bookmark(position, given.isNew(asked) ? given.newAt(position) : given));
+            PassedFloors held = given.handedAtMostTo(bounds.end());
+            return checkStart(home, options, floors.bounds(), asked, end, held)
+                    .thenApply(position -> new Bookmark(position, held.isNew(asked) ? held.newAt(position) : held));
         }
         long first = Math.max(bounds.start(), Math.min(floors.lowest(), bounds.end()));
         return CompletableFuture.completedFuture(

@@ -69,6 +69,20 @@ public final class AcceptedLosses {
     }
 
     /**
+     * The same for a bookmark. Its program may act on later messages, and die before it stores another. So it never counts as
+     * having seen nothing of a topic, and a new reader's excuses only the tombstones that are gone by now.
+     */
+    public synchronized PassedFloors forBookmark(Slots slots, IntToLongFunction positions, long position) {
+        PassedFloors passed = common(slots, positions);
+        if (floors.topics().isEmpty()) {
+            return passed;
+        }
+        PassedFloors excused =
+                passed.isNew(position) ? passed.and(PassedFloors.NONE.withTombstonesOf(floors.gone())) : passed;
+        return excused.withHandedTo(Long.MAX_VALUE);
+    }
+
+    /**
      * What goes with some positions, once the seeks so far have their answers. It is empty if the group can have no marks, and fails if
      * the cluster does not answer. If it has to wait, it completes on the loop.
      */

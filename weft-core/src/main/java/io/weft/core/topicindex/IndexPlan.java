@@ -46,15 +46,18 @@ public record IndexPlan(
     }
 
     IndexPlan withTrimPoint(long position, long end, boolean ahead) {
-        return new IndexPlan(generation, countedFrom, skippedTo, numbering, position, trimNumber + 1, end, ahead, forcedTo);
+        return new IndexPlan(
+                generation, countedFrom, skippedTo, numbering, position, trimNumber + 1, end, ahead, forcedTo);
     }
 
     IndexPlan withNumbering(Numbering next) {
-        return new IndexPlan(generation, countedFrom, skippedTo, next, trimPoint, trimNumber, askedAt, isAhead, forcedTo);
+        return new IndexPlan(
+                generation, countedFrom, skippedTo, next, trimPoint, trimNumber, askedAt, isAhead, forcedTo);
     }
 
     IndexPlan skippingTo(long position) {
-        return new IndexPlan(generation, position, position, numbering, trimPoint, trimNumber, askedAt, isAhead, forcedTo);
+        return new IndexPlan(
+                generation, position, position, numbering, trimPoint, trimNumber, askedAt, isAhead, forcedTo);
     }
 
     /** Call it before a recovery moves {@code skippedTo}. A forced trim has numbered by position all that it skipped. */

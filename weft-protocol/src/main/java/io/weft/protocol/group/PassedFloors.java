@@ -216,6 +216,11 @@ public final class PassedFloors {
         return position > handedTo() ? with(new Offset(HANDED, position, "")) : this;
     }
 
+    /** Nothing can have been handed over of a topic that is created after the log's present end. */
+    public PassedFloors handedAtMostTo(long end) {
+        return handedTo() > end ? with(new Offset(HANDED, end, "")) : this;
+    }
+
     /** Whether a reader at a position has got a value from outside its key's own partition. It then passes over no hidden tombstone. */
     public boolean hasStrayKeys(long position) {
         return position < get(STRAY);

@@ -22,7 +22,8 @@ import org.junit.jupiter.api.Test;
 class ForcedTrimBeforeRecoveryTest extends OnRenumberedLog {
     /** It has another indexer, so its samples lie in other segments. */
     private static final String OTHER = Stream.iterate("other", name -> name + "x")
-            .filter(name -> Math.abs(Topics.bucket(Topics.id(name)) - Topics.bucket(Topics.id("t"))) > Topics.BUCKETS / 2.5)
+            .filter(name ->
+                    Math.abs(Topics.bucket(Topics.id(name)) - Topics.bucket(Topics.id("t"))) > Topics.BUCKETS / 2.5)
             .findFirst()
             .orElseThrow();
 
@@ -98,7 +99,8 @@ class ForcedTrimBeforeRecoveryTest extends OnRenumberedLog {
         recover();
         listener.expectGaps();
         List<Question> question = List.of(new Question(OTHER, List.of(Lookup.end(0))));
-        assertThat(cluster.await(log.weft.log().placesAsync(AskPlaces.FRESH, question)).orElseThrow())
+        assertThat(cluster.await(log.weft.log().placesAsync(AskPlaces.FRESH, question))
+                        .orElseThrow())
                 .as("the counts at the log's start are lost")
                 .allMatch(answer -> answer.countedFrom() == start);
     }

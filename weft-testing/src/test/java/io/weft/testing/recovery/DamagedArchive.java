@@ -5,11 +5,11 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
-import io.weft.protocol.batch.Topics;
 import io.weft.client.PlannedRecovery;
 import io.weft.core.store.StoredCopies;
 import io.weft.protocol.admin.RecoveryMessages.Fate;
 import io.weft.protocol.admin.RecoveryMessages.PositionRange;
+import io.weft.protocol.batch.Topics;
 import io.weft.testing.archive.KeptLog;
 import io.weft.testing.cluster.SimCluster;
 import java.io.IOException;
