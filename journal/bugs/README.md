@@ -217,6 +217,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [kafka-wide-fetch-crashes-node](kafka-wide-fetch-crashes-node.md) | One Kafka consumer of very many partitions ran its listener's node out of memory |
 | [kafka-wide-produce-refused-for-room](kafka-wide-produce-refused-for-room.md) | An idle listener refused part of one wide produce request, and with `acks=0` those records vanished |
 | [kafka-wide-time-search-never-ends](kafka-wide-time-search-never-ends.md) | A Kafka search by time over a few hundred partitions never ended |
+| [keeper-name-resumes-past-lost-topic-file](keeper-name-resumes-past-lost-topic-file.md) | A named publisher resumed past messages that a recovery gave up with a topic's file |
 | [keeper-restored-voters-sign-originals-origin](keeper-restored-voters-sign-originals-origin.md) | After a restore, a healthy voter could be shut out for good, so that one failure stopped the log |
 | [kept-topics-fill-the-catalog](kept-topics-fill-the-catalog.md) | Kept topics' files fill the catalog, and no trim gives publishers room again |
 | [key-that-moved-back-returns](key-that-moved-back-returns.md) | A deleted key came back if partitions were added twice, and a floor hid the tombstone from in between |

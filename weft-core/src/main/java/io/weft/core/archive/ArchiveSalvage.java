@@ -126,9 +126,13 @@ public final class ArchiveSalvage {
         return hasWholeLog ? localStart : root.view.start();
     }
 
-    /** The first position that the object store gives up, or the largest long. */
+    /** The first position that the object store or a topic's files give up, or the largest long. */
     public long firstHole() {
-        return hasWholeLog && !newHoles.isEmpty() ? newHoles.get(0).first() : Long.MAX_VALUE;
+        return ranges.stream()
+                .filter(range -> range.fate() == Fate.LOST
+                        && (hasWholeLog || !range.topic().isEmpty()))
+                .mapToLong(TopicRange::first)
+                .reduce(Long.MAX_VALUE, Math::min);
     }
 
     /** The lost files of the whole log that the brokers have, and that keep their disks from beginning after a later loss. */

@@ -79,6 +79,7 @@ final class RecoveryPlanner {
     private Mending.@Nullable Mend mend;
     private List<PositionRange> refills = List.of();
     private long lostMessages;
+    private boolean losesFiles;
     private int lostArchiveSegments;
 
     /** What an inquiry needs of the root. */
@@ -136,6 +137,7 @@ final class RecoveryPlanner {
             ranges.clear();
             lostMessages = 0;
             left.forEach(range -> lose(range.first(), range.end()));
+            losesFiles = archive.firstHole() < Long.MAX_VALUE;
             return Math.min(archive.keptBelow(), archive.firstHole());
         });
     }
@@ -192,7 +194,7 @@ final class RecoveryPlanner {
     }
 
     private boolean losesMessages() {
-        return lostMessages > 0 || (mend != null && !mend.holes().isEmpty());
+        return lostMessages > 0 || losesFiles;
     }
 
     private long firstLost() {

@@ -273,6 +273,26 @@ class ArchiveLossTest {
                 .isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norPastALostFileOfATopicUnlessTheLogHasIt(boolean isTrimmed) throws IOException {
+        start(false);
+        log.create("table", Map.of("compact", "true"));
+        Publisher loader = log.cluster.await(log.weft.publisher().name("loader").openAsync());
+        log.cluster.await(loader.publish("table", new byte[1], new byte[1]));
+        log.world.run(ofSeconds(30));
+        if (isTrimmed) {
+            log.trimAll();
+        }
+
+        damaged.lose(damaged.files());
+        damaged.recover();
+
+        Publisher resumed = log.cluster.await(
+                log.weft.publisher().name("loader").acceptRepeats(isTrimmed).openAsync());
+        assertThat(resumed.orderedBefore()).isEqualTo(isTrimmed ? 0 : 1);
+    }
+
     @Test
     void aLostObjectAndLaterLostBatchesMakeUpForEachOther() throws IOException {
         start(true);
