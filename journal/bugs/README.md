@@ -209,6 +209,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [kafka-large-group-lost-at-failover](kafka-large-group-lost-at-failover.md) | A Kafka group with large subscriptions is forgotten when its coordinator stops |
 | [kafka-late-reset-by-librdkafka-undoes-commits](kafka-late-reset-by-librdkafka-undoes-commits.md) | A late reset by librdkafka's admin client undoes what a Kafka group's members committed before they left |
 | [kafka-late-reset-undoes-commits](kafka-late-reset-undoes-commits.md) | A tool's late reset undoes what a Kafka group's members committed before they left |
+| [kafka-read-only-producer-spins](kafka-read-only-producer-spins.md) | The idle Kafka producer of a user who only reads sent 2,000 requests a second |
 | [kafka-refused-commit-fails-others](kafka-refused-commit-fails-others.md) | A Kafka commit that finds no room fails other members' commits too |
 | [kafka-refused-commit-locks-out-consumers](kafka-refused-commit-locks-out-consumers.md) | One Kafka commit that is refused as too large keeps consumers of all other groups from joining at that listener |
 | [kafka-sweep-refuses-standalone-commit](kafka-sweep-refuses-standalone-commit.md) | Once an hour, a commit is refused if two standalone Kafka consumers share a group |
@@ -239,6 +240,8 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [model-shared-group-misses-kept-message](model-shared-group-misses-kept-message.md) | Readers of a kept topic passed over a hole in the whole log's files, though the topic's own files had those messages |
 | [name-with-lost-count-repeats-messages](name-with-lost-count-repeats-messages.md) | After a recovery that lost a name's records, its publisher resumed too early and repeated messages |
 | [name-without-resume-accepts-repeats](name-without-resume-accepts-repeats.md) | `weft publish --name` without `--resume` accepted repeats unasked, after a recovery had lost the name's count |
+| [old-client-hangs-on-hidden-topics](old-client-hangs-on-hidden-topics.md) | A reset by a client of 0.4 hung if the group had topics that its user may not see |
+| [old-client-publishes-reserved-names](old-client-publishes-reserved-names.md) | A client of 0.4 could publish to `__weft_log` and `__consumer_offsets` |
 | [operator-backup-fails-under-read-quota](operator-backup-fails-under-read-quota.md) | Under a low read quota a backup fails, and says that no broker serves a segment |
 | [operator-one-added-node-binds-cluster-to-bucket](operator-one-added-node-binds-cluster-to-bucket.md) | One added node with an archive.url binds the cluster to that bucket for good |
 | [operator-one-brokers-limit-trims-whole-log](operator-one-brokers-limit-trims-whole-log.md) | A limit for one broker deleted most of the log, though the others could take its copies |

@@ -6,8 +6,8 @@
 
 **Cause.** `GroupRoutes` sent a group's list of topics whole, since the client works out a reset from it. The group's marks named topics too, and so did the refusal of a join on other terms.
 
-**Fix.** One impossible name, `(hidden)`, stands for the hidden topics. So the list neither means all topics nor matches a member's. A reset that needs them fails as `DENIED`. Their marks are left out, and from format 5 on `JoinTerms` names a group's other topics only to admins.
+**Fix.** One [reserved name](old-client-hangs-on-hidden-topics.md), `__weft_hidden`, stands for the hidden topics. So the list neither means all topics nor matches a member's. A reset that needs them fails as `DENIED`. Their marks are left out, and from format 5 on `JoinTerms` names a group's other topics only to admins.
 
 **Test.** `HiddenFromUsersTest.aGroupsDescriptionNamesNoTopicThatItsUserMayNotSee` and `norDoesTheRefusalOfAJoinOnOtherTerms`.
 
-**Cost.** A client of 0.4 reports such a reset as a bad topic's name.
+**Cost.** Such a reset takes more rights than in 0.4, where it needed them only in a cluster with kept topics.

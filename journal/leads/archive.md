@@ -15,3 +15,4 @@ Suspicions from independent tests, and what became of each.
 | A cleaning for a size's floors also keeps a later `compact=true` from running | Already fixed | Floors are the same whoever raised them: `CompactionTest.aQuietTopicIsCompactedOnceThatIsSwitchedOn` |
 | Full disks, or more keys than fit in memory, were never tried | False | `ArchiveTest.aCopyHasReservedSpaceSoThatFullDisksCanBeTrimmed` and `moreKeysThanFitInMemoryTakeSeveralPasses` |
 | Over 2,048 files of one topic were never tried | Not settled | |
+| A key from Kafka's producers keeps its old value through compaction, once added partitions have moved it | True, as in Kafka. The manual said otherwise, and is corrected | Kafka's records are [pinned](../dense-offsets.md), so `Merge` takes their partition as chosen. Of 24 messages of 12 keys, 21 stayed with Java's hash, 22 with librdkafka's, and 12 from HTTP. Each key's last message stayed, and came last. Dropping more would empty a key in a partition whose consumer was never told |

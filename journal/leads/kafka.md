@@ -27,6 +27,7 @@
 | A standalone consumer's commit is refused once after its group is loaded anew | [Fixed](../bugs/kafka-sweep-refuses-standalone-commit.md) | `KafkaSweptGroupTest` |
 | kafkajs's overtaken retry, and an equal new send, get an error | No fix found | They are the same bytes. An offset would lose the new send, and storing would repeat the retry |
 | A batch that is sent again under a new epoch or to another partition is stored twice | No fix found | It is the same bytes as an application's new send of equal records, which must be stored |
+| One of 127,633 sends under faults was stored twice, with no disconnect to explain it | The same case, by the client's record and its code | Java's idempotent producer had `delivery.timeout.ms=200`. The partition's previous batch ended with the listener's `REQUEST_TIMED_OUT` 100 ms after this one was sent, and 119 ms before this one failed too. When an answer ends a batch, as when a disconnect does, `Sender.failBatch` has the client raise its epoch and renumber the batches in flight. The checker excuses only the disconnect. The record has no epochs, so the new one was not seen |
 | `tryPublish` can wait | [Fixed](../bugs/try-publish-waits-for-room.md) | `OutboxTest` |
 | HTTP's publisher also ends when its identity expires | Already fixed | `Publishing` replaces one that has ended for any cause |
 | Opens that a router repeats, renewals whose answer is lost, and moves of a shard cost places or end publishers | Already fixed | `IdentityLeasesTest`. The lease is stored in the bucket, so any owner has it |

@@ -18,7 +18,7 @@ Suspicions from independent tests of topics' settings, sizes and deletion, and w
 | A forgotten conditional name cannot be conditional again | Already fixed | `ForgottenTopicsTest.aConditionalNameStaysConditional` |
 | Weft's own `publishIf` also sees the keys of a topic that was deleted as empty | Already fixed | `EmptyTopicDeletionTest.theKeysOfAConditionalTopicAreFreeAfterwards` |
 | A forgotten topic's group is told of a loss that it did not have | True, within the promise | It takes the table's limits, at which the counts are gone. Silence could hide a real loss |
-| Weft's client can publish to `__weft_log` or `__consumer_offsets` | True, and nothing is lost | `TopicTable.record` always gives the whole log for the first, which has those messages too. The second is an ordinary topic, and no offsets are kept there |
+| Weft's client can publish to `__weft_log` or `__consumer_offsets` | [Fixed](../bugs/old-client-publishes-reserved-names.md) | `ReservedNamesTest` |
 | At `topics.max`, each refusal carries every name, and each lane keeps them | Fixed | [With the table's memory](../bugs/topics-table-runs-nodes-out-of-memory.md) |
 | 200,000 partitions, many settings, or the earlier partitions of reused names run a small node out of memory | Not settled | Settings and spans count against the table's 32 MiB. Floors that rise later are counted but never refused. The index's counts at these limits were not measured |
 

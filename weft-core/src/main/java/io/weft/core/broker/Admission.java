@@ -9,6 +9,7 @@ import io.weft.core.cluster.SettingsInForce;
 import io.weft.core.host.Host;
 import io.weft.core.writer.SegmentWriter;
 import io.weft.protocol.batch.BatchReader;
+import io.weft.protocol.batch.Topics;
 import io.weft.protocol.net.HedgeBudget;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
@@ -169,7 +170,8 @@ final class Admission {
             return refuse(client, batch, BrokerOutcomes.DISKS_FULL, 0);
         }
         for (int topic = 0; topic < batch.topicCount(); topic++) {
-            if (!client.principal().may(Principal.Right.PUBLISH, batch.topicName(topic))) {
+            String name = batch.topicName(topic);
+            if (Topics.isReserved(name) || !client.principal().may(Principal.Right.PUBLISH, name)) {
                 return refuse(client, batch, BrokerOutcomes.DENIED, topic);
             }
         }

@@ -81,12 +81,13 @@ public final class Producer {
         this.stored = new StoredBatches(context.loop(), context.weft().log(), context.topics());
     }
 
-    /** Opens a publisher for its identity, and closes it at once. */
+    /**
+     * Opens a publisher for its identity, and closes it at once. That takes no right, since each batch is checked, and Java's client asks
+     * again without a pause if it is refused.
+     */
     public CompletableFuture<InitProducerIdResponseData> newId(Caller caller, InitProducerIdRequestData request) {
         if (request.transactionalId() != null) {
             throw Errors.UNSUPPORTED_VERSION.exception(Discovery.NO_TRANSACTIONS);
-        } else if (!caller.principal().mayAny(Right.PUBLISH)) {
-            throw Errors.CLUSTER_AUTHORIZATION_FAILED.exception();
         }
         return context.weft().publisher().openAsync().handle((publisher, thrown) -> {
             if (thrown != null) {

@@ -14,8 +14,11 @@ public final class Topics {
     /** How many hash ranges topics fall into. */
     public static final int BUCKETS = 1 << 10;
 
-    /** Kafka's clients take these for the whole log, and for their groups' offsets. */
-    private static final Set<String> RESERVED = Set.of("__weft_log", "__consumer_offsets");
+    /** Stands for topics that a user may not see. It is a valid name, since clients pass on the names that they are given. */
+    public static final String HIDDEN = "__weft_hidden";
+
+    /** Kafka's clients take the first two for the whole log, and for their groups' offsets. */
+    private static final Set<String> RESERVED = Set.of("__weft_log", "__consumer_offsets", HIDDEN);
 
     private Topics() {}
 

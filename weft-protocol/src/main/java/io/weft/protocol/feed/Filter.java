@@ -92,7 +92,9 @@ public record Filter(
     /** Why a reader may not use this filter, or null. Without named topics it gets those that it may read. */
     public @Nullable Failure denialFor(Principal reader) {
         for (String topic : topics) {
-            if (!reader.may(Principal.Right.READ, topic)) {
+            if (topic.equals(Topics.HIDDEN)
+                    ? !reader.mayAll(Principal.Right.READ)
+                    : !reader.may(Principal.Right.READ, topic)) {
                 return new Failure(
                         Failure.Code.DENIED, "no right to read topic " + topic + ": use credentials that have it");
             }

@@ -1,5 +1,6 @@
 package io.weft.protocol.group;
 
+import io.weft.protocol.batch.Topics;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.net.Principal;
@@ -30,7 +31,7 @@ public final class GroupMessages {
     public static final long OLDEST_REVISION = -1;
 
     /** Stands in a description for all of a group's topics that the user may not see. No topic has this name. */
-    public static final String HIDDEN_TOPICS = "(hidden)";
+    public static final String HIDDEN_TOPICS = Topics.HIDDEN;
 
     public static final String NAME_RULE = "a group's name has 1 to 255 characters, and no control characters";
 

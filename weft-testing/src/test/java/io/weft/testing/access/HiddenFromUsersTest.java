@@ -14,6 +14,9 @@ import io.weft.client.Reader;
 import io.weft.client.TrimmedException;
 import io.weft.client.Weft;
 import io.weft.core.store.StoredCopies;
+import io.weft.protocol.batch.Topics;
+import io.weft.protocol.feed.Filter;
+import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages;
 import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.Endpoint;
@@ -297,5 +300,16 @@ class HiddenFromUsersTest {
                         guest.reader().group("guest").topics("public").openAsync()))
                 .hasMessageContaining("same terms")
                 .hasMessageNotContaining("salaries");
+    }
+
+    /** A client of 0.4 asks where the described topics begin, and waits for ever if a name is not valid. */
+    @Test
+    void whatStandsForHiddenTopicsIsAValidNameThatNoPrefixCanRead() {
+        assertThat(Topics.isValid(GroupMessages.HIDDEN_TOPICS)).isTrue();
+        Filter described = new Filter(List.of(GroupMessages.HIDDEN_TOPICS), Slots.ALL);
+
+        assertThat(described.denialFor(new Limited(GroupMessages.HIDDEN_TOPICS, "guest")))
+                .extracting(Failure::code)
+                .isEqualTo(Failure.Code.DENIED);
     }
 }

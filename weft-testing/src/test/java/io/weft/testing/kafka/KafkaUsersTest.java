@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
@@ -40,16 +41,22 @@ class KafkaUsersTest {
         cluster = new KafkaCluster(folder, 1, true);
     }
 
+    /** Kafka Streams opens a producer even if it only reads, and Java's asks again at once if it is refused an id. */
     @Test
-    void aProducerIdTakesSomeRightToPublish() throws Exception {
+    void aUserWhoOnlyReadsGetsAProducerIdButStoresNothing() throws Exception {
+        cluster.weft.admin().topics().create("orders", 1, Map.of()).join();
         InitProducerIdRequestData request = new InitProducerIdRequestData().setTransactionalId(null);
-        try (Line reader = connectAs("reader --read *");
-                Line writer = connectAs("writer --publish orders")) {
+        try (Line reader = connectAs("reader --read *")) {
             assertThat(reader.call(request, 4, InitProducerIdResponseData.class).errorCode())
-                    .isEqualTo(Errors.CLUSTER_AUTHORIZATION_FAILED.code());
-            assertThat(writer.call(request, 4, InitProducerIdResponseData.class).errorCode())
                     .isZero();
         }
+
+        try (var producer = cluster.producer(SecureLines.login(cluster, newToken("sender --read *")))) {
+            assertThatThrownBy(() ->
+                            producer.send(new ProducerRecord<>("orders", "x")).get())
+                    .hasCauseInstanceOf(TopicAuthorizationException.class);
+        }
+        assertThat(cluster.values("orders")).isEmpty();
     }
 
     @Test

@@ -17,19 +17,11 @@ import io.weft.protocol.batch.Compression;
 import io.weft.protocol.batch.Routing;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.memory.MemoryUse;
-import io.weft.protocol.net.Connection;
-import io.weft.protocol.net.Endpoint;
-import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Principal.Right;
-import io.weft.protocol.net.Routes;
-import io.weft.protocol.net.Service;
-import io.weft.protocol.net.Session;
 import io.weft.protocol.publish.BrokerOutcomes;
 import io.weft.protocol.publish.KeyedBatches;
-import io.weft.protocol.publish.Submissions;
-import io.weft.protocol.record.Records;
 import io.weft.testing.cluster.ConditionHistory;
 import io.weft.testing.cluster.ConditionSimulation;
 import io.weft.testing.cluster.Contender;
@@ -134,17 +126,7 @@ class ConditionsTest {
                     0);
             ByteBuf batch = builder.finish(Compression.NONE);
             Batches.stamp(batch, 0, KeyedBatches.publisher(other.equals("bucket") ? routing + 1 : routing), 0);
-            Routes routes = new Routes().onFrame(FrameType.OUTCOMES, (session, body) -> {
-                if (body.readableBytes() > BrokerOutcomes.HEADER_BYTES) {
-                    report.complete(BrokerOutcomes.code(body, body.readerIndex() + BrokerOutcomes.HEADER_BYTES));
-                }
-            });
-            Connection broker = Session.connect(loop, new Endpoint("n1:7400", Service.BROKER), routes)
-                    .connection();
-            ByteBuf frame = broker.frame(FrameType.BATCHES, 0);
-            Submissions.writeBatchPrefix(
-                    frame, 0, batch.readableBytes(), new Records().crc(batch, 0, batch.readableBytes()));
-            broker.send(frame, batch);
+            BareBatches.send(loop, batch, report);
         });
 
         assertThat(cluster.await(report)).isEqualTo(BrokerOutcomes.MALFORMED);
