@@ -14,7 +14,8 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 | [forced-trim-past-every-sample-resets-commits](forced-trim-past-every-sample-resets-commits.md) | A forced trim almost to the log's end, or a recovery that lost all stored counts, put Kafka commits out of range that had lost nothing |
 | [groups-key-or-until-reader-told-falsely](groups-key-or-until-reader-told-falsely.md) | A reader of one key, or with an end, can be stopped by a trim of messages that it would never return |
 | [groups-share-told-of-message-hidden-before](groups-share-told-of-message-hidden-before.md) | A reader of a share of the keys gets `TrimmedException` for a message that was hidden before it began |
-| [kafka-held-change-on-open-connection](kafka-held-change-on-open-connection.md) | A Kafka admin call that the network holds up can undo later changes, unless its client is Java's or has closed the connection |
+| [kafka-held-change-on-open-connection](kafka-held-change-on-open-connection.md) | A Kafka admin call that the network holds up, while its connection stays open, can undo a later change if no repeat of it has left a trace |
+| [kafka-held-up-request-lands-late](kafka-held-up-request-lands-late.md) | Without idempotence, librdkafka's held-up request is stored after later records if the producer first hears of a move on a new connection |
 | [kafka-idle-tools-reset-fails-once](kafka-idle-tools-reset-fails-once.md) | A reset by librdkafka's admin client can fail once if its connection has been idle since before the group's last commit |
 | [kafka-short-lived-producers-use-up-names](kafka-short-lived-producers-use-up-names.md) | Thirty runs of a short job with an idempotent Kafka producer use up the names, and new producers are refused for hours |
 | [kafka-topic-listing-repeats-nodes](kafka-topic-listing-repeats-nodes.md) | After listeners change, librdkafka's next listing of topics can repeat brokers, some at another's address |
@@ -24,7 +25,7 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 | [recovery-gives-up-what-a-file-still-has](recovery-gives-up-what-a-file-still-has.md) | A recovery gives up a message that a kept topic's file still has |
 | [recovery-reader-told-of-false-loss](recovery-reader-told-of-false-loss.md) | After a recovery, a reader below the brokers' first position was told of a loss that it did not have |
 | [retention-lags-through-constant-restarts](retention-lags-through-constant-restarts.md) | Retention lags by several seconds while reads are slow and the leader restarts every second |
-| [retest-java-admin-without-retries-fails](retest-java-admin-without-retries-fails.md) | Java's Kafka admin client with `retries=0` fails a change that follows a second's silence |
+| [retest-java-admin-without-retries-fails](retest-java-admin-without-retries-fails.md) | Java's Kafka admin client with `retries=0` fails a change on a connection that was idle while its topic or group changed |
 | [rights-kafka-flood-fails-stored-records](rights-kafka-flood-fails-stored-records.md) | Under a lasting flood over its quota, Kafka's producer reports many stored records as failed |
 | [small-reads-get-reader-cut-off](small-reads-get-reader-cut-off.md) | A slow reader is disconnected when the memory for answers fills while its small reads are on the disk |
 
@@ -204,7 +205,6 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [kafka-empty-group-forgets-its-kind](kafka-empty-group-forgets-its-kind.md) | A Kafka consumer group with no members loses its protocol type when its coordinator changes |
 | [kafka-failing-partition-starves-others](kafka-failing-partition-starves-others.md) | A Kafka consumer gets no records while it keeps naming a partition that has an error |
 | [kafka-fetch-overtaken-by-trim-skips](kafka-fetch-overtaken-by-trim-skips.md) | A Kafka fetch from the archive that a trim overtakes skips records, and the consumer is not told |
-| [kafka-held-up-request-lands-late](kafka-held-up-request-lands-late.md) | Without idempotence, librdkafka's request that a failure held up is stored after later records, even with `max.in.flight=1` |
 | [kafka-idle-groups-lock-out-consumers](kafka-idle-groups-lock-out-consumers.md) | Forty Kafka groups that have no members fill a listener's memory for groups, and no consumer can join for minutes |
 | [kafka-large-group-lost-at-failover](kafka-large-group-lost-at-failover.md) | A Kafka group with large subscriptions is forgotten when its coordinator stops |
 | [kafka-late-reset-by-librdkafka-undoes-commits](kafka-late-reset-by-librdkafka-undoes-commits.md) | A late reset by librdkafka's admin client undoes what a Kafka group's members committed before they left |

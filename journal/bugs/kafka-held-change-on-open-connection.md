@@ -1,14 +1,20 @@
-# A Kafka admin call that the network holds up can undo later changes, unless its client is Java's or has closed the connection
+# A Kafka admin call that the network holds up, while its connection stays open, can undo a later change if no repeat of it has left a trace
 
-**Open.** It is what [the fix for late admin calls](peers-late-kafka-admin-call-erases-topic.md) left.
+**Open.** It is what [the fix for late admin calls](peers-late-kafka-admin-call-erases-topic.md) left, and has been narrowed.
 
-**Cause.** A held request and a timely one on an idle connection are the same bytes. Only Java's client tries again, so refusing both would fail the others in plain use.
+**How it showed.** A deletion was held, and repeated at another listener. The topic was created again, and the first copy deleted it.
 
-Two more gaps follow from the code, and have not been staged. A listener can pause in the one round trip between its last check and learning the revision.
-And a held commit can bring back a group that was deleted through another listener or by Weft's tools, if its coordinator does not hold it then.
+**Cause.** A held request and a timely one on an idle connection are the same bytes.
 
-**What is left to try.** Refuse a change only if its topic has changed since the silence began. Check the connection after the revision is learned.
+**What is fixed.** [`Conflicts`](../kafka-late-changes.md) refuses any client's deletion of a topic, deletion of all records, or change of a setting, if the same has been done during the silence.
+A change is dropped if its listener has paused or its connection has closed by the time that a revision is learned.
+A held commit brings back no group that its coordinator had let go, or that was coordinated elsewhere during the silence.
 
-**What to do.** Delete and change topics with Java's tools or Weft's.
+**What remains.** The client gave the call up and did not repeat it, or the repeat found no topic at another listener. Someone then creates or changes the topic, and the held call arrives.
+Those are exactly the events of an idle tool that deletes a topic which someone else has created, so no listener can refuse one and make the other. Java's client is refused in both, since it tries again.
 
-**Test.** `KafkaLateChangesTest.aHeldDeletionOnAConnectionThatStaysOpenSparesANewerTopic` is expected to fail.
+**What to do.** Close an admin client whose call has timed out, or use Java's tools or Weft's.
+
+**Test.** `KafkaLateChangesTest`, in which `aHeldDeletionWhoseRepeatFoundNothingElsewhereSparesANewerTopic` is expected to fail. `anIdleToolChangesAndDeletesWhatOthersHaveCreatedAndChanged` is its twin.
+
+**Cost.** An idle tool fails once with `NOT_CONTROLLER` if others have deleted and created its topic, emptied its partition or changed its setting twice. A new group's first commit can be refused once after its coordinator has moved.

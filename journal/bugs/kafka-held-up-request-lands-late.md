@@ -1,6 +1,6 @@
-# Without idempotence, librdkafka's request that a failure held up is stored after later records, even with `max.in.flight=1`
+# Without idempotence, librdkafka's held-up request is stored after later records if the producer first hears of a move on a new connection
 
-**Fixed.** Found by an independent test of Kafka's clients.
+**Open.** Found by an independent test of Kafka's clients. The case that it showed, on a connection older than the move, is fixed.
 
 **How it showed.** Packets to a leader were lost for 20 s, while another listener came back and took the partition. Of 2,000 records, 13 were stored after later ones.
 
@@ -19,4 +19,8 @@ With librdkafka 2.13.2 and 2.0.2, the first case had 8 and 10 records out of ord
 
 **Cost.** When a listener comes, such producers connect again, and a request that was open at a healthy leader can be stored twice.
 
-**Limits.** A producer that first hears of a move on a connection made since is not helped. Before 2.10, its connection to the listener that answers is left alone, so that kcat never loses all at once. Neither case has been staged.
+**What remains.** A producer that first hears of a move on a connection made since is not helped. Before 2.10, its connection to the listener that answers is left alone, so that kcat never loses all at once. Neither case has been staged with a real client.
+No request names its producer, so a new connection cannot be told from those that the entries themselves cause. Telling every new one would keep producers connecting for as long as that lasted, and [garble](kafka-topic-listing-repeats-nodes.md) each `kcat -L`.
+`KafkaLateRequestsTest.aProducerThatFirstHearsOfAMoveOnANewConnectionIsToldToo` is expected to fail.
+
+**What to do.** Set `enable.idempotence=true`.

@@ -11,4 +11,4 @@
 
 **Test.** `KafkaLateChangesTest.aLateCommitDoesNotBringADeletedGroupBack`.
 
-**Cost.** A standalone consumer's first commit after its group's deletion, or after a pause of its coordinator, is refused once. [A new coordinator](kafka-held-change-on-open-connection.md) knows of no deletion.
+**Cost.** A standalone consumer's first commit after its group's deletion, or after a pause of its coordinator, is refused once. Deletions elsewhere needed [a later fix](kafka-held-change-on-open-connection.md).

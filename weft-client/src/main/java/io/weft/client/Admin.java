@@ -43,6 +43,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 
@@ -266,6 +267,10 @@ public final class Admin {
 
     /** For Weft's own commands: makes any change, such as one to the cluster's users. */
     public <R> CompletableFuture<R> change(AdminChange<R> request) {
+        return change(request, () -> true);
+    }
+
+    <R> CompletableFuture<R> change(AdminChange<R> request, BooleanSupplier isAwaited) {
         return turns.take(
                 "",
                 () -> Weft.start(context.loop(), (onMade, onFailure) -> {
@@ -277,7 +282,8 @@ public final class Admin {
                                     context,
                                     revision -> ChangeCluster.of(new Ticket(id, revision), request),
                                     Times.REQUEST_NS,
-                                    Times.RELAYED_CALL_NS)
+                                    Times.RELAYED_CALL_NS,
+                                    isAwaited)
                             .map(verdict -> Wire.fromBytes(verdict.reply(), Wire.replyType(request)))
                             .start(onMade, onFailure);
                 }));

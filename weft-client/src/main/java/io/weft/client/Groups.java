@@ -1,5 +1,6 @@
 package io.weft.client;
 
+import io.weft.client.context.Call;
 import io.weft.client.read.ReadLoop;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.front.Buckets;
@@ -31,6 +32,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 
 /**
@@ -197,7 +199,14 @@ public final class Groups {
     }
 
     public CompletableFuture<Void> deleteAsync(String group) {
-        return turns.take(checkName(group), () -> change(revision -> new DeleteGroup(group, revision)));
+        return deleteWhile(group, () -> true);
+    }
+
+    /** For the Kafka listener: the same, but it stops once its own client may no longer wait. */
+    public CompletableFuture<Void> deleteWhile(String group, BooleanSupplier isAwaited) {
+        Call<Attempt> deletion = home.change(revision -> new DeleteGroup(group, revision), isAwaited);
+        return turns.take(
+                checkName(group), () -> Weft.start(home.loop(), deletion).thenAccept(made -> {}));
     }
 
     /** Forgets a group whose last commit had that fence. Fails as {@code FENCED} if it has another, or changes meanwhile. */
@@ -311,7 +320,7 @@ public final class Groups {
     }
 
     CompletableFuture<Void> change(LongFunction<Request<Attempt>> atRevision) {
-        return Weft.start(home.loop(), home.change(atRevision)).thenAccept(made -> {});
+        return Weft.start(home.loop(), home.change(atRevision, () -> true)).thenAccept(made -> {});
     }
 
     <R> CompletableFuture<R> ask(Request<R> request) {

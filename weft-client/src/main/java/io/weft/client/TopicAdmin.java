@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -84,9 +85,15 @@ public final class TopicAdmin {
 
     /** For Weft's own use: makes each change that is not refused, or with {@code checkOnly} none. */
     public CompletableFuture<List<Refused>> change(List<TopicChange> changes, boolean checkOnly) {
+        return change(changes, checkOnly, () -> true);
+    }
+
+    /** For the Kafka listener: the same, but it stops once its own client may no longer wait. */
+    public CompletableFuture<List<Refused>> change(
+            List<TopicChange> changes, boolean checkOnly, BooleanSupplier isAwaited) {
         return inPieces(
                 changes,
-                (first, piece) -> admin.change(new ChangeTopics(piece, checkOnly))
+                (first, piece) -> admin.change(new ChangeTopics(piece, checkOnly), isAwaited)
                         .thenApply(outcome -> outcome.refused().stream()
                                 .map(one -> new Refused(first + one.change(), one.reason(), one.message()))
                                 .toList()));

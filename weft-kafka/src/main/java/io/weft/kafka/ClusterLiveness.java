@@ -33,6 +33,7 @@ public final class ClusterLiveness {
     private final ArrayDeque<Long> endsAtTicks = new ArrayDeque<>();
     private volatile long logEnd;
     private volatile long tickedNs;
+    private volatile long wokeNs = System.nanoTime();
     private volatile int ticksSincePause = SETTLING_TICKS;
     private volatile long settledEnd;
     private volatile boolean lost;
@@ -55,6 +56,11 @@ public final class ClusterLiveness {
     /** From any thread. Whether what is read or accepted now may have waited out a pause of this process. */
     boolean hasJustWoken() {
         return isLate() || ticksSincePause < SETTLING_TICKS;
+    }
+
+    /** From any thread. Whether this process has paused since a time, by {@link System#nanoTime}. */
+    boolean hasPausedSince(long sinceNs) {
+        return isLate() || wokeNs - sinceNs > 0;
     }
 
     /** From any thread. Where the log ended a second ago, not counting any pause of this process. */
@@ -86,6 +92,7 @@ public final class ClusterLiveness {
 
     private void tick() {
         ticksSincePause = isLate() && first.isDone() ? 0 : Math.min(SETTLING_TICKS, ticksSincePause + 1);
+        wokeNs = ticksSincePause == 0 ? System.nanoTime() : wokeNs;
         tickedNs = loop.nowNs();
         loop.schedule(Times.POLL_NS, this::tick);
         endsAtTicks.add(logEnd);

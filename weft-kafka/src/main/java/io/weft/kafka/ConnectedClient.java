@@ -106,7 +106,7 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
         this.lane = lane;
         this.login = login;
         this.framer = new Framer(channel, lane, this);
-        this.peer = new Peer(channel, () -> isIdle() && framer.isEmpty());
+        this.peer = new Peer(channel, lane.control().liveness, () -> isIdle() && framer.isEmpty());
         this.openRequests = new OpenRequests(lane.control().listeners);
         this.responses = new Responses(
                 lane.loop(),

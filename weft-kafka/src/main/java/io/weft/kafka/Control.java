@@ -13,6 +13,7 @@ import io.weft.kafka.group.Sweeper;
 import io.weft.kafka.group.Takeovers;
 import io.weft.kafka.offset.PartitionExtents;
 import io.weft.kafka.topic.ConfigRequests;
+import io.weft.kafka.topic.Conflicts;
 import io.weft.kafka.topic.Discovery;
 import io.weft.kafka.topic.RecordDeletion;
 import io.weft.kafka.topic.TopicRequests;
@@ -47,6 +48,7 @@ import org.apache.kafka.common.requests.MetadataRequest;
 /** The loop that keeps topics and groups, apart from those that move records, so that load does not delay heartbeats. */
 final class Control {
     final TopicTable topics;
+    final Conflicts conflicts;
     final Listeners listeners;
     final ClusterLiveness liveness;
     final HangUps hangUps = new HangUps();
@@ -66,6 +68,7 @@ final class Control {
         listeners = new Listeners(loop, weft, options.nodeId());
         this.loop = loop;
         topics = new TopicTable(loop, weft, options.nodeId());
+        conflicts = new Conflicts(topics);
         discovery = new Discovery(options.clusterId(), options.epochs(), listeners, topics);
         topicRequests = new TopicRequests(topics, options.shared());
         records = new RecordDeletion(topics, weft.log());

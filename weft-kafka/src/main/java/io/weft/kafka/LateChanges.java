@@ -4,12 +4,14 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.Software;
+import io.weft.kafka.topic.Conflicts;
 import io.weft.protocol.time.Times;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 
 /**
@@ -17,8 +19,8 @@ import org.apache.kafka.common.requests.AbstractRequest;
  * revision, so one that was held up would undo whatever has been done since.
  *
  * <p>One that may have waited out a pause of this listener is refused. One that ends a silence may have been held by the network.
- * Java's client is made to send that again. Others would not, so theirs waits to see if the end of its connection follows.
- * The changes that are queued behind it share that wait.
+ * It waits to see if the end of its connection follows, and the changes that are queued behind it share that wait. Then it is
+ * refused if it {@link Conflicts conflicts} with what was done to its topic during the silence. A group checks that by itself.
  */
 final class LateChanges {
     private static final Set<ApiKeys> CHANGES = EnumSet.of(
@@ -35,10 +37,14 @@ final class LateChanges {
     private final Peer peer;
     private long passedNs;
 
+    /** When the first change after the latest silence was checked. What has been done since may be this connection's own work. */
+    private long resumedNs;
+
     LateChanges(Lane lane, Peer peer) {
         this.lane = lane;
         this.peer = peer;
         this.passedNs = peer.connectedNs;
+        this.resumedNs = peer.connectedNs;
     }
 
     /** Completes on the lane when the request may begin. It throws or fails if it may not. */
@@ -51,20 +57,33 @@ final class LateChanges {
             return completedFuture(null);
         }
         boolean endsSilence = endsSilence();
-        refuseIf(mayHaveWaitedOutPause() || (endsSilence && caller.software() == Software.JAVA), caller);
+        refuseIf(mayHaveWaitedOutPause(), caller);
         boolean waits = endsSilence && System.nanoTime() - passedNs > Times.CALL_NS;
         CompletableFuture<Void> waited = new CompletableFuture<>();
         lane.loop().schedule(waits ? Times.SHORT_CALL_NS : 0, () -> waited.complete(null));
         // A listener that is cut off from the root waits here, where it can still drop the request.
         return waited.thenCompose(done -> lane.after(lane.control().topics.refresh()))
                 .thenRun(() -> {
-                    refuseIf(!peer.isConnected() || mayHaveWaitedOutPause(), caller);
+                    refuseIf(!caller.isAwaited().getAsBoolean() || mayHaveWaitedOutPause(), caller);
                     passedNs = System.nanoTime();
+                    resumedNs = resumedNs - peer.quietNs() > 0 ? resumedNs : passedNs;
+                    if (resumedNs - peer.quietNs() > Times.CALL_NS
+                            && lane.control().conflicts.exist(caller, request.data(), peer.quietNs(), resumedNs)) {
+                        throw refusal(caller);
+                    }
                 });
     }
 
+    /** Java's client repeats any call after a close. Others need their connection, and some repeat a deletion after this error. */
+    private static RuntimeException refusal(Caller caller) {
+        return caller.software() == Software.JAVA
+                ? caller.refuseAsLate()
+                : Errors.NOT_CONTROLLER.exception(
+                        "the topic has changed since this request may have been sent: repeat it if you still mean it");
+    }
+
     private boolean endsSilence() {
-        return peer.unansweredNs() > Times.CALL_NS;
+        return System.nanoTime() - peer.quietNs() > Times.CALL_NS;
     }
 
     private boolean mayHaveWaitedOutPause() {

@@ -19,12 +19,14 @@ final class Peer {
     final long connectedNs = System.nanoTime();
 
     private final Channel channel;
+    private final ClusterLiveness liveness;
     private final BooleanSupplier isQuiet;
     private Software software = Software.PERHAPS_KAFKAJS;
     private long quietNs = connectedNs;
 
     /** @param isQuiet whether all that has arrived has been answered */
-    Peer(Channel channel, BooleanSupplier isQuiet) {
+    Peer(Channel channel, ClusterLiveness liveness, BooleanSupplier isQuiet) {
+        this.liveness = liveness;
         this.channel = channel;
         this.isQuiet = isQuiet;
     }
@@ -37,18 +39,14 @@ final class Peer {
         return ((InetSocketAddress) channel.remoteAddress()).getHostString();
     }
 
-    boolean isConnected() {
-        return channel.isOpen();
-    }
-
     /** Whether it has never had all its requests answered. */
     boolean isNew() {
         return quietNs == connectedNs;
     }
 
-    /** How long ago it last had all its requests answered, or else connected. */
-    long unansweredNs() {
-        return System.nanoTime() - quietNs;
+    /** When it last had all its requests answered, or else connected. */
+    long quietNs() {
+        return quietNs;
     }
 
     void onRequest(AbstractRequest request) {
@@ -64,6 +62,7 @@ final class Peer {
     }
 
     Caller caller(RequestHeader header, Principal principal) {
+        long readNs = System.nanoTime();
         return new Caller(
                 principal,
                 software,
@@ -72,6 +71,7 @@ final class Peer {
                 "/" + host(),
                 connectedNs,
                 untilSilentNs() > 0 ? OptionalLong.empty() : OptionalLong.of(quietNs),
+                () -> channel.isOpen() && !liveness.hasPausedSince(readNs),
                 channel::close);
     }
 

@@ -4,6 +4,7 @@ import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Guarded;
 import io.weft.protocol.wire.Request;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 
@@ -15,10 +16,14 @@ import java.util.function.LongFunction;
  * UNREACHABLE}, which leaves the outcome open.
  */
 public final class GuardedChange<A extends Guarded.Answer> {
+    private static final Failure GIVEN_UP = new Failure(
+            Failure.Code.UNREACHABLE, "the change was given up, since its sender may no longer wait for it");
+
     private final ClientContext context;
     private final LongFunction<Request<A>> atRevision;
     private final long deadlineNs;
     private final long attemptNs;
+    private final BooleanSupplier isAwaited;
     private final Consumer<A> onMade;
     private final Consumer<Failure> onFailure;
 
@@ -33,12 +38,14 @@ public final class GuardedChange<A extends Guarded.Answer> {
             LongFunction<Request<A>> atRevision,
             long timeoutNs,
             long attemptNs,
+            BooleanSupplier isAwaited,
             Consumer<A> onMade,
             Consumer<Failure> onFailure) {
         this.context = context;
         this.atRevision = atRevision;
         this.deadlineNs = context.loop().nowNs() + timeoutNs;
         this.attemptNs = attemptNs;
+        this.isAwaited = isAwaited;
         this.onMade = onMade;
         this.onFailure = onFailure;
     }
@@ -52,7 +59,18 @@ public final class GuardedChange<A extends Guarded.Answer> {
     /** The same, for a request that a healthy node may take up to {@code attemptNs} to answer. */
     public static <A extends Guarded.Answer> Call<A> of(
             ClientContext context, LongFunction<Request<A>> atRevision, long timeoutNs, long attemptNs) {
-        return (onMade, onFailure) -> new GuardedChange<>(context, atRevision, timeoutNs, attemptNs, onMade, onFailure)
+        return of(context, atRevision, timeoutNs, attemptNs, () -> true);
+    }
+
+    /** The same on behalf of another sender. A revision counts only if that one is found to wait after it was learned. */
+    public static <A extends Guarded.Answer> Call<A> of(
+            ClientContext context,
+            LongFunction<Request<A>> atRevision,
+            long timeoutNs,
+            long attemptNs,
+            BooleanSupplier isAwaited) {
+        return (onMade, onFailure) -> new GuardedChange<>(
+                        context, atRevision, timeoutNs, attemptNs, isAwaited, onMade, onFailure)
                 .ask(Guarded.NO_REVISION);
     }
 
@@ -89,6 +107,8 @@ public final class GuardedChange<A extends Guarded.Answer> {
             onMade.accept(answer);
         } else if (refusal != null) {
             fail(refusal, false);
+        } else if (!isAwaited.getAsBoolean()) {
+            onFailure.accept(GIVEN_UP);
         } else {
             inDoubt |= answer.leavesDoubt(sentAgain);
             ask(answer.revision());

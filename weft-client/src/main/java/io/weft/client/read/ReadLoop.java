@@ -11,6 +11,7 @@ import io.weft.protocol.front.Describe.Topology;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.net.History;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.topicindex.AskIndexers;
 import io.weft.protocol.topicindex.AskPlaces.Answer;
 import io.weft.protocol.topicindex.AskPlaces.Question;
@@ -25,6 +26,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.LongFunction;
@@ -179,8 +181,8 @@ public final class ReadLoop {
     }
 
     /** Makes a change through any node's {@code FRONT} service. */
-    public <A extends Guarded.Answer> Call<A> change(LongFunction<Request<A>> atRevision) {
-        return GuardedChange.of(client, atRevision, TIMEOUT_NS);
+    public <A extends Guarded.Answer> Call<A> change(LongFunction<Request<A>> atRevision, BooleanSupplier isAwaited) {
+        return GuardedChange.of(client, atRevision, TIMEOUT_NS, Times.SHORT_CALL_NS, isAwaited);
     }
 
     /** Asks any node's {@code LAG} service. */

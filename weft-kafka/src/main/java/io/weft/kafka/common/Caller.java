@@ -2,6 +2,7 @@ package io.weft.kafka.common;
 
 import io.weft.protocol.net.Principal;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -10,6 +11,7 @@ import org.apache.kafka.common.protocol.Errors;
  *
  * @param connectedNs when its connection was accepted, by {@link System#nanoTime}
  * @param silentSinceNs when the silence began that this request ends. The network may have held it since. It is empty if the request follows an answer closely
+ * @param isAwaited whether that connection is still open, and the listener has not paused since it read the request. From any thread
  * @param hangUp closes that connection, from any thread
  */
 public record Caller(
@@ -20,13 +22,19 @@ public record Caller(
         String host,
         long connectedNs,
         OptionalLong silentSinceNs,
+        BooleanSupplier isAwaited,
         Runnable hangUp) {
     /** The listener itself. */
-    public static final Caller SELF =
-            new Caller(Principal.TRUSTED, Software.UNNAMED, (short) 0, "", "", 0, OptionalLong.empty(), () -> {});
+    public static final Caller SELF = new Caller(
+            Principal.TRUSTED, Software.UNNAMED, (short) 0, "", "", 0, OptionalLong.empty(), () -> true, () -> {});
 
     public Quirks quirks() {
         return software.quirks();
+    }
+
+    /** Whether the network may have held the request since before a time. */
+    public boolean wasSilentAt(long atNs) {
+        return silentSinceNs.stream().anyMatch(sinceNs -> sinceNs - atNs < 0);
     }
 
     /** Refuses a request that its sender may have given up. A client that means it sends it again, on a new connection. */

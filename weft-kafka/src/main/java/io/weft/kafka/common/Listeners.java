@@ -9,6 +9,7 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.netty.Addresses;
 import io.weft.protocol.time.Times;
 import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -32,11 +33,15 @@ public final class Listeners {
     /** A turn of the ring divided by the golden ratio. Its multiples are spread evenly, however many there are. */
     private static final int GOLDEN_STEP = 0x9E3779B9;
 
+    /** Beyond this many earlier lists of listeners, the earliest is forgotten. */
+    private static final int MAX_EARLIER = 64;
+
     private final Loop loop;
     private final Weft weft;
     private final int selfId;
     private final DisconnectedOnce disconnectedOnce = new DisconnectedOnce();
     private final Map<Integer, Move> lastMoves = new ConcurrentHashMap<>();
+    private final ArrayDeque<Earlier> earlier = new ArrayDeque<>();
     private volatile List<Node> nodes = List.of();
     private volatile OptionalLong tookOverNs = OptionalLong.empty();
     private long version;
@@ -45,6 +50,8 @@ public final class Listeners {
 
     /** A listener has lost partitions, at a time by {@link System#nanoTime}. */
     private record Move(Node from, long atNs) {}
+
+    private record Earlier(List<Node> nodes, long untilNs) {}
 
     public Listeners(Loop loop, Weft weft, int selfId) {
         this.loop = loop;
@@ -110,9 +117,12 @@ public final class Listeners {
 
     /** Not node 1 if there is another, since kafkajs may still know a stand-in by that id, and would look for no other. */
     public Node coordinator(String group) {
-        List<Node> now = nodes;
-        boolean spared = now.size() > 1 && now.get(0).id() == KafkaJs.LEADER_ID;
-        return chosen(spared ? now.subList(1, now.size()) : now, group);
+        return coordinator(nodes, group);
+    }
+
+    private static Node coordinator(List<Node> among, String group) {
+        boolean spared = among.size() > 1 && among.get(0).id() == KafkaJs.LEADER_ID;
+        return chosen(spared ? among.subList(1, among.size()) : among, group);
     }
 
     /** By rendezvous hashing, so a name moves only when its own listener goes, or a better one comes. */
@@ -124,6 +134,13 @@ public final class Listeners {
 
     public boolean coordinates(String group) {
         return coordinator(group).id() == selfId;
+    }
+
+    /** On the loop. Whether another listener has coordinated a group since a time, by {@link System#nanoTime}. */
+    public boolean wasElsewhereSince(String group, long sinceNs) {
+        return earlier.stream()
+                .anyMatch(then -> then.untilNs - sinceNs > 0
+                        && coordinator(then.nodes, group).id() != selfId);
     }
 
     /** On the loop. The version of the cluster's view that this listener knows. */
@@ -165,6 +182,12 @@ public final class Listeners {
     }
 
     private void noteMoves(List<Node> now) {
+        if (!nodes.isEmpty()) {
+            earlier.add(new Earlier(nodes, System.nanoTime()));
+        }
+        if (earlier.size() > MAX_EARLIER) {
+            earlier.remove();
+        }
         boolean oneCame = !nodes.containsAll(now);
         nodes.stream()
                 .filter(node -> oneCame || !now.contains(node))

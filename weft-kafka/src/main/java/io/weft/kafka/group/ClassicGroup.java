@@ -68,6 +68,7 @@ final class ClassicGroup {
         }
     }
 
+    final CompletableFuture<Void> deposed = new CompletableFuture<>();
     private final Loop loop;
     private final Listeners listeners;
     private final FencedOffsets register;
@@ -83,7 +84,6 @@ final class ClassicGroup {
     private long notBeforeNs;
     private long usedNs;
     private boolean assigned;
-    private boolean deposed;
 
     ClassicGroup(Loop loop, long process, Listeners listeners, FencedOffsets.Taken taken) {
         this.loop = loop;
@@ -202,6 +202,13 @@ final class ClassicGroup {
                 .copy(); // The caller may cancel it.
     }
 
+    CompletableFuture<Void> removeOffsets(Caller caller, Map<String, Offset> removals) {
+        if (order.mayPrecedeLastCommit(caller)) {
+            throw caller.refuseAsLate();
+        }
+        return store(caller, removals);
+    }
+
     boolean hasOffset(String name) {
         return order.has(name);
     }
@@ -242,7 +249,7 @@ final class ClassicGroup {
 
     /** Counts a sweep if the group is empty and unused, and lets it go, since that write may end it. */
     CompletableFuture<Void> age(long passedNs, long expiryNs) {
-        if (idleness.skipsSweep() || !isEmpty() || deposed) {
+        if (idleness.skipsSweep() || !isEmpty() || isDeposed()) {
             return completedFuture(null);
         }
         depose();
@@ -283,7 +290,7 @@ final class ClassicGroup {
     }
 
     boolean isDeposed() {
-        return deposed;
+        return deposed.isDone();
     }
 
     long usedNs() {
@@ -292,7 +299,7 @@ final class ClassicGroup {
 
     /** Sends those who wait to look for the coordinator again. */
     void depose() {
-        deposed = true;
+        deposed.complete(null);
         members.values().forEach(member -> member.refuse(Errors.NOT_COORDINATOR));
     }
 
@@ -405,7 +412,7 @@ final class ClassicGroup {
                 .exceptionallyCompose(thrown -> writeIfFull(thrown, roster.outline(), stored))
                 .exceptionallyCompose(thrown -> writeIfFull(thrown, GroupRoster.EMPTY, stored))
                 .whenComplete((done, thrown) -> {
-                    if (state == State.SYNCING && generation == stored && !deposed) {
+                    if (state == State.SYNCING && generation == stored && !isDeposed()) {
                         onRosterStored(thrown == null);
                     }
                 });

@@ -121,9 +121,12 @@ final class CommitOrder {
 
     /** Java's client tries again. Others may not, so they are refused only after a silence, and those with no name never. */
     private boolean isChecked(Caller caller) {
-        return caller.software() == Software.JAVA
-                || (caller.software().isNamed()
-                        && caller.silentSinceNs().stream().anyMatch(sinceNs -> sinceNs - committedNs < 0));
+        return caller.software() == Software.JAVA || (caller.software().isNamed() && caller.wasSilentAt(committedNs));
+    }
+
+    /** Whether a request that its client would repeat may have been sent before the last commit, of whichever offsets. */
+    boolean mayPrecedeLastCommit(Caller caller) {
+        return caller.software() == Software.JAVA && caller.wasSilentAt(committedNs);
     }
 
     /** About what it takes on the heap. */

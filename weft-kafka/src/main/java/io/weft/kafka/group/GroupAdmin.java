@@ -8,6 +8,7 @@ import io.weft.client.Groups;
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.Futures;
 import io.weft.kafka.common.Operations;
+import io.weft.kafka.common.Software;
 import io.weft.protocol.group.GroupMessages;
 import io.weft.protocol.net.Principal.Right;
 import io.weft.protocol.wire.Failure;
@@ -112,11 +113,20 @@ public final class GroupAdmin {
     private CompletableFuture<Void> delete(Caller caller, String name) {
         return KafkaCoordinator.read(store, caller, name)
                 .thenCompose(seen -> seen.filter(KafkaCoordinator::isWeftsOwn).isPresent()
-                        ? store.deleteAsync(name)
+                        ? deleteWeftsOwn(caller, name)
                         : coordinator.with(caller, name, false, group -> group.delete(caller)))
                 .thenRun(() -> coordinator.onDeleted(name))
                 .exceptionallyCompose(thrown -> failedFuture(
                         Futures.is(thrown, Failure.Code.INVALID) ? Errors.NON_EMPTY_GROUP.exception() : thrown));
+    }
+
+    /** No listener sees such a group's commits, so Java's client, which repeats a refused call, is refused after any silence. */
+    private CompletableFuture<Void> deleteWeftsOwn(Caller caller, String name) {
+        if (coordinator.mayPrecedeDeletion(caller, name)
+                || (caller.software() == Software.JAVA && caller.silentSinceNs().isPresent())) {
+            throw caller.refuseAsLate();
+        }
+        return store.deleteWhile(name, caller.isAwaited());
     }
 
     /** A few at a time, since each may have to be read with all its offsets. */

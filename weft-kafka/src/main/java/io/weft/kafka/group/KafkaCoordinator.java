@@ -68,7 +68,12 @@ public final class KafkaCoordinator {
     private final long process;
     private final Map<String, ClassicGroup> groups = new HashMap<>();
     private final Map<String, CompletableFuture<Void>> loading = new HashMap<>();
-    private final DeletedGroups deleted = new DeletedGroups();
+
+    /** A request that was sent before a group was deleted must not bring it back. */
+    private final GroupTimes deleted = new GroupTimes();
+
+    /** What orders a group's commits goes when it is let go. If it is absent afterwards, others have deleted it. */
+    private final GroupTimes letGo = new GroupTimes();
 
     /** For each held group, the user that had it loaded. */
     private final Map<String, Long> users = new HashMap<>();
@@ -227,6 +232,10 @@ public final class KafkaCoordinator {
         deleted.add(name);
     }
 
+    boolean mayPrecedeDeletion(Caller caller, String name) {
+        return deleted.mayFollow(caller, name);
+    }
+
     boolean coordinates(String name) {
         return listeners.coordinates(name);
     }
@@ -321,12 +330,19 @@ public final class KafkaCoordinator {
                         "Kafka's clients were refused group {}, which Weft's readers use: give them another name",
                         name);
                 throw Errors.INVALID_GROUP_ID.exception();
+            } else if (seen.isEmpty() && create && mayHaveBeenDeletedUnseen(caller, name)) {
+                throw caller.refuseAsLate();
             }
             return seen.filter(info -> !isWeftsOwn(info)).isEmpty() && !create
                     ? completedFuture(null)
                     : FencedOffsets.take(store.forUser(caller.principal()), name, listeners.selfId())
                             .thenAccept(taken -> hold(caller, name, taken));
         });
+    }
+
+    private boolean mayHaveBeenDeletedUnseen(Caller caller, String name) {
+        return letGo.mayFollow(caller, name)
+                || caller.silentSinceNs().stream().anyMatch(sinceNs -> listeners.wasElsewhereSince(name, sinceNs));
     }
 
     /** Its position would hide the lag of Kafka's consumers, so the shard takes no listener's write to it. */
@@ -343,6 +359,7 @@ public final class KafkaCoordinator {
         // Its size shows only now, so one group at most passes the limit.
         reserve(caller, ClassicGroup.OBJECT_BYTES, false, name);
         ClassicGroup group = new ClassicGroup(loop, process, listeners, taken);
+        group.deposed.thenRun(() -> letGo.add(name));
         groups.put(name, group);
         users.put(name, caller.principal().id());
         memory.take(group.bytes() - ClassicGroup.OBJECT_BYTES);

@@ -229,7 +229,7 @@ public final class Offsets {
                                 .setErrorCode(error.code()));
             }
         }
-        return group.store(caller, removals).thenApply(stored -> response);
+        return group.removeOffsets(caller, removals).thenApply(stored -> response);
     }
 
     /** librdkafka retries a commit under the id that it had then, and a fence for that would end it. A heartbeat tells of a real one. */

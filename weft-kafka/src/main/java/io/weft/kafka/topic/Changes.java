@@ -1,5 +1,6 @@
 package io.weft.kafka.topic;
 
+import io.weft.kafka.common.Caller;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Principal.Right;
@@ -18,11 +19,13 @@ import org.apache.kafka.common.requests.ApiError;
 /** The changes of topics that one of Kafka's requests asks for. Each is made or refused by itself. */
 final class Changes {
     private final TopicTable table;
+    private final Caller caller;
     private final List<TopicChange> changes = new ArrayList<>();
     private final List<Consumer<ApiError>> listeners = new ArrayList<>();
 
-    Changes(TopicTable table) {
+    Changes(TopicTable table, Caller caller) {
         this.table = table;
+        this.caller = caller;
     }
 
     static void check(boolean valid, Errors error, String message) {
@@ -58,7 +61,7 @@ final class Changes {
     /** As a rule, this listener's table has the changes before their outcomes are told. */
     CompletableFuture<Void> submit(boolean checkOnly) {
         return table.admin()
-                .change(changes, checkOnly)
+                .change(changes, checkOnly, caller.isAwaited())
                 .thenCompose(refused -> table.refreshIfQuick().thenRun(() -> tell(refused)));
     }
 

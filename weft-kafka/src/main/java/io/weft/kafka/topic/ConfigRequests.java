@@ -62,7 +62,7 @@ public final class ConfigRequests {
     public CompletableFuture<IncrementalAlterConfigsResponseData> alter(
             Caller caller, IncrementalAlterConfigsRequestData request) {
         IncrementalAlterConfigsResponseData response = new IncrementalAlterConfigsResponseData();
-        Changes changes = new Changes(table);
+        Changes changes = new Changes(table, caller);
         byName(request.resources(), entry -> new Resource(entry.resourceType(), entry.resourceName()))
                 .forEach((resource, entries) -> changes.add(
                         () -> configure(
@@ -85,7 +85,7 @@ public final class ConfigRequests {
     /** The older request, after which a topic has only the settings that it gives. */
     public CompletableFuture<AlterConfigsResponseData> replace(Caller caller, AlterConfigsRequestData request) {
         AlterConfigsResponseData response = new AlterConfigsResponseData();
-        Changes changes = new Changes(table);
+        Changes changes = new Changes(table, caller);
         byName(request.resources(), entry -> new Resource(entry.resourceType(), entry.resourceName()))
                 .forEach((resource, entries) -> changes.add(
                         () -> configure(

@@ -64,7 +64,7 @@ public final class RecordDeletion {
                                     Lookup.end(cut.partition),
                                     Lookup.atOffset(cut.partition, Math.max(0, cut.offset))));
                 })
-                .thenCompose(answers -> raiseFloors(all, answers))
+                .thenCompose(answers -> raiseFloors(caller, all, answers))
                 .thenCompose(done -> ask(all, cut -> List.of(Lookup.start(cut.partition))))
                 .thenApply(answers -> {
                     for (int i = 0; i < all.size(); i++) {
@@ -111,8 +111,8 @@ public final class RecordDeletion {
                         () -> Errors.REQUEST_TIMED_OUT.exception("records can be deleted once the upgrade has ended")));
     }
 
-    private CompletableFuture<Void> raiseFloors(List<Cuts> all, List<Answer> answers) {
-        Changes changes = new Changes(table);
+    private CompletableFuture<Void> raiseFloors(Caller caller, List<Cuts> all, List<Answer> answers) {
+        Changes changes = new Changes(table, caller);
         for (int i = 0; i < all.size(); i++) {
             Cuts topic = all.get(i);
             Answer answer = answers.get(i);

@@ -5,6 +5,7 @@ import static io.weft.kafka.topic.Changes.check;
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.SharedSettings;
 import io.weft.protocol.admin.SettingsMessages.SettingText;
+import io.weft.protocol.batch.Topics;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Principal.Right;
 import io.weft.protocol.topic.TopicChange;
@@ -55,7 +56,7 @@ public final class TopicRequests {
         CreateTopicsResponseData response = new CreateTopicsResponseData();
         return table.refresh()
                 .thenCompose(fresh -> {
-                    Changes changes = new Changes(table);
+                    Changes changes = new Changes(table, caller);
                     byName(request.topics(), CreatableTopic::name).forEach((name, topics) -> {
                         CreatableTopicResult result = new CreatableTopicResult().setName(name);
                         response.topics().add(result);
@@ -74,7 +75,7 @@ public final class TopicRequests {
     public CompletableFuture<CreatePartitionsResponseData> addPartitions(
             Caller caller, CreatePartitionsRequestData request) {
         CreatePartitionsResponseData response = new CreatePartitionsResponseData();
-        Changes changes = new Changes(table);
+        Changes changes = new Changes(table, caller);
         byName(request.topics(), CreatePartitionsTopic::name)
                 .forEach((name, topics) -> changes.add(
                         () -> {
@@ -97,18 +98,23 @@ public final class TopicRequests {
 
     public CompletableFuture<DeleteTopicsResponseData> delete(Caller caller, DeleteTopicsRequestData request) {
         DeleteTopicsResponseData response = new DeleteTopicsResponseData();
-        Changes changes = new Changes(table);
+        Changes changes = new Changes(table, caller);
         byName(request.topicNames(), Function.identity())
                 .forEach((name, topics) -> changes.add(
                         () -> {
                             Changes.checkAdmin(caller.principal(), name);
                             return new TopicChange.Delete(only(topics));
                         },
-                        outcome -> response.responses()
-                                .add(new DeletableTopicResult()
-                                        .setName(name)
-                                        .setErrorCode(outcome.error().code())
-                                        .setErrorMessage(outcome.message()))));
+                        outcome -> {
+                            if (outcome.is(Errors.UNKNOWN_TOPIC_OR_PARTITION) && Topics.isValid(name)) {
+                                table.recentChanges().onNothingToDelete(name);
+                            }
+                            response.responses()
+                                    .add(new DeletableTopicResult()
+                                            .setName(name)
+                                            .setErrorCode(outcome.error().code())
+                                            .setErrorMessage(outcome.message()));
+                        }));
         return changes.submit(false).thenApply(done -> response);
     }
 

@@ -40,6 +40,7 @@ public final class TopicTable {
     private final TopicAdmin admin;
     private final TopicFollower follower;
     private final OldEntries oldEntries;
+    private final RecentChanges recentChanges = new RecentChanges();
     private final Supplier<CompletableFuture<Void>> settling = Futures.shared(this::settle);
 
     /** The client must have only this loop. */
@@ -49,6 +50,7 @@ public final class TopicTable {
         this.follower = admin.follower();
         this.oldEntries = new OldEntries(weft.groups(), nodeId);
         follower.onChange((before, after) -> {
+            recentChanges.add(follower.version(), before, after);
             if (before != null && (after == null || after.base() != Topic.NO_BASE)) {
                 oldEntries.forget(before.name());
             }
@@ -170,6 +172,10 @@ public final class TopicTable {
         return missing.isEmpty()
                 ? completedFuture(null)
                 : admin.use(missing, owner.name()).thenCompose(done -> refresh());
+    }
+
+    RecentChanges recentChanges() {
+        return recentChanges;
     }
 
     TopicAdmin admin() {

@@ -2,14 +2,40 @@ package io.weft.testing.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.client.Groups;
+import io.weft.client.TopicAdmin;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
+import org.apache.kafka.common.message.DeleteRecordsRequestData;
+import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
+import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTopic;
+import org.apache.kafka.common.message.DeleteRecordsResponseData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData.AlterConfigsResource;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData.AlterableConfig;
+import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestPartition;
+import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestTopic;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes of topics and groups that reach a listener after their senders have given them up. */
@@ -34,37 +60,41 @@ class KafkaLateChangesTest extends OnThreeListeners {
         assertThat(exists("paused")).isTrue();
     }
 
-    @Test
-    void javasClientMustRepeatADeletionThatTheNetworkMayHaveHeld() throws Exception {
-        cluster.create("java", 1);
+    /** The repeat found no topic, or never arrived. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void javasClientMustRepeatADeletionThatCouldUndoAnyChange(boolean existed) throws Exception {
+        String topic = "java-" + existed;
+        if (existed) {
+            cluster.create(topic, 1);
+        }
         try (Line tool = named(1, "apache-kafka-java", "4")) {
             Thread.sleep(HELD_MS);
-            tool.send(deletion("java"), 4);
+            (existed ? topics().set(topic, Map.of("retention.time", "30d")) : topics().create(topic, Map.of())).join();
+            tool.send(deletion(topic), 4);
             assertThat(tool.isClosedByListener()).isTrue();
         }
-        assertThat(exists("java")).isTrue();
+        assertThat(exists(topic)).isTrue();
     }
 
-    @Test
-    void anothersIsMadeOnlyIfTheEndOfItsConnectionDoesNotFollow() throws Exception {
-        cluster.create("abandoned", 1);
+    @ParameterizedTest
+    @ValueSource(strings = {"sarama", "apache-kafka-java"})
+    void aDeletionIsMadeOnlyIfTheEndOfItsConnectionDoesNotFollow(String software) throws Exception {
+        cluster.create("abandoned-" + software, 1);
         cluster.create("meant", 1);
-        try (Line live = named(1, "sarama", "1")) {
-            try (Line abandoned = named(1, "sarama", "1")) {
+        try (Line live = named(1, software, "1")) {
+            try (Line abandoned = named(1, software, "1")) {
                 Thread.sleep(HELD_MS);
-                abandoned.send(deletion("abandoned"), 4);
+                abandoned.send(deletion("abandoned-" + software), 4);
             }
             Thread.sleep(HELD_MS);
             live.call(deletion("meant"), 4, DeleteTopicsResponseData.class);
         }
-        assertThat(exists("abandoned")).isTrue();
+        assertThat(exists("abandoned-" + software)).isTrue();
         assertThat(exists("meant")).isFalse();
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/kafka-held-change-on-open-connection.md",
-            withExceptions = AssertionError.class)
     void aHeldDeletionOnAConnectionThatStaysOpenSparesANewerTopic() throws Exception {
         cluster.create("again", 1);
         try (Line held = named(1, "sarama", "1");
@@ -117,7 +147,6 @@ class KafkaLateChangesTest extends OnThreeListeners {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/retest-java-admin-without-retries-fails.md")
     void javasTimelyChangeAfterASilenceNeedsNoRetry() throws Exception {
         cluster.create("once", 1);
         try (Line tool = named(1, "apache-kafka-java", "4")) {
@@ -125,6 +154,270 @@ class KafkaLateChangesTest extends OnThreeListeners {
             tool.call(deletion("once"), 4, DeleteTopicsResponseData.class);
         }
         assertThat(exists("once")).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/retest-java-admin-without-retries-fails.md",
+            withExceptions = IOException.class)
+    void norDoesItsDeletionOfATopicThatWasCreatedMeanwhile() throws Exception {
+        try (Line tool = named(1, "apache-kafka-java", "4")) {
+            Thread.sleep(HELD_MS);
+            cluster.create("fresh", 1);
+            assertThat(delete(tool, "fresh")).isEqualTo(Errors.NONE);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/kafka-held-change-on-open-connection.md",
+            withExceptions = AssertionError.class)
+    void aHeldDeletionWhoseRepeatFoundNothingElsewhereSparesANewerTopic() throws Exception {
+        assertThat(survivesRepeatAt(2, "first-elsewhere")).isTrue();
+    }
+
+    @Test
+    void oneWhoseRepeatFoundNothingAtTheSameListenerDoes() throws Exception {
+        assertThat(survivesRepeatAt(1, "first-here")).isTrue();
+    }
+
+    private static boolean survivesRepeatAt(int node, String topic) throws Exception {
+        try (Line held = named(1, "sarama", "1");
+                Line second = named(node, "sarama", "1")) {
+            delete(second, topic);
+            cluster.create(topic, 1);
+            Thread.sleep(HELD_MS);
+            delete(held, topic);
+            return exists(topic);
+        }
+    }
+
+    @Test
+    void anIdleToolChangesAndDeletesWhatOthersHaveCreatedAndChanged() throws Exception {
+        cluster.create("theirs", 1);
+        try (Line changer = named(1, "librdkafka", "2.13.2");
+                Line deleter = named(1, "librdkafka", "2.13.2")) {
+            cluster.create("theirs-too", 1);
+            topics().set("theirs", Map.of("retention.time", "30d")).join();
+            Thread.sleep(HELD_MS);
+            assertThat(retain(changer, "theirs", 3_600_000)).isEqualTo(Errors.NONE);
+            deleter.call(
+                    new DeleteTopicsRequestData().setTopicNames(List.of("theirs", "theirs-too")),
+                    4,
+                    DeleteTopicsResponseData.class);
+        }
+        assertThat(List.of("theirs", "theirs-too")).noneMatch(KafkaLateChangesTest::exists);
+    }
+
+    @Test
+    void aRefusedDeletionPassesWhenItIsRepeatedOnItsConnection() throws Exception {
+        cluster.create("twice", 1);
+        try (Line tool = named(1, "sarama", "1")) {
+            topics().delete("twice").join();
+            cluster.create("twice", 1);
+            Thread.sleep(HELD_MS);
+            assertThat(delete(tool, "twice")).isEqualTo(Errors.NOT_CONTROLLER);
+            assertThat(delete(tool, "twice")).isEqualTo(Errors.NONE);
+        }
+    }
+
+    @Test
+    void aPipelinedDeletionDoesNotConflictWithThoseBeforeIt() throws Exception {
+        cluster.create("cycled", 1);
+        CreateTopicsRequestData creation = new CreateTopicsRequestData();
+        creation.topics()
+                .add(new CreatableTopic().setName("cycled").setNumPartitions(1).setReplicationFactor((short) 1));
+        try (Line tool = named(1, "librdkafka", "2.13.2")) {
+            Thread.sleep(HELD_MS);
+            tool.send(deletion("cycled"), 4);
+            tool.send(creation, 4);
+            tool.send(deletion("cycled"), 4);
+            tool.receive(DeleteTopicsResponseData.class);
+            assertThat(tool.receive(CreateTopicsResponseData.class).topics()).allMatch(made -> made.errorCode() == 0);
+            tool.receive(DeleteTopicsResponseData.class);
+        }
+        assertThat(exists("cycled")).isFalse();
+    }
+
+    /** Without a gap, the listener learns of both changes at once as a rule. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, HELD_MS})
+    void aHeldSettingThatWasRepeatedDoesNotUndoALaterOne(long gapMs) throws Exception {
+        String topic = cluster.create("retained-" + gapMs, 1).get(0).topic();
+        metadata(1, 3, null);
+        try (Line held = named(1, "librdkafka", "2.13.2")) {
+            topics().set(topic, Map.of("retention.time", "1h")).join();
+            Thread.sleep(gapMs);
+            topics().set(topic, Map.of("retention.time", "default")).join();
+            Thread.sleep(HELD_MS);
+            assertThat(retain(held, topic, 3_600_000)).isEqualTo(Errors.NOT_CONTROLLER);
+        }
+        assertThat(topics().describe(topic).join().settings()).isEmpty();
+    }
+
+    @Test
+    void aHeldDeletionOfAllRecordsThatWasRepeatedSparesNewerOnes() throws Exception {
+        cluster.create("purged", 2);
+        try (KafkaProducer<String, String> producer = cluster.producer()) {
+            producer.send(new ProducerRecord<>("purged", 0, null, "old")).get();
+            producer.send(new ProducerRecord<>("purged", 1, null, "other")).get();
+            metadata(1, 3, null);
+            try (Line held = named(1, "librdkafka", "2.13.2");
+                    Line timely = named(1, "librdkafka", "2.13.2");
+                    Line second = named(2, "librdkafka", "2.13.2")) {
+                assertThat(purge(second, 0)).isEqualTo(Errors.NONE);
+                producer.send(new ProducerRecord<>("purged", 0, null, "new")).get();
+                Thread.sleep(HELD_MS);
+                assertThat(purge(held, 0)).isEqualTo(Errors.NOT_CONTROLLER);
+                assertThat(purge(timely, 1)).isEqualTo(Errors.NONE);
+            }
+        }
+        assertThat(cluster.values("purged")).containsExactly("new");
+    }
+
+    /** So many names go to the root in several pieces, each of which learns a revision. */
+    @Test
+    void aDeletionThatAPauseInterruptsDoesNotGoOn() throws Exception {
+        cluster.create("begun", 1);
+        List<String> names = new ArrayList<>(List.of("begun"));
+        IntStream.range(0, 16_000).forEach(i -> names.add("none-" + i));
+        names.add("later");
+        try (Line tool = named(3, "librdkafka", "2.13.2")) {
+            tool.send(new DeleteTopicsRequestData().setTopicNames(names), 4);
+            while (exists("begun")) {
+                Thread.sleep(1);
+            }
+            cluster.nodes.node(3).pause();
+            try {
+                Thread.sleep(HELD_MS);
+                topics().create("later", Map.of()).join();
+            } finally {
+                cluster.nodes.node(3).resume();
+            }
+            tool.receive(DeleteTopicsResponseData.class);
+        } finally {
+            cluster.nodes.awaitReady();
+        }
+        assertThat(exists("later")).isTrue();
+    }
+
+    @Test
+    void aLateCommitDoesNotBringBackAGroupThatWeftsToolsHaveDeleted() throws Exception {
+        String group = cluster.create("by-weft", 1).get(0).topic();
+        int node = coordinator(coordinator(1, 0, group), 0, group);
+        try (Line abandoned = named(node, "apache-kafka-java", "4")) {
+            Thread.sleep(HELD_MS);
+            try (Line later = named(node, "apache-kafka-java", "4")) {
+                commit(later, group, new JoinGroupResponseData(), 100).maybeThrow();
+                Groups groups = cluster.weft.groups();
+                groups.commitOffsets(group, groups.fence(group) + (1L << 40), Map.of());
+                assertThat(commit(later, group, new JoinGroupResponseData(), 100))
+                        .as("the coordinator lets the group go")
+                        .isEqualTo(Errors.NOT_COORDINATOR);
+                groups.delete(group);
+            }
+            assertCommitIsLate(abandoned, group);
+        }
+    }
+
+    @Test
+    void norOneThatWasDeletedAtAnotherCoordinator() throws Exception {
+        String group = cluster.create("elsewhere", 1).get(0).topic();
+        int usual = coordinator(1, 0, group);
+        cluster.nodes.node(usual).kill();
+        int standIn = coordinator(coordinator(1, usual, group), usual, group);
+        try (Line abandoned = named(standIn, "apache-kafka-java", "4")) {
+            cluster.nodes.up();
+            coordinator(standIn, 0, group);
+            try (Line later = line(coordinator(usual, 0, group))) {
+                commit(later, group, new JoinGroupResponseData(), 100).maybeThrow();
+                later.call(
+                        new DeleteGroupsRequestData().setGroupsNames(List.of(group)),
+                        2,
+                        DeleteGroupsResponseData.class);
+            }
+            cluster.nodes.node(usual).kill();
+            coordinator(standIn, usual, group);
+            assertCommitIsLate(abandoned, group);
+        } finally {
+            cluster.nodes.up();
+        }
+    }
+
+    @Test
+    void javasClientMustRepeatARemovalOfOffsetsThatCouldUndoACommit() throws Exception {
+        String group = cluster.create("removed", 1).get(0).topic();
+        int node = coordinator(coordinator(1, 0, group), 0, group);
+        OffsetDeleteRequestData removal = new OffsetDeleteRequestData().setGroupId(group);
+        removal.topics()
+                .add(new OffsetDeleteRequestTopic()
+                        .setName(group)
+                        .setPartitions(List.of(new OffsetDeleteRequestPartition())));
+        try (Line consumer = named(node, "apache-kafka-java", "4");
+                Line held = named(node, "apache-kafka-java", "4")) {
+            commit(consumer, group, new JoinGroupResponseData(), 7).maybeThrow();
+            Thread.sleep(HELD_MS);
+            held.send(removal, 0);
+            assertThat(held.isClosedByListener()).isTrue();
+        }
+        assertThat(cluster.weft.groups().describe(group).partitionOffsets()).containsEntry(group + "/0", 7L);
+    }
+
+    @Test
+    void andADeletionOfOneOfWeftsOwnGroups() throws Exception {
+        try (Line held = named(1, "apache-kafka-java", "4")) {
+            cluster.weft.groups().resetToKept("wefts", 0);
+            Thread.sleep(HELD_MS);
+            held.send(new DeleteGroupsRequestData().setGroupsNames(List.of("wefts")), 2);
+            assertThat(held.isClosedByListener()).isTrue();
+        }
+        assertThat(cluster.weft.groups().listAsync().join()).contains("wefts");
+    }
+
+    private static void assertCommitIsLate(Line line, String group) throws IOException {
+        line.send(commitOf(group, new JoinGroupResponseData(), 100), 8);
+        boolean refused = line.isClosedByListener();
+        assertThat(cluster.weft.groups().listAsync().join()).doesNotContain(group);
+        assertThat(refused).isTrue();
+    }
+
+    private static Errors delete(Line line, String topic) throws IOException {
+        return Errors.forCode(line.call(deletion(topic), 4, DeleteTopicsResponseData.class)
+                .responses()
+                .find(topic)
+                .errorCode());
+    }
+
+    private static Errors retain(Line line, String topic, long retentionMs) throws IOException {
+        AlterConfigsResource resource = new AlterConfigsResource()
+                .setResourceType(ConfigResource.Type.TOPIC.id())
+                .setResourceName(topic);
+        resource.configs().add(new AlterableConfig().setName("retention.ms").setValue("" + retentionMs));
+        IncrementalAlterConfigsRequestData request = new IncrementalAlterConfigsRequestData();
+        request.resources().add(resource);
+        return Errors.forCode(line.call(request, 1, IncrementalAlterConfigsResponseData.class)
+                .responses()
+                .get(0)
+                .errorCode());
+    }
+
+    private static Errors purge(Line line, int partition) throws IOException {
+        DeleteRecordsTopic topic = new DeleteRecordsTopic()
+                .setName("purged")
+                .setPartitions(List.of(new DeleteRecordsPartition()
+                        .setPartitionIndex(partition)
+                        .setOffset(-1)));
+        return Errors.forCode(
+                line.call(new DeleteRecordsRequestData().setTopics(List.of(topic)), 1, DeleteRecordsResponseData.class)
+                        .topics()
+                        .find("purged")
+                        .partitions()
+                        .find(partition)
+                        .errorCode());
+    }
+
+    private static TopicAdmin topics() {
+        return cluster.weft.admin().topics();
     }
 
     private static DeleteTopicsRequestData deletion(String topic) {

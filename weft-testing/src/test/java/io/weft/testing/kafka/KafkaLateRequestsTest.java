@@ -164,6 +164,17 @@ class KafkaLateRequestsTest extends OnThreeListeners {
         }
     }
 
+    /** It may have a request open at a former leader, on another connection. */
+    @Test
+    @ExpectedToFail(value = "journal/bugs/kafka-held-up-request-lands-late.md", withExceptions = AssertionError.class)
+    void aProducerThatFirstHearsOfAMoveOnANewConnectionIsToldToo() throws Exception {
+        cluster.create("unaware", 12);
+        olderThanAMove("unaware").close();
+        try (Line since = named(1, "librdkafka", "2.13.2")) {
+            assertThat(changesAddress(since, "unaware", 3)).isTrue();
+        }
+    }
+
     private Line olderThanAMove(String topic) throws Exception {
         cluster.nodes.node(2).kill();
         metadata(1, 2, List.of());

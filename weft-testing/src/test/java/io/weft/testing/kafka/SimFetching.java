@@ -205,7 +205,8 @@ public final class SimFetching {
         private final FetchHandler fetchHandler = new FetchHandler(context);
 
         Connection(Principal principal, String clientId) {
-            caller = new Caller(principal, Software.JAVA, (short) 7, clientId, "", 0, OptionalLong.empty(), () -> {});
+            caller = new Caller(
+                    principal, Software.JAVA, (short) 7, clientId, "", 0, OptionalLong.empty(), () -> true, () -> {});
         }
 
         public CompletableFuture<List<Fetched>> fetch(

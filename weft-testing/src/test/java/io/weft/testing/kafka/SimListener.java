@@ -110,7 +110,15 @@ final class SimListener {
 
         private Connection(Software software) {
             caller = new Caller(
-                    Principal.TRUSTED, software, (short) 7, "test", "", 0, OptionalLong.empty(), () -> closed = true);
+                    Principal.TRUSTED,
+                    software,
+                    (short) 7,
+                    "test",
+                    "",
+                    0,
+                    OptionalLong.empty(),
+                    () -> true,
+                    () -> closed = true);
         }
 
         /** The batch's offset, or its error. */
