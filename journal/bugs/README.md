@@ -22,11 +22,13 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 | [ledger-repeat-stored-twice-after-topic-recreated](ledger-repeat-stored-twice-after-topic-recreated.md) | A conditional POST with an Idempotency-Key is stored twice if its topic is deleted and created again |
 | [old-conditions-stall-after-takeover](publishing/old-conditions-stall-after-takeover.md) | After a takeover, conditions with old positions wait for seconds |
 | [order-even-overload-moves-roles](order-even-overload-moves-roles.md) | On equally thin links that ordering itself fills, the lead and shards move, and running nodes are declared dead |
+| [overwritten-value-returns-in-the-log](overwritten-value-returns-in-the-log.md) | A reader of the log ends on a key's older value, if the newer one is hidden in a partition that was added |
 | [recovery-gives-up-what-a-file-still-has](recovery-gives-up-what-a-file-still-has.md) | A recovery gives up a message that a kept topic's file still has |
 | [recovery-reader-told-of-false-loss](recovery-reader-told-of-false-loss.md) | After a recovery, a reader below the brokers' first position was told of a loss that it did not have |
 | [retention-lags-through-constant-restarts](retention-lags-through-constant-restarts.md) | Retention lags by several seconds while reads are slow and the leader restarts every second |
 | [retest-java-admin-without-retries-fails](retest-java-admin-without-retries-fails.md) | Java's Kafka admin client with `retries=0` fails a change on a connection that was idle while its topic or group changed |
 | [rights-kafka-flood-fails-stored-records](rights-kafka-flood-fails-stored-records.md) | Under a lasting flood over its quota, Kafka's producer reports many stored records as failed |
+| [slow-reader-told-of-losses-for-ever](slow-reader-told-of-losses-for-ever.md) | A reader in the archive gets nowhere while each `seek(e.start())` is overtaken by a further loss |
 | [small-reads-get-reader-cut-off](small-reads-get-reader-cut-off.md) | A slow reader is disconnected when the memory for answers fills while its small reads are on the disk |
 
 ## Limits, and other programs' behaviour
@@ -185,6 +187,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [hidden-tombstone-dropped-untold](hidden-tombstone-dropped-untold.md) | A group that had got a moved key's value missed its hidden tombstone after a cleaning, and was not told |
 | [http-410-for-each-hidden-message](http-410-for-each-hidden-message.md) | An HTTP reader of two topics got a 410 for every hidden message |
 | [http-410-gives-no-position-to-go-on](http-410-gives-no-position-to-go-on.md) | On a compacted topic, HTTP's 410 named the position that it had refused |
+| [http-410-skips-kept-when-floor-rises](http-410-skips-kept-when-floor-rises.md) | A 410's `position` skips kept messages if another topic's floor rises during the request |
 | [http-conditions-time-out-after-topic-recreated](http-conditions-time-out-after-topic-recreated.md) | Once a conditional topic had hidden messages, shards stopped loading its keys |
 | [http-conflicts-with-keys-crash-node](http-conflicts-with-keys-crash-node.md) | HTTP conflicts under an `Idempotency-Key` leaked a reader each, until the node ended |
 | [http-fresh-repeat-gets-504-after-any-trim](http-fresh-repeat-gets-504-after-any-trim.md) | Once other keys had been trimmed, the repeat of a conditional POST got 504 although its message was there |
@@ -227,6 +230,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [ledger-410-position-skips-kept-topic](ledger-410-position-skips-kept-topic.md) | After a plain trim, a 410's `position` skips what a kept topic has in the archive |
 | [ledger-repeat-gets-409-after-compaction-off](ledger-repeat-gets-409-after-compaction-off.md) | Once compaction is switched off, the repeat of a stored conditional POST gets 409 |
 | [loss-of-scattered-records-after-renumbering-untold](loss-of-scattered-records-after-renumbering-untold.md) | After a forced trim or a recovery, a Kafka group was not always told that it had lost records that lay among others |
+| [member-without-lease-skips-fetched](member-without-lease-skips-fetched.md) | A member whose lease has lapsed is told to go on beyond messages that it has not been given |
 | [merged-sections-outgrow-small-nodes](merged-sections-outgrow-small-nodes.md) | Compaction writes sections so large that a small node may refuse a reader of nine topics |
 | [model-delete-records-hides-later-records](model-delete-records-hides-later-records.md) | After a forced trim, `DeleteRecords` hides archived records beyond its offset |
 | [model-file-gets-wrong-offsets](model-file-gets-wrong-offsets.md) | With a bucket, a kept topic's file can get wrong offsets, so that Kafka's consumers skip records |

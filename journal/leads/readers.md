@@ -25,6 +25,8 @@
 | So is a share of the keys in the archive | Real, open | [The bug](../bugs/groups-share-told-of-message-hidden-before.md) |
 | `untilEnd()` never finishes on a busy compacted topic | Real for one key, fixed | [The bug](../bugs/slow-key-reader-never-finishes.md). A reader that trims keep overtaking still follows the files, since nothing else has its keys |
 | A read from the start gets 410 if a floor rises as it opens | True, and right by the code | It passes over the floors that it finds at its open. A later one takes messages that it was to return |
+| A group is told of a loss at one position for ever | [A real livelock](../bugs/slow-reader-told-of-losses-for-ever.md), open, if every round is slower than the floor | The run that raised it does not show that: it had 6 exceptions in 120 s, among members that it kept replacing under a read quota. Each can be for a new loss, since the floor rose all along |
+| `e.start()` passes kept messages | Real for a member without a lease, fixed | [The bug](../bugs/member-without-lease-skips-fetched.md) |
 | A group's start by time is searched although it has a position | Fixed earlier | `ReaderBuilder.from(Instant)` asks the group first |
 | A program with its own position, or `weft read --from`, cannot go on | Fixed earlier | Bookmarks and `kept:`. `ResumeModelTest`, `GoingOnTest` |
 

@@ -72,7 +72,7 @@ record Delivery(
         return count;
     }
 
-    /** Throws if nothing more will come. A loss waits for a message before it that is {@link #HELD}. */
+    /** Throws if nothing more will come. A loss waits while messages before it may be held back, for the group or for a lease. */
     void checkEnding(boolean held) {
         ReadFailure failure = inbox.failure();
         if (failure instanceof ReadFailure.Failed failed) {

@@ -195,7 +195,7 @@ public final class Reader implements AutoCloseable {
                 if (supply.noteEnd() || count > 0 || cursor.position() >= goal) {
                     return held ? 0 : count;
                 }
-                delivery.checkEnding(held);
+                delivery.checkEnding(held || leaseless);
                 long leftNs = timeoutNs - (home.loop().nowNs() - startNs);
                 long patienceNs = supply.checkGroupAnswers(leaseless, held);
                 if (leftNs <= 0 || !inbox.await(Math.min(leftNs, patienceNs), waits || held)) {

@@ -14,8 +14,8 @@ import java.util.function.Consumer;
  */
 final class LossSearch {
     private final Reader reader;
-    private final TrimmedException loss;
     private final boolean isBare;
+    private TrimmedException loss;
     private long refused;
 
     LossSearch(Reader reader, TrimmedException loss, boolean isBare) {
@@ -28,6 +28,18 @@ final class LossSearch {
 
     /** Reads on as {@link Reader#poll} does, and throws the answer once it has found a kept message after a gap, or the loss's end. */
     int poll(Consumer<MessageView> print) {
+        while (true) {
+            try {
+                return search(print);
+            } catch (TrimmedException later) {
+                // A floor has risen meanwhile. That loss's end may lie beyond kept messages too.
+                loss = later;
+                reader.seek(later.start());
+            }
+        }
+    }
+
+    private int search(Consumer<MessageView> print) {
         if (loss.clearPosition() <= refused) {
             throw answer(refused);
         }

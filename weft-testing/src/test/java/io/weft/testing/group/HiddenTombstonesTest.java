@@ -125,6 +125,20 @@ class HiddenTombstonesTest extends OnKeptLog {
         resumeAfterATrim(List.of(0L), "t", "kept").assertIs(List.of());
     }
 
+    @Test
+    @ExpectedToFail("journal/bugs/overwritten-value-returns-in-the-log.md")
+    void aReaderOfTheLogDoesNotEndOnAValueWhoseSuccessorIsHidden() {
+        String key = KeptLog.keyOf(3, 4);
+        log.send("t", key, 10);
+        run(1);
+        await(log.weft.admin().topics().setPartitions("t", 4));
+        log.send("t", key, 10);
+        run(30);
+        hide("t", 0, 0, 0, 2);
+
+        read(reader("t", "plain")).assertIs(read(reader("t")).positions());
+    }
+
     private Got resumeAfterATrim(List<Long> first, String... topics) {
         consume(member(topics), first.size()).assertIs(first);
         run(30);

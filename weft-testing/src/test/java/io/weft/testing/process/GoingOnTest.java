@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.weft.cli.local.Layout;
 import io.weft.cli.local.LocalCluster;
 import io.weft.client.Publisher;
+import io.weft.client.TopicAdmin;
 import io.weft.client.Weft;
 import io.weft.protocol.topic.TopicChange;
 import java.io.IOException;
@@ -186,6 +187,36 @@ class GoingOnTest {
     }
 
     @Test
+    void aPositionPassesNothingKeptWhileAnotherTopicsFloorRises() throws IOException {
+        Map<String, String> forEver = Map.of("retention.time", "unlimited");
+        weft.admin().topics().create("bills", forEver).join();
+        weft.admin().topics().create("ticks", 1, forEver).join();
+        long lost = publish("ticks", "lost", "v");
+        long kept = publish("bills", "a", "v");
+        trim(kept + 1);
+        hideThrough("ticks", lost);
+        AtomicBoolean running = new AtomicBoolean(true);
+        CompletableFuture<Void> load = CompletableFuture.runAsync(
+                () -> {
+                    while (running.get()) {
+                        hideThrough("ticks", publish("ticks", "lost", "v"));
+                    }
+                },
+                task -> new Thread(task).start());
+        try {
+            for (int i = 0; i < 200; i++) {
+                JsonNode refusal =
+                        get("topic=bills&topic=ticks&count=1&from=" + lost).get(0);
+                assertThat(refusal.path("error").asText()).isEqualTo("trimmed");
+                assertThat(refusal.get("position").asLong()).isEqualTo(kept);
+            }
+        } finally {
+            running.set(false);
+            load.join();
+        }
+    }
+
+    @Test
     void aMalformedStartIsRefused() {
         assertThat(List.of("1.5", "0.AAAA", "0._____w", "-1.", "kept:", "kept:-1", "kept:999999999"))
                 .allSatisfy(from ->
@@ -297,6 +328,13 @@ class GoingOnTest {
     private static long publish(String topic, String key, String value) {
         return publisher
                 .publish(topic, key.getBytes(UTF_8), value == null ? null : value.getBytes(UTF_8))
+                .join();
+    }
+
+    private static void hideThrough(String topic, long position) {
+        TopicAdmin topics = weft.admin().topics();
+        long created = topics.records(List.of(topic)).join().get(0).created();
+        topics.change(List.of(new TopicChange.RaiseFloors(topic, created, position + 1, new long[0])), false)
                 .join();
     }
 
