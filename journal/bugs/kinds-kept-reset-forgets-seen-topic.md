@@ -8,6 +8,6 @@
 
 **Fix.** The reset notes the tombstones that have gone in other topics too. A group that may have been handed values passes over just those, whatever its topics were.
 
-**Cost.** A group is told of a topic that it never read if a tombstone goes between the reset and its first read. So is one that adds a topic beyond the reset's 256 marks.
+**Cost.** A group [can be told of a topic that it never read](probe-kept-reset-false-loss-again.md).
 
 **Test.** `LaterLossesTest.aChangeOfTopicsAfterSuchAResetAcceptsNoLaterLoss`. All four cases failed without the fix.

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a reader has accepted, by a seek or by being new, covers no loss that comes afterwards. */
 class LaterLossesTest extends OnKeptLog {
@@ -147,6 +148,21 @@ class LaterLossesTest extends OnKeptLog {
         await(log.weft.groups().resetToKeptAsync("g", 0));
 
         assertThat(read(member("older", "t")).messages()).hasSize(20);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/probe-kept-reset-false-loss-again.md", withExceptions = AssertionError.class)
+    void soDoesOneWhoseTombstoneGoesAfterTheReset() {
+        log.create("older", BRIEF_TOMBSTONES);
+        log.create("t", BRIEF_TOMBSTONES);
+        publish("older", 10);
+        publish("t", 10);
+        consume(member("older"), 2);
+        await(log.weft.groups().resetToKeptAsync("g", 0));
+
+        dropTombstoneOf("key-1");
+
+        assertThat(read(member("older", "t")).told()).isNull();
     }
 
     @ParameterizedTest
