@@ -9,6 +9,8 @@ Consumers did not get the later records that its topic had kept. If the topic ha
 
 **Fix.** From format 5 on, the index's plan keeps the forced trim's position through a recovery. A partition with no counted record since then is treated as one with no count.
 
+A field of its own for that position made every cluster's view 8 bytes longer, and so changed the timing of seeded tests of overload. The plan had two fields that were always equal there, so one of them now keeps it.
+
 **Test.** `ForcedTrimBeforeRecoveryTest`.
 
 **Cost.** Such a partition's latest offset rises to the log's start in that recovery.

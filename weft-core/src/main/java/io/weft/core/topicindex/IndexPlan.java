@@ -13,14 +13,13 @@ import java.util.Objects;
  *
  * @param generation rises when what has been counted is void, and the log is counted again from its start
  * @param countedFrom messages below this position may have been trimmed without being counted
- * @param skippedTo the same, if some of those may have been given consecutive offsets. Otherwise it is 0
+ * @param skippedTo 0 unless some of those may have been given consecutive offsets. Then it is the same, or from format 5 on the position
+ *     of a forced trim that a recovery has passed. The counts that outlived that recovery still lack messages below it
  * @param numbering that of every topic, besides its base. Its last range is open until an upgrade's older messages are counted
  * @param trimPoint the position whose counts a trim waits for, if it is above the log's start
  * @param trimNumber rises with each new trim point
  * @param askedAt the log's end when the trim point was named, or 0 before format 5
  * @param isAhead whether it was named before it was due, at an empty epoch where the indexers take a sample
- * @param forcedTo an earlier {@code skippedTo} of a forced trim, which a recovery has replaced. The counts that outlived that recovery
- *     still lack messages below it. It is 0 before format 5
  */
 @Sized
 @Tag(0x4A7C19E2)
@@ -32,9 +31,8 @@ public record IndexPlan(
         long trimPoint,
         long trimNumber,
         @Added long askedAt,
-        @Added boolean isAhead,
-        @Added long forcedTo) {
-    static final IndexPlan NONE = new IndexPlan(0, 0, 0, Numbering.DENSE, 0, 0, 0, false, 0);
+        @Added boolean isAhead) {
+    static final IndexPlan NONE = new IndexPlan(0, 0, 0, Numbering.DENSE, 0, 0, 0, false);
 
     public static IndexPlan in(ClusterView view) {
         return Objects.requireNonNullElse(view.fact(IndexPlan.class), NONE);
@@ -46,30 +44,36 @@ public record IndexPlan(
     }
 
     IndexPlan withTrimPoint(long position, long end, boolean ahead) {
-        return new IndexPlan(
-                generation, countedFrom, skippedTo, numbering, position, trimNumber + 1, end, ahead, forcedTo);
+        return new IndexPlan(generation, countedFrom, skippedTo, numbering, position, trimNumber + 1, end, ahead);
     }
 
     IndexPlan withNumbering(Numbering next) {
-        return new IndexPlan(
-                generation, countedFrom, skippedTo, next, trimPoint, trimNumber, askedAt, isAhead, forcedTo);
+        return new IndexPlan(generation, countedFrom, skippedTo, next, trimPoint, trimNumber, askedAt, isAhead);
     }
 
     IndexPlan skippingTo(long position) {
-        return new IndexPlan(
-                generation, position, position, numbering, trimPoint, trimNumber, askedAt, isAhead, forcedTo);
+        return new IndexPlan(generation, position, position, numbering, trimPoint, trimNumber, askedAt, isAhead);
     }
 
-    /** Call it before a recovery moves {@code skippedTo}. A forced trim has numbered by position all that it skipped. */
-    IndexPlan keepingForcedTrim() {
-        long forced = numbering.isByPosition(skippedTo - 1) ? skippedTo : forcedTo;
-        return new IndexPlan(
-                generation, countedFrom, skippedTo, numbering, trimPoint, trimNumber, askedAt, isAhead, forced);
+    /** The same in a recovery. It keeps a forced trim's position, which shows by the numbering of what it skipped. */
+    IndexPlan recoveredAt(long position) {
+        long forced = numbering.isByPosition(skippedTo - 1) ? skippedTo : position;
+        return new IndexPlan(generation, position, forced, numbering, trimPoint, trimNumber, askedAt, isAhead);
+    }
+
+    /** Where the last forced trim or recovery that lost counts has left the log's start, or 0. */
+    long endOfSkipped() {
+        return skippedTo > 0 ? countedFrom : 0;
+    }
+
+    /** Whether a count that ends at a position may have been cut short by a forced trim, before a recovery. */
+    boolean isShortSinceForcedTrim(long lastEnd) {
+        return lastEnd < skippedTo && skippedTo < countedFrom;
     }
 
     IndexPlan inNextGeneration() {
         return new IndexPlan(
-                generation + 1, countedFrom, skippedTo, numbering, trimPoint, trimNumber, askedAt, isAhead, forcedTo);
+                generation + 1, countedFrom, skippedTo, numbering, trimPoint, trimNumber, askedAt, isAhead);
     }
 
     Numbering numberingOf(Topic topic) {

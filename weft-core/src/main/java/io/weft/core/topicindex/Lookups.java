@@ -315,14 +315,14 @@ final class Lookups {
          */
         private long endOfUncounted() {
             long known = Math.max(Math.min(lookup.floorIn(topic), plan.countedFrom()), topic.forgottenEnd());
-            return Math.max(known, topic.firstCreated() < plan.skippedTo() ? plan.skippedTo() : 0);
+            return Math.max(known, topic.firstCreated() < plan.endOfSkipped() ? plan.endOfSkipped() : 0);
         }
 
         private Place toPlace(Found found) {
             Count count = found.below();
             long uncounted = lookup.slots() == null ? Math.min(found.position(), endOfUncounted()) : 0;
             boolean mayLackCount =
-                    uncounted == plan.skippedTo() && (count.messages() == 0 || count.lastEnd() < plan.forcedTo());
+                    uncounted == plan.endOfSkipped() && (count.messages() == 0 || plan.isShortSinceForcedTrim(count.lastEnd()));
             boolean isLast = uncounted > count.lastEnd() && (mayLackCount || numbering.isByPosition(uncounted - 1));
             long lastEnd = isLast ? uncounted : count.lastEnd();
             long afterLast = isLast ? uncounted : count.offsetAfterLast(numbering);

@@ -212,8 +212,8 @@ public final class TopicIndex implements RootPart {
         // high.
         long latest = lostCounts || !root.view().hasFormat(5) ? root.end() - 1 : root.end();
         long firstUnsure = Math.max(0, Math.min(latest, lostCounts ? start : Math.max(start, firstLost)));
-        IndexPlan kept = root.view().hasFormat(5) ? plan.keepingForcedTrim() : plan;
-        countAgain(lostCounts ? kept.skippingTo(start) : plan, Math.min(firstUnsure, firstHole));
+        IndexPlan skipping = root.view().hasFormat(5) ? plan.recoveredAt(start) : plan.skippingTo(start);
+        countAgain(lostCounts ? skipping : plan, Math.min(firstUnsure, firstHole));
     }
 
     @Override
@@ -252,7 +252,7 @@ public final class TopicIndex implements RootPart {
     public void onFormatRaised(int format) {
         if (format == 4) {
             Numbering open = Numbering.DENSE.plus(0, root.end() == 0 ? 0 : Long.MAX_VALUE);
-            set(new IndexPlan(1, root.view().start(), 0, open, 0, 0, 0, false, 0));
+            set(new IndexPlan(1, root.view().start(), 0, open, 0, 0, 0, false));
             release();
         }
     }
@@ -261,7 +261,7 @@ public final class TopicIndex implements RootPart {
     public void onTrimmed(long from, long to) {
         if (plan.generation() == 0) {
             return;
-        } else if (root.view().hasFormat(5) && to == plan.skippedTo()) {
+        } else if (root.view().hasFormat(5) && to == plan.endOfSkipped()) {
             // A recovery has moved the start. A snapshot does not store what is released, so that must follow at once.
             release();
             return;
