@@ -53,6 +53,9 @@ About 260 runs of 165 seeds, on code that changed meanwhile, gave five: [wrong o
 [a `DeleteRecords` that hides too much](bugs/model-delete-records-hides-later-records.md), [a new group's tombstones](bugs/model-group-without-commit-misses-tombstones.md) and [a trim that a recovery hides](bugs/model-recovery-hides-trim-from-kafka.md).
 Four of them showed in only one or two seeds, so the build's twelve are not enough before a release. A seed takes about 15 s of one core.
 
+Seeds 5000 to 5300 at ed9c05c7 gave two more: [a first bookmark that misses tombstones](bugs/model-first-bookmark-misses-tombstones.md) and [a forced trim that a recovery forgets](bugs/model-recovery-forgets-forced-trim.md).
+Seeds 5301 to 5400 passed at f362b9f9, which has fixes for both.
+
 ## What it lets pass
 
 - Any notice to a reader below a forced trim, or [below the brokers' first position after a recovery](bugs/recovery-reader-told-of-false-loss.md), and any to a Kafka consumer whose offset is from before a renumbering.

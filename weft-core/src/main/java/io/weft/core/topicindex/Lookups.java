@@ -321,8 +321,8 @@ final class Lookups {
         private Place toPlace(Found found) {
             Count count = found.below();
             long uncounted = lookup.slots() == null ? Math.min(found.position(), endOfUncounted()) : 0;
-            boolean mayLackCount =
-                    uncounted == plan.endOfSkipped() && (count.messages() == 0 || plan.isShortSinceForcedTrim(count.lastEnd()));
+            boolean mayLackCount = uncounted == plan.endOfSkipped()
+                    && (count.messages() == 0 || plan.isShortSinceForcedTrim(count.lastEnd()));
             boolean isLast = uncounted > count.lastEnd() && (mayLackCount || numbering.isByPosition(uncounted - 1));
             long lastEnd = isLast ? uncounted : count.lastEnd();
             long afterLast = isLast ? uncounted : count.offsetAfterLast(numbering);
