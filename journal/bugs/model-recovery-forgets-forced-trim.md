@@ -9,7 +9,9 @@ Consumers did not get the later records that its topic had kept. If the topic ha
 
 **Fix.** From format 5 on, the index's plan keeps the forced trim's position through a recovery. A partition with no counted record since then is treated as one with no count.
 
-A field of its own for that position made every cluster's view 8 bytes longer, and so changed the timing of seeded tests of overload. The plan had two fields that were always equal there, so one of them now keeps it.
+**What failed.** A field of its own for that position made every cluster's view 8 bytes longer, and two seeded tests then failed.
+`RecoveryTest.soDoTheyWhenOnlyAFewBrokersAreFull` waited 256 ms where it allows 242, and `OverloadedReadersTest.aClientWithOneLoopReadsOnWhileAFewFetchesAreLate` reached 225 million where it needs 270.
+The plan had two fields that were always equal there, so one of them now keeps the position, and both tests pass unchanged. Why so small a change of timing takes them past their limits is not traced.
 
 **Test.** `ForcedTrimBeforeRecoveryTest`.
 
