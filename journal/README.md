@@ -75,6 +75,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [What if two roots share a bucket?](shared-bucket.md) | Names never repeat, and a root that finds later objects deletes none of its own |
 | [What is trimmed of a broker's excess?](excess.md) | What fits nowhere else, or comes faster than it moves |
 | [What does a recovery give up in the archive?](losses-as-ranges.md) | The ranges that its plan names |
+| [Can a recovery keep what only a topic's file has?](substitutes.md) | Yes: it stores new batches, which fill the holes |
 | [What goes on while the object store is away?](store-away.md) | All that does not need it. A node that alone is cut off reads through others |
 | [What does a failed disk call prove?](failed-disk-calls.md) | Nothing. Rival copies stay until one has been read back |
 

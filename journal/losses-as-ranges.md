@@ -27,10 +27,10 @@ Where unlisted files overlap, the newest wins. Files that a backup holds stand i
 | Option | Why it lost or won |
 | --- | --- |
 | Serve it from the file | Readers of the whole log, or of that topic and another, would still pass over it, and the topic index would not count it |
-| Rebuild the batch | A file has only one topic's part of a batch, and compaction thins that |
 | Hide the range in every reader | Each path would need the list, for as long as the file lives |
 | **Begin the disks after it** | Chosen where that costs nothing: the bucket has all below it, or all below it is lost |
-| **Cut the files there, and copy the rest again** | Chosen otherwise. It gives up a copy that was whole, which the plan names |
+| Cut the files there, and copy the rest again | Chosen otherwise, at first. It gave up a copy that was whole. It is still done where positions stay lost |
+| **[Put the messages back into the log](substitutes.md)** | Chosen otherwise |
 
 Beginning the disks later was at first a forced trim, done whenever a file's range touched the loss. That put the commits of unharmed topics out of range. It now counts as a loss of the index's counts, and needs a block with messages there.
 

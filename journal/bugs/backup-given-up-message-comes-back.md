@@ -10,4 +10,4 @@ Found by an independent test of backup and recovery. A read of the topic passed 
 
 **Test.** `ArchiveLossTest.aTrimDoesNotChangeWhatARecoveryLeftOfAKeptTopic`, and `EachLossTest.eachSegment`.
 
-**Cost and limits.** In the second case the file had the message's last copy. The plan names its position.
+In the second case the file had the message's last copy. That [now goes back into the log](recovery-gives-up-what-a-file-still-has.md).

@@ -1,11 +1,14 @@
 # A recovery gives up a message that a kept topic's file still has
 
-**Open.** Found by reading the code. The plan names the positions, and all readers agree afterwards.
+**Fixed.** The recovery puts such messages back into the log, at their positions.
 
-**What to do.** Use an object store, which has the whole log.
+Found by reading the code. The plan named the positions, and the file was then deleted.
 
-**Cause.** It takes the loss of every copy of a batch that is not among the brokers' first, with no object store. The topic's files are then cut there and copied again, since readers of the log could not get that message.
+**Cause.** It took the loss of every copy of a batch that is not among the brokers' first, and that no object store has. The topic's files were cut there and copied again, since readers of the log could not get that message.
 
-**What a fix needs.** The index, Kafka's listeners and readers of several topics would have to fill holes on the brokers' disks from files. [The options](../losses-as-ranges.md#a-position-that-the-log-has-lost-and-a-topics-file-still-has) were weighed, and none has been built.
+**Fix.** The leader builds new batches from the files, and index servers fill the holes with them. So no reader needs a rule of its own. [The journal](../substitutes.md) has the options.
 
-**Test.** `ArchiveLossTest.aMessageThatOnlyItsTopicsFileHasIsKept` is expected to fail.
+**Test.** `SubstitutesTest`, and `ArchiveLossTest.aMessageThatOnlyItsTopicsFileHasIsKept`. `aLostFileIsCopiedAgainWithoutWhatTheLogGivesUp` had required the loss. It now loses the message's file too, and `aLostFileAndLaterLostBatchesMakeUpForEachOther` has its old case.
+
+**Cost and limits.** The recovery reads those files twice, and needs room on f+1 brokers for the messages, uncompressed. They count for `retention.bytes`.
+The log holds up to 524,288 such batches. The plan names any further ones as given up.

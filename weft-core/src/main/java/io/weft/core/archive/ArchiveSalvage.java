@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.weft.core.archive.file.ArchiveFile;
 import io.weft.core.catalog.SurvivingCopies;
 import io.weft.core.host.Host;
 import io.weft.core.host.Steps;
@@ -20,6 +21,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,8 +36,9 @@ import java.util.stream.Stream;
  * <ul>
  *   <li>A lost file's place is taken by unlisted files that have its range. What the log has of the rest is copied again.
  *   <li>The brokers' disks begin after the lost positions that the object store has.
- *   <li>Positions that the log gives up leave the topics' files too, so that all readers agree. Only where they are the brokers' first,
- *       the disks begin after them instead, and the files stay.
+ *   <li>The disks also begin after lost positions that are their first, if topics' files have messages there.
+ *   <li>Other lost messages go back from those files into the log. The files are cut where that leaves positions to give up, since their
+ *       counts and their compaction went by those.
  * </ul>
  */
 public final class ArchiveSalvage {
@@ -45,6 +48,7 @@ public final class ArchiveSalvage {
     private final SurvivingCopies surviving;
     private final Taken root;
     private final List<PositionRange> lostInLog;
+    private final Rescue rescue;
     private final boolean hasWholeLog;
     private final Manifest manifest;
     private final Inventory inventory;
@@ -84,8 +88,15 @@ public final class ArchiveSalvage {
             List<String> samples,
             List<PositionRange> holes) {}
 
+    /** Has the log take lost messages back from files, and gives the ranges that stay lost. */
+    public interface Rescue {
+        CompletableFuture<List<PositionRange>> from(List<ArchiveFile> files, List<PositionRange> lost);
+    }
+
     /** {@code lostInLog} are the positions that the brokers have lost, in order. */
-    public ArchiveSalvage(Host host, SurvivingCopies surviving, Taken root, List<PositionRange> lostInLog) {
+    public ArchiveSalvage(
+            Host host, SurvivingCopies surviving, Taken root, List<PositionRange> lostInLog, Rescue rescue) {
+        this.rescue = rescue;
         this.surviving = surviving;
         this.root = root;
         this.lostInLog = List.copyOf(lostInLog);
@@ -117,8 +128,9 @@ public final class ArchiveSalvage {
                                 "nothing is given up while the root's leader cannot tell what the object store has: "
                                         + Steps.cause(thrown).message()));
                     }
-                    return null;
-                });
+                    return isChecked;
+                })
+                .thenCompose(hasDecided -> hasDecided ? mendTopics() : completedFuture(null));
     }
 
     /** The positions below this one are not given up, whatever the brokers have lost. */
@@ -234,7 +246,21 @@ public final class ArchiveSalvage {
                 name("", first.equals(lostInLog.get(0)) ? List.of() : newHoles, Fate.LOST);
             });
         }
-        root.topics.forEach(this::mendTopic);
+    }
+
+    private CompletableFuture<Void> mendTopics() {
+        Map<KeptTopic, SeriesSalvage> all = new LinkedHashMap<>();
+        root.topics.forEach(topic -> all.put(topic, filled(topic)));
+        List<PositionRange> wanted = lostInLog.stream()
+                .flatMap(range -> range.within(localStart, Long.MAX_VALUE))
+                .toList();
+        List<ArchiveFile> near = all.values().stream()
+                .flatMap(files -> wanted.stream().flatMap(range -> files.overlapping(range).stream()))
+                .distinct()
+                .map(manifest::open)
+                .toList();
+        return (near.isEmpty() ? completedFuture(wanted) : rescue.from(near, wanted))
+                .thenAccept(givenUp -> all.forEach((topic, files) -> mendTopic(topic, files, givenUp)));
     }
 
     /**
@@ -277,13 +303,17 @@ public final class ArchiveSalvage {
         log.change(0).ifPresent(changes::add);
     }
 
-    private void mendTopic(KeptTopic topic) {
-        long floor = requireNonNull(root.floors.get(topic.series()));
+    private SeriesSalvage filled(KeptTopic topic) {
         SeriesSalvage files = salvage(topic.series(), topic.end(), topic.bytes());
         files.fill(
                 newHoles.isEmpty() ? 0 : newHoles.get(newHoles.size() - 1).end(),
                 copiedFrom(files),
                 topic.tombstonesFrom() == 0);
+        return files;
+    }
+
+    private void mendTopic(KeptTopic topic, SeriesSalvage files, List<PositionRange> givenUpInLog) {
+        long floor = requireNonNull(root.floors.get(topic.series()));
         long copiedFrom = Math.max(floor, copiedFrom(files));
         List<PositionRange> inHoles = files.gaps(floor).stream()
                 .flatMap(gap -> root.holes.stream()
@@ -297,7 +327,7 @@ public final class ArchiveSalvage {
                 .findFirst()
                 .ifPresent(range -> files.rewind(range.first()));
         boolean hasReplaced = false;
-        for (PositionRange range : lostInLog) {
+        for (PositionRange range : givenUpInLog) {
             Optional<PositionRange> givenUp = range.within(localStart, files.end())
                     .filter(part -> !files.covered(part).isEmpty())
                     .findAny();

@@ -208,7 +208,7 @@ final class SeriesSalvage {
         }
     }
 
-    private List<FileEntry> overlapping(PositionRange range) {
+    List<FileEntry> overlapping(PositionRange range) {
         List<FileEntry> found = new ArrayList<>();
         for (FileEntry file : files.tailMap(range.first(), false).values()) {
             if (!file.range().overlaps(range)) {

@@ -110,9 +110,8 @@ final class DigestScan {
 
     /** Epochs without positions may be trimmed while the log's start stays. Looking by position then makes a marker for them. */
     private EpochLookup read(Epochs epochs) {
-        EpochLookup byNumber = nextEpoch == NO_EPOCH
-                ? EpochLookup.Missing.TRIMMED
-                : epochs.read(Key.NUMBER, nextEpoch, each -> each.messages() > 0);
+        EpochLookup byNumber =
+                nextEpoch == NO_EPOCH ? EpochLookup.Missing.TRIMMED : epochs.readMessages(Key.NUMBER, nextEpoch);
         return byNumber == EpochLookup.Missing.TRIMMED ? epochs.readMessages(position) : byNumber;
     }
 

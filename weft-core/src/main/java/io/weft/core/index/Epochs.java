@@ -33,6 +33,7 @@ final class Epochs {
     private final Archive archive;
     private final RecordCache<ByteBuf> slices;
     private final LostEntries lost;
+    private final SubstituteTables substitutes;
     private final UnarchivedEpochs unarchived;
     private final Granted cursor = new Granted();
     private Directory directory = new Directory(0, 0, List.of());
@@ -53,6 +54,7 @@ final class Epochs {
         Fetcher fetcher = new Fetcher(cluster.loop(), places).spread();
         this.archive = new Archive(cluster.loop(), fetcher, cacheBytes, onProgress);
         this.slices = new RecordCache<>(cluster.loop(), fetcher, cacheBytes, this::keep, ByteBuf::release, onProgress);
+        this.substitutes = new SubstituteTables(cluster, fetcher, onProgress);
     }
 
     /** Drops the oldest quarter of the window once it is full, unless there is no archive to find them in. */
@@ -111,6 +113,15 @@ final class Epochs {
 
     /** As {@link #find}, but gives a bounded run of epochs whose wanted slices can all be {@link #open}ed. */
     EpochLookup read(Key key, long value, Predicate<Granted> wanted) {
+        return read(key, value, wanted, false);
+    }
+
+    /** The same for the {@link #entries} of all slices that have messages. */
+    EpochLookup readMessages(Key key, long value) {
+        return read(key, value, slice -> slice.messages() > 0, true);
+    }
+
+    private EpochLookup read(Key key, long value, Predicate<Granted> wanted, boolean forEntries) {
         EpochLookup lookup = find(key, value);
         readAhead(key, value);
         if (!(lookup instanceof EpochLookup.Found found)) {
@@ -126,7 +137,7 @@ final class Epochs {
         // megabytes.
         for (int i = 0; i < run.size() && ahead < MAX_AHEAD && bytes < mostBytes; i++) {
             Epoch epoch = run.get(i);
-            if (fetch(epoch, wanted) && ready == i && bytes < stepBytes) {
+            if (fetch(epoch, wanted) && (!forEntries || substitutes.fetch(epoch)) && ready == i && bytes < stepBytes) {
                 ready++;
             } else if (epoch.storedBytes() > 0) {
                 ahead++;
@@ -162,7 +173,7 @@ final class Epochs {
 
     /** The epochs from the one that holds a position, with all slices that have messages. */
     EpochLookup readMessages(long position) {
-        return read(Key.POSITION, position, slice -> slice.messages() > 0);
+        return readMessages(Key.POSITION, position);
     }
 
     /** Gives a cursor the bytes of its slice, which a {@link #read} in this task wanted. */
@@ -177,7 +188,7 @@ final class Epochs {
     /** Opens a slice, and gives its batches as readers are to see them. */
     SliceEntries entries(Granted slice) {
         open(slice);
-        return lost.mask(slice);
+        return substitutes.fill(slice, lost.mask(slice));
     }
 
     /** An epoch that lies beyond the number or position that was looked for means that the right one is gone. */

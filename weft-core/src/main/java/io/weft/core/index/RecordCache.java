@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Decoded records of segments, fetched once however many ask. The least recently used go when it is full. */
 final class RecordCache<T> {
+    /** A lookup walks from a page down to a block, so its whole path must fit, however small the cache. */
+    static final int LEAST_RECORDS = 64;
+
     private final Loop loop;
     private final Fetcher fetcher;
     private final long mostBytes;
@@ -78,8 +81,7 @@ final class RecordCache<T> {
         records.put(ref, record);
         bytes += ref.length();
         onProgress.run();
-        // A lookup walks from a page down to a block, so its whole path must fit, however small the cache.
-        for (var oldest = records.entrySet().iterator(); bytes > mostBytes && records.size() > 64; ) {
+        for (var oldest = records.entrySet().iterator(); bytes > mostBytes && records.size() > LEAST_RECORDS; ) {
             Map.Entry<RecordRef, Optional<T>> dropped = oldest.next();
             bytes -= dropped.getKey().length();
             dropped.getValue().ifPresent(onDropped);

@@ -13,6 +13,7 @@ import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.host.Steps;
 import io.weft.core.index.EpochLog;
 import io.weft.core.index.EpochSalvage;
+import io.weft.core.index.Substitutes;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.Refusal;
 import io.weft.core.root.Requests;
@@ -104,7 +105,8 @@ public final class Recovery implements RootPart {
             long firstLost,
             Mending.@Nullable Mend archive,
             IndexSalvage.Mend index,
-            LostCounts lostCounts)
+            LostCounts lostCounts,
+            Substitutes substitutes)
             implements Request<Done>, Upgrade.Format5 {}
 
     /** Drops the {@link UnconfirmedLoss} fact, unless there has been another recovery since it was shown. */
@@ -154,18 +156,24 @@ public final class Recovery implements RootPart {
     @Override
     public void register(Requests requests) {
         requests.query(PlanRecovery.class, this::onAsked);
-        requests.command(GiveUp.class, command -> giveUp(command, null, state.end(), null, null));
+        requests.command(GiveUp.class, command -> giveUp(command, null, state.end(), null, null, null));
         requests.command(
                 GiveUpAndSetBack.class,
-                command -> giveUp(command.giveUp, command.counts, command.firstLost, null, null));
+                command -> giveUp(command.giveUp, command.counts, command.firstLost, null, null, null));
         requests.command(GiveUpAndMend.class, command -> {
             giveUp(
                     command.giveUp,
                     command.counts,
                     command.counts == null ? state.end() : command.firstLost,
                     command.archive,
-                    command.index);
+                    command.index,
+                    command.substitutes);
             state.change(ViewChange.FactSet.of(command.lostCounts.addedTo(state.view())));
+            return new Done();
+        });
+        requests.command(SubstituteWriter.KeepSubstitutes.class, keep -> {
+            refuseUnless(keep.records().stream().allMatch(record -> catalog.isOpen(record.segment())));
+            keep.records().forEach(record -> catalog.reference(record, keep.end() - 1));
             return new Done();
         });
         requests.command(ForgetLostCounts.class, forget -> {
@@ -180,6 +188,7 @@ public final class Recovery implements RootPart {
         requests.command(ForgetGivenUp.class, forget -> {
             if (isOutlived()) {
                 state.change(ViewChange.FactSet.of(GivenUp.NOTHING));
+                announce(Substitutes.NONE);
             }
             return new Done();
         });
@@ -262,7 +271,8 @@ public final class Recovery implements RootPart {
             @Nullable CountsSetBack counts,
             long firstLost,
             Mending.@Nullable Mend mend,
-            IndexSalvage.@Nullable Mend samples) {
+            IndexSalvage.@Nullable Mend samples,
+            @Nullable Substitutes substitutes) {
         boolean bearsOnArchive = counts != null
                 || (mend != null && !mend.isEmpty())
                 || command.cuts.stream().anyMatch(cut -> catalog.isOfArchive(cut.segment()));
@@ -281,6 +291,10 @@ public final class Recovery implements RootPart {
         if (samples != null) {
             index.mend(samples);
         }
+        // No index server may show the new holes without these.
+        if (substitutes != null) {
+            announce(substitutes);
+        }
         state.change(
                 ViewChange.FactSet.of(GivenUp.of(state.view()).plus(command.cuts, state.end(), state.nextEpoch())));
         root.branchHistory(command.random);
@@ -298,6 +312,12 @@ public final class Recovery implements RootPart {
             state.change(ViewChange.FactSet.of(counts.inHistoryOf(state.view())));
         }
         return new Done();
+    }
+
+    private void announce(Substitutes substitutes) {
+        if (!substitutes.equals(Substitutes.in(state.view()))) {
+            state.change(ViewChange.FactSet.of(substitutes));
+        }
     }
 
     private static void refuseUnless(boolean current) {

@@ -16,6 +16,7 @@ import io.weft.core.epoch.SliceEntries;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.index.EpochSalvage;
+import io.weft.core.index.Substitutes;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.shard.BucketSalvage;
 import io.weft.core.shard.Checkpoints;
@@ -70,8 +71,9 @@ final class RecoveryPlanner {
     private final SurvivingCopies surviving;
     private final EpochSalvage epochs;
     private final IndexSalvage index;
+    private final BatchSalvage batches;
     private final List<PositionRange> ranges = new ArrayList<>();
-    private final List<SegmentWriter> writers = new ArrayList<>();
+    private final List<Runnable> closers = new ArrayList<>();
     private List<BucketSalvage.Rebuilt> rebuilt = List.of();
     private @Nullable CountsSetBack counts;
     private LostCounts lostCounts = LostCounts.NONE;
@@ -102,6 +104,7 @@ final class RecoveryPlanner {
         this.surviving = new SurvivingCopies(cluster, root.segments, earlier);
         this.epochs = new EpochSalvage(surviving, root.log);
         this.index = new IndexSalvage(surviving, root.firstSamples);
+        this.batches = new BatchSalvage(surviving, root.view);
     }
 
     CompletableFuture<RecoveryPlan> plan() {
@@ -110,12 +113,19 @@ final class RecoveryPlanner {
             boolean hasCuts = !surviving.cuts().isEmpty();
             Supplier<CompletableFuture<Void>> walk =
                     () -> epochs.mend().thenCompose(mended -> epochs.walk(0, earlier, new LostPositions(buckets)));
-            return (hasCuts ? walk.get() : completedFuture(null))
+            return batches.readEarlier()
+                    .thenCompose(read -> hasCuts ? walk.get() : completedFuture(null))
                     .thenCompose(walked -> index.findSamples())
                     .thenCompose(found -> studyArchive())
                     .thenCompose(keptBelow -> (!hasCuts && losesMessages() ? walk.get() : completedFuture(null))
                             .thenCompose(walked -> hasCuts || losesMessages()
-                                    ? buckets.rebuild(epochs, losesMessages(), keptBelow, root.nextEpoch, root.end)
+                                    ? buckets.rebuild(
+                                            epochs,
+                                            losesMessages(),
+                                            this::isGivenUp,
+                                            keptBelow,
+                                            root.nextEpoch,
+                                            root.end)
                                     : completedFuture(null)))
                     .thenApply(done -> describe(buckets));
         });
@@ -126,13 +136,14 @@ final class RecoveryPlanner {
         if (root.archive == null) {
             return completedFuture(root.view.start());
         }
-        ArchiveSalvage archive = new ArchiveSalvage(host, surviving, root.archive, ranges);
+        ArchiveSalvage archive = new ArchiveSalvage(host, surviving, root.archive, ranges, batches::findIn);
         return archive.study().thenApply(studied -> {
             archivePlan = archive.plan();
             mend = archive.mend();
             refills = archive.refills();
             List<PositionRange> left = ranges.stream()
                     .flatMap(range -> range.within(archive.keptBelow(), Long.MAX_VALUE))
+                    .flatMap(batches::withoutFound)
                     .toList();
             ranges.clear();
             lostMessages = 0;
@@ -144,6 +155,18 @@ final class RecoveryPlanner {
 
     /** After {@link #plan}: stores the rebuilt checkpoints and blocks, and returns the command that puts them in force. */
     CompletableFuture<Request<Done>> prepare(UnconfirmedLoss unconfirmed) {
+        return batches.store(this::newSubstituteWriter).thenCompose(substitutes -> prepare(unconfirmed, substitutes));
+    }
+
+    private SubstituteWriter newSubstituteWriter() {
+        surviving.requireOpen();
+        SubstituteWriter writer = new SubstituteWriter(host, cluster);
+        closers.add(writer::close);
+        return writer;
+    }
+
+    /** These records come last, since nothing refers to them until the command. */
+    private CompletableFuture<Request<Done>> prepare(UnconfirmedLoss unconfirmed, Substitutes substitutes) {
         return store(Kind.EPOCHS, epochs.unstored())
                 .thenCombine(
                         store(
@@ -165,7 +188,13 @@ final class RecoveryPlanner {
                         store(Kind.TOPIC_INDEX, index.unstored()),
                         (giveUp, samples) -> root.view.hasFormat(5)
                                 ? new Recovery.GiveUpAndMend(
-                                        giveUp, counts, firstLost(), mend, index.mendWith(samples), lostCounts)
+                                        giveUp,
+                                        counts,
+                                        firstLost(),
+                                        mend,
+                                        index.mendWith(samples),
+                                        lostCounts,
+                                        substitutes)
                                 : counts == null ? giveUp : new Recovery.GiveUpAndSetBack(giveUp, counts, firstLost()));
     }
 
@@ -193,6 +222,12 @@ final class RecoveryPlanner {
         return mend != null && !refills.isEmpty() && !mending.isCurrent(mend);
     }
 
+    private boolean isGivenUp(SliceEntries batch) {
+        return surviving.lacking().lacks(batch)
+                && batches.givesUpAny(
+                        new PositionRange(batch.firstPosition(), batch.endPosition()), !earlier.lacks(batch));
+    }
+
     private boolean losesMessages() {
         return lostMessages > 0 || losesFiles;
     }
@@ -205,7 +240,7 @@ final class RecoveryPlanner {
 
     void close() {
         surviving.close();
-        writers.forEach(SegmentWriter::close);
+        closers.forEach(Runnable::run);
     }
 
     private Checkpoints.Rebuilt replacement(BucketSalvage.Rebuilt bucket, RecordRef ref) {
@@ -225,7 +260,7 @@ final class RecoveryPlanner {
                 stored.complete(List.copyOf(places.values()));
             }
         });
-        writers.add(writer);
+        closers.add(writer::close);
         for (int i = 0; i < payloads.size(); i++) {
             writer.append(payloads.get(i), i);
         }
@@ -304,8 +339,8 @@ final class RecoveryPlanner {
         @Override
         public void onSlice(long epoch, Granted slice) {
             for (SliceEntries batch = slice.entries(); batch.next(); ) {
-                if (surviving.lacking().lacks(batch) && !earlier.lacks(batch)) {
-                    onLost(batch.digest, batch.firstPosition(), batch.endPosition());
+                if (surviving.lacking().lacks(batch)) {
+                    onLost(batch.digest, batch.firstPosition(), batch.endPosition(), !earlier.lacks(batch));
                 }
             }
         }
@@ -313,22 +348,18 @@ final class RecoveryPlanner {
         @Override
         public void onLostSlice(long epoch, Granted slice, boolean news) {
             buckets.onLostSlice(epoch, slice);
-            if (news) {
-                onLost(new DigestHeader(), slice.firstPosition(), slice.endPosition());
-            }
+            onLost(new DigestHeader(), slice.firstPosition(), slice.endPosition(), news);
         }
 
         @Override
         public void onGap(long endEpoch, long firstPosition, long endPosition, boolean news) {
             buckets.onGap(endEpoch);
-            if (news) {
-                onLost(new DigestHeader(), firstPosition, endPosition);
-            }
+            onLost(new DigestHeader(), firstPosition, endPosition, news);
         }
 
-        private void onLost(DigestHeader topics, long first, long end) {
+        private void onLost(DigestHeader topics, long first, long end, boolean news) {
             long before = lostMessages;
-            lose(first, end);
+            batches.lostOf(new PositionRange(first, end), news).forEachOrdered(part -> lose(part.first(), part.end()));
             index.onLost(topics, lostMessages - before);
         }
     }

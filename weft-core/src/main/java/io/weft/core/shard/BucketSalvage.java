@@ -9,6 +9,7 @@ import io.weft.core.catalog.GivenUp;
 import io.weft.core.catalog.SurvivingCopies;
 import io.weft.core.cluster.ShardRequests.BucketCopy;
 import io.weft.core.epoch.Granted;
+import io.weft.core.epoch.SliceEntries;
 import io.weft.core.host.Steps;
 import io.weft.core.index.EpochSalvage;
 import io.weft.core.membership.MemberMessages.AskHealth;
@@ -30,6 +31,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +71,7 @@ public final class BucketSalvage {
     private @Nullable CountsSetBack counts;
     private long[] boundedNames = {};
     private long keptBelow;
+    private Predicate<SliceEntries> isGivenUp = batch -> false;
 
     /** A bucket's new checkpoint. Unless it is set back, it is the state before {@code epoch}. */
     public record Rebuilt(int bucket, boolean setBack, long epoch, byte[] payload) {}
@@ -115,7 +118,13 @@ public final class BucketSalvage {
 
     /** {@code nextEpoch} and {@code end} are where the log ends. No message below {@code start} is given up. */
     public CompletableFuture<Void> rebuild(
-            EpochSalvage log, boolean losesMessages, long start, long nextEpoch, long end) {
+            EpochSalvage log,
+            boolean losesMessages,
+            Predicate<SliceEntries> givesUp,
+            long start,
+            long nextEpoch,
+            long end) {
+        isGivenUp = givesUp;
         keptBelow = start;
         return findBases()
                 .thenCompose(found -> forgotten.find(log, bucket -> isStranded(bucket, log)))
@@ -246,7 +255,7 @@ public final class BucketSalvage {
     /** A running node's copy may count messages that were ordered after the log was taken. */
     private CompletableFuture<Void> recount(EpochSalvage log, long nextEpoch, long end) {
         ClusterView view = surviving.cluster().view();
-        NameSalvage salvage = new NameSalvage(buckets, countedEnds, surviving.lacking(), keptBelow, view);
+        NameSalvage salvage = new NameSalvage(buckets, countedEnds, isGivenUp, keptBelow, view);
         CompletableFuture<Status.Report> now = new CompletableFuture<>();
         surviving.cluster().askRoot(new AskHealth(), now::complete, Steps.failing(now));
         return log.walk(0, GivenUp.of(view), salvage).thenAcceptBoth(now, (walked, report) -> {

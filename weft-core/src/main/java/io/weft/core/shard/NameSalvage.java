@@ -9,6 +9,7 @@ import io.weft.protocol.front.Buckets;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 
 /**
  * Finds, in one walk of the epoch log, the count of each name before its first message that a recovery gives up. Where lost
@@ -16,7 +17,7 @@ import java.util.function.ObjLongConsumer;
  */
 final class NameSalvage implements EpochSalvage.Visitor {
     private final BucketRange buckets;
-    private final GivenUp lacking;
+    private final Predicate<SliceEntries> isGivenUp;
     private final GivenUp earlier;
     private final CountsSetBack unapplied;
     private final long start;
@@ -54,10 +55,11 @@ final class NameSalvage implements EpochSalvage.Visitor {
     }
 
     /** {@code countedEnds} has, for each bucket, the position below which its state has every message. */
-    NameSalvage(BucketRange buckets, long[] countedEnds, GivenUp lacking, long start, ClusterView view) {
+    NameSalvage(
+            BucketRange buckets, long[] countedEnds, Predicate<SliceEntries> isGivenUp, long start, ClusterView view) {
         this.buckets = buckets;
         this.countedEnds = countedEnds;
-        this.lacking = lacking;
+        this.isGivenUp = isGivenUp;
         this.earlier = GivenUp.of(view);
         this.unapplied = CountsSetBack.in(view);
         this.start = start;
@@ -85,7 +87,7 @@ final class NameSalvage implements EpochSalvage.Visitor {
             Bucket.Name name = bucket.nameOf(publisher);
             Tally tally = name == null ? null : byFirstIdentity.get(name.firstId());
             if (tally != null && position < countedEnds[bucket.number]) {
-                tally.hasLost |= position + messages > start && lacking.lacks(batch) && !earlier.lacks(batch);
+                tally.hasLost |= position + messages > start && isGivenUp.test(batch);
                 tally.seen += messages;
                 tally.beforeLoss += tally.hasLost ? 0 : messages;
                 tally.beforeRecovery += position < earlier.endPosition() ? messages : 0;

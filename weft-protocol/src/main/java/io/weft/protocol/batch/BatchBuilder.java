@@ -139,6 +139,25 @@ public final class BatchBuilder {
         messages++;
     }
 
+    /** Adds a message whose body is as a batch has held it, to one that has only this topic and stays uncompressed. */
+    public void addBody(String topic, int routing, ByteBuf body) {
+        if (topics.isEmpty()) {
+            topics.add(topic);
+            tableBytes += 1 + topic.length();
+        }
+        int row = messages * ROW_INTS;
+        rows = row == rows.length ? Arrays.copyOf(rows, row * 4) : rows;
+        leaveHeapFor(bytes() + Batches.ROW_BYTES + body.readableBytes());
+        int start = out.writerIndex();
+        out.writeBytes(body);
+        rows[row + 1] = routing;
+        rows[row + 2] = out.writerIndex() - Batches.HEADER_BYTES;
+        rows[row + 3] =
+                Batches.checksum(checksums.crc(out, start, out.writerIndex() - start), topic, routing, messages);
+        tableBytes += Batches.ROW_BYTES;
+        messages++;
+    }
+
     /** Has it compressed, and notes Kafka's number for the codec in which it was produced. */
     public void setKafkaCodec(int codec) {
         kafkaCodec = codec;

@@ -22,7 +22,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A recovery gives up only what is lost from both the log and the archive, and all readers agree on that. */
 class ArchiveLossTest {
@@ -100,9 +99,6 @@ class ArchiveLossTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/recovery-gives-up-what-a-file-still-has.md",
-            withExceptions = AssertionError.class)
     void aMessageThatOnlyItsTopicsFileHasIsKept() throws IOException {
         start(false);
         log.create("audit", Map.of("retention.time", "unlimited", "index.keys", "true"));
@@ -174,9 +170,9 @@ class ArchiveLossTest {
         log.create("audit", Map.of("retention.time", "unlimited", "index.keys", "true"));
         log.publish("audit", 1);
         log.world.run(ofSeconds(10));
-        List<Long> lost = new ArrayList<>(damaged.files());
         log.publish("audit", 1);
         log.world.run(ofSeconds(10));
+        List<Long> lost = new ArrayList<>(damaged.files());
         lost.addAll(damaged.batchesOf(log.sent().get(1)));
 
         damaged.lose(lost);
@@ -188,6 +184,25 @@ class ArchiveLossTest {
                 .containsExactly(log.sent().get(0));
         log.trimAll();
         assertThat(log.read("audit")).containsExactly(log.sent().get(0));
+    }
+
+    @Test
+    void aLostFileAndLaterLostBatchesMakeUpForEachOther() throws IOException {
+        start(false);
+        log.create("audit", Map.of("retention.time", "unlimited", "index.keys", "true"));
+        log.publish("audit", 1);
+        log.world.run(ofSeconds(10));
+        List<Long> lost = new ArrayList<>(damaged.files());
+        log.publish("audit", 1);
+        log.world.run(ofSeconds(10));
+        lost.addAll(damaged.batchesOf(log.sent().get(1)));
+
+        damaged.lose(lost);
+
+        assertThat(damaged.recover().plan().lostPositions()).isEmpty();
+        assertThat(log.read("audit")).isEqualTo(log.read()).isEqualTo(log.sent());
+        log.trimAll();
+        assertThat(log.read("audit")).isEqualTo(log.sent());
     }
 
     @Test

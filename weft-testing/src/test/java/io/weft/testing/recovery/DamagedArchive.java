@@ -48,7 +48,7 @@ public final class DamagedArchive {
     }
 
     /** The segments in which files begin. */
-    List<Long> files() throws IOException {
+    public List<Long> files() throws IOException {
         return segmentsWith(COMPRESSED);
     }
 

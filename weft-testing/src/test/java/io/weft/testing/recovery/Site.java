@@ -118,7 +118,7 @@ public final class Site {
         assertThat(keptFiles(node)).isNotEmpty().isEqualTo(before);
     }
 
-    Snapshot backUp(String name) {
+    public Snapshot backUp(String name) {
         return cluster.await(beginBackup(name));
     }
 

@@ -4,14 +4,17 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.weft.core.host.FileStore;
 import io.weft.core.host.Steps;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 
 /** A stored file, for the loop of its source. Every failure to read it names it. A name never stands for other bytes. */
@@ -60,6 +63,32 @@ public record ArchiveFile(String name, FileInfo info, Source source) {
     private CompletableFuture<Done> check(List<Part> parts, PartDecoder decoder) {
         return fetch(parts, stored -> {
             parts.forEach(part -> decoder.check(stored, parts.get(0).offset(), part));
+            return completedFuture(new Done());
+        });
+    }
+
+    /** Shows the messages of one section's blocks, by position. */
+    public CompletableFuture<Done> show(
+            Footer footer,
+            List<Footer.Block> section,
+            PartDecoder decoder,
+            ByteBufAllocator allocator,
+            ObjIntConsumer<Rows> viewer) {
+        return fetch(section.stream().map(Footer.Block::part).toList(), stored -> {
+            List<ByteBuf> expanded = new ArrayList<>();
+            List<Rows> blocks = new ArrayList<>();
+            try {
+                for (Footer.Block block : section) {
+                    ByteBuf bytes = decoder.rows(stored, section.get(0).part().offset(), block.part(), allocator);
+                    expanded.add(bytes);
+                    blocks.add(new Rows(footer.topicOf(block), bytes));
+                }
+                for (MergedRows merged = new MergedRows(blocks, (topic, partition) -> 0); merged.next(); ) {
+                    viewer.accept(merged.rows(), merged.row());
+                }
+            } finally {
+                expanded.forEach(ByteBuf::release);
+            }
             return completedFuture(new Done());
         });
     }

@@ -3,13 +3,11 @@ package io.weft.core.archive.file;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.netty.buffer.ByteBuf;
 import io.weft.core.host.Steps;
 import io.weft.protocol.batch.Body;
 import io.weft.protocol.batch.Routing;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.topic.Topic;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -310,26 +308,6 @@ public final class Merge {
                 footer.sections(),
                 section -> section.stream().noneMatch(wanted)
                         ? completedFuture(true)
-                        : file.fetch(section.stream().map(Footer.Block::part).toList(), stored -> {
-                            show(footer, section, stored, viewer);
-                            return completedFuture(true);
-                        }));
-    }
-
-    private void show(Footer footer, List<Footer.Block> section, ByteBuf stored, ObjIntConsumer<Rows> viewer) {
-        List<ByteBuf> expanded = new ArrayList<>();
-        List<Rows> blocks = new ArrayList<>();
-        try {
-            for (Footer.Block block : section) {
-                ByteBuf bytes = decoder.rows(stored, section.get(0).part().offset(), block.part(), loop.allocator());
-                expanded.add(bytes);
-                blocks.add(new Rows(footer.topicOf(block), bytes));
-            }
-            for (MergedRows merged = new MergedRows(blocks, (topic, partition) -> 0); merged.next(); ) {
-                viewer.accept(merged.rows(), merged.row());
-            }
-        } finally {
-            expanded.forEach(ByteBuf::release);
-        }
+                        : file.show(footer, section, decoder, loop.allocator(), viewer));
     }
 }
