@@ -187,6 +187,8 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [groups-standby-not-told-once-topic-is-kept](groups-standby-not-told-once-topic-is-kept.md) | A standby was not told of its group's trimmed messages |
 | [held-up-archiver-shortens-tombstones](held-up-archiver-shortens-tombstones.md) | Tombstones go early if the archiver is held up between a cleaning and its commit |
 | [hidden-tombstone-dropped-untold](hidden-tombstone-dropped-untold.md) | A group that had got a moved key's value missed its hidden tombstone after a cleaning, and was not told |
+| [hidden-tombstone-excuses-kept-ones](hidden-tombstone-excuses-kept-ones.md) | A group that accepted a `DeleteRecords` kept a deleted key of another partition, and was not told |
+| [hidden-tombstone-false-loss](hidden-tombstone-false-loss.md) | A group that began after a `DeleteRecords` was told of a dropped tombstone that it did not need |
 | [http-410-for-each-hidden-message](http-410-for-each-hidden-message.md) | An HTTP reader of two topics got a 410 for every hidden message |
 | [http-410-gives-no-position-to-go-on](http-410-gives-no-position-to-go-on.md) | On a compacted topic, HTTP's 410 named the position that it had refused |
 | [http-410-skips-kept-when-floor-rises](http-410-skips-kept-when-floor-rises.md) | A 410's `position` skips kept messages if another topic's floor rises during the request |

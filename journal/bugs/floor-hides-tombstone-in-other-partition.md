@@ -20,7 +20,7 @@ It goes by the floors that the reader has accepted, since a later floor can hide
 **Cost.** Where keys are scattered, a reader may get hidden tombstones that it does not need. A partition with such a tombstone also keeps its last hidden message in its file, unseen, for exact counts. Readers hash the keys between the lowest floor and the highest.
 
 **Open.** In the topic's files the tombstone goes once a floor hides the value too. A reader that has got the value, and not yet the tombstone, then keeps the key and is not told.
-It [is told](hidden-tombstone-dropped-untold.md) if a cleaning has replaced the value. These options were thought through, and not built:
+It [gets the tombstone or is told](hidden-tombstone-dropped-untold.md) if a cleaning has replaced the value. These options were thought through, and not built:
 
 | Option | Why not |
 | --- | --- |

@@ -6,14 +6,14 @@
 
 **Cause.** The cleaning dropped each moved key's value, and with it the hidden tombstone. It noted only tombstones that had aged as dropped.
 
-**Fix.** Where partitions were added, it notes hidden ones too, so such a reader gets `TrimmedException`.
+**Fix.** The hidden tombstone of a key that had another partition before ages like any other, and is then noted as dropped. So such a reader gets it, or `TrimmedException`.
 
 | Option | Why not |
 | --- | --- |
-| Let the tombstone age first | The log has the value for longer than that, so a note is needed anyway. And the floor has asked for it to go |
+| Drop and note it at once, for any key of a topic with added partitions | Built first. It [excused earlier tombstones](hidden-tombstone-excuses-kept-ones.md), and [stopped readers that had lost nothing](hidden-tombstone-false-loss.md) |
+| Let it age, with no note | The log has the value for longer than that |
 | Note it only if the same cleaning drops its value | An earlier cleaning may have done that |
-| Note it only if its key's hash says that it has moved | Built first. Kafka's producers can choose partitions by another hash |
 
-**Test.** `HiddenTombstonesTest.aGroupIsToldOnceACleaningHasDroppedThatOfAMovedKey` and the one after it.
+**Tests.** `HiddenTombstonesTest.aGroupIsToldOnceACleaningHasDroppedThatOfAMovedKey`, `untilThatHasAgedTheGroupGetsIt` and `butNotIfNoKeyCanHaveMoved`.
 
-**Cost.** In such a topic, a reader below a hidden tombstone that has gone may be told although it has not got the key. So it is with any dropped tombstone.
+**Cost.** Such a tombstone stays in the files for `delete.retention.ms`, although a floor hides it. After that, a reader below it may be told although it has not got the key. So it is with any dropped tombstone.

@@ -99,18 +99,63 @@ class HiddenTombstonesTest extends OnKeptLog {
     @ParameterizedTest
     @CsvSource({"0, t", "0, t kept", "30, t kept"})
     void aGroupIsToldOnceACleaningHasDroppedThatOfAMovedKey(int secondsBefore, String topics) {
-        log.create("kept", KeptLog.FOR_EVER);
-        log.send("t", KeptLog.keyOf(0, 12), 10);
-        log.send("t", KeptLog.keyOf(3, 4), 10);
-        run(1);
-        await(log.weft.admin().topics().setPartitions("t", 4));
-        log.send("t", KeptLog.keyOf(3, 4), 0);
-        run(1);
-        hide("t", 0, 0, 0, 3);
+        log.set("t", Map.of("delete.retention.ms", "1000"));
+        hideTheTombstoneOfAMovedKey();
         run(secondsBefore);
 
         resumeAfterATrim(List.of(0L, 1L), topics.split(" ")).assertTold();
         read(reader(topics.split(" "))).assertIs(List.of(0L));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, t", "0, t kept", "30, t kept"})
+    void untilThatHasAgedTheGroupGetsIt(int secondsBefore, String topics) {
+        hideTheTombstoneOfAMovedKey();
+        run(secondsBefore);
+
+        resumeAfterATrim(List.of(0L, 1L), topics.split(" ")).assertIs(List.of(2L));
+        read(reader(topics.split(" "))).assertIs(List.of(0L));
+    }
+
+    @Test
+    void aGroupThatHasNotGotTheValueGoesOnWithoutIt() {
+        hideTheTombstoneOfAMovedKey();
+
+        resumeAfterATrim(List.of(0L), "t", "kept").assertIs(List.of());
+    }
+
+    @Test
+    void itExcusesNoEarlierTombstoneThatIsStillKept() {
+        log.send("t", KeptLog.keyOf(0, 12), 10);
+        run(1);
+        await(log.weft.admin().topics().setPartitions("t", 4));
+        consume(member("t"), 1).assertIs(List.of(0L));
+        log.send("t", KeptLog.keyOf(0, 12), 0);
+        run(1);
+        log.send("t", KeptLog.keyOf(3, 4), 0);
+        run(1);
+        hide("t", 0, 0, 0, 3);
+        run(30);
+        log.trimAll();
+        await(log.weft.groups().resetToKeptAsync("g", 1));
+        log.set("t", Map.of("delete.retention.ms", "1000"));
+        run(30);
+
+        read(member("t")).assertTold();
+    }
+
+    @Test
+    void oneOfAKeyThatAddedPartitionsLeftInPlaceGoesUnnoted() {
+        log.create("kept", KeptLog.FOR_EVER);
+        log.set("t", Map.of("delete.retention.ms", "1000"));
+        log.send("t", KeptLog.keyOf(0, 12), 10);
+        run(1);
+        await(log.weft.admin().topics().setPartitions("t", 4));
+        log.send("t", KeptLog.keyOf(1, 12), 0);
+        run(1);
+        hide("t", 0, 2);
+
+        resumeAfterATrim(List.of(0L), "t", "kept").assertIs(List.of());
     }
 
     @Test
@@ -137,6 +182,17 @@ class HiddenTombstonesTest extends OnKeptLog {
         hide("t", 0, 0, 0, 2);
 
         read(reader("t", "plain")).assertIs(read(reader("t")).positions());
+    }
+
+    private void hideTheTombstoneOfAMovedKey() {
+        log.create("kept", KeptLog.FOR_EVER);
+        log.send("t", KeptLog.keyOf(0, 12), 10);
+        log.send("t", KeptLog.keyOf(3, 4), 10);
+        run(1);
+        await(log.weft.admin().topics().setPartitions("t", 4));
+        log.send("t", KeptLog.keyOf(3, 4), 0);
+        run(1);
+        hide("t", 0, 0, 0, 3);
     }
 
     private Got resumeAfterATrim(List<Long> first, String... topics) {

@@ -232,25 +232,18 @@ public final class Merge {
 
     /**
      * A hidden tombstone stays while another partition has an older value of its key. Its partition's last hidden message then stays too,
-     * unseen, so that the count at the floor lies in no gap. One that added partitions may have moved counts as dropped when it goes, since a
-     * reader may have the value from earlier files or from the log.
+     * unseen, so that the count at the floor lies in no gap. One that added partitions have moved ages like any other, since a reader may
+     * have the value from earlier files or from the log.
      */
     private void copyHidden(Topic topic, Rows rows, int row, FileWriter out) {
         UnevenFloors floors = uneven.get(topic.name());
         int partition = rows.partition(row);
         if (floors == null || rows.position(row) < floors.from) {
             out.trim(rows, row);
-            return;
-        }
-        boolean isMoved = mayBeMovedTombstone(topic, rows, row);
-        if (rules.onlyJoins() || isNeededTombstone(topic, rows, row) || (isMoved && rows.position(row) >= cleanTo)) {
+        } else if (rules.onlyJoins() || keepsHidden(topic, rows, row)) {
             floors.withTombstone.set(partition);
             out.copy(rows, row);
-            return;
-        } else if (isMoved) {
-            tombstoneEnds.put(topic.name(), rows.position(row) + 1);
-        }
-        if (!floors.withTombstone.get(partition)) {
+        } else if (!floors.withTombstone.get(partition)) {
             out.trim(rows, row);
         } else if (rows.position(row) == floors.lastHidden[partition]) {
             out.copy(rows, row);
@@ -259,14 +252,23 @@ public final class Merge {
         }
     }
 
-    private boolean mayBeMovedTombstone(Topic topic, Rows rows, int row) {
-        byte[] key = topic.spans().size() > 1 && rows.isTombstone(row, body) ? body.key() : null;
-        return key != null && mayHaveMoved(topic, key, rows.routing(row));
+    private boolean keepsHidden(Topic topic, Rows rows, int row) {
+        byte[] key = rows.isTombstone(row, body) ? body.key() : null;
+        if (key == null) {
+            return false;
+        }
+        return hasMoved(topic, key, rows, row)
+                ? keepsTombstone(topic, key, rows.position(row))
+                : !isReplaced(topic, key, rows, row) && tombstones.isNeeded(topic.name(), key);
     }
 
-    private boolean isNeededTombstone(Topic topic, Rows rows, int row) {
-        byte[] key = rows.isTombstone(row, body) ? body.key() : null;
-        return key != null && !isReplaced(topic, key, rows, row) && tombstones.isNeeded(topic.name(), key);
+    /** Whether a message's key had another partition before partitions were added. */
+    private static boolean hasMoved(Topic topic, byte[] key, Rows rows, int row) {
+        int routing = rows.routing(row);
+        return mayHaveMoved(topic, key, routing)
+                && topic.spans().stream()
+                        .anyMatch(span -> span.from() <= rows.position(row)
+                                && routing % span.partitions() != rows.partition(row));
     }
 
     private boolean isReplaced(Topic topic, byte[] key, Rows rows, int row) {
@@ -285,9 +287,16 @@ public final class Merge {
         if (isReplaced(topic, key, rows, row)) {
             return false;
         }
-        if (body.valueLength() >= 0) {
-            tombstones.onValue(topic.name(), key);
-        } else if (position >= Math.min(cleanTo, rules.tombstonesBelow)) {
+        if (body.valueLength() < 0) {
+            return keepsTombstone(topic, key, position);
+        }
+        tombstones.onValue(topic.name(), key);
+        return true;
+    }
+
+    /** Also counts it if it has yet to expire, and notes it as dropped if it goes. */
+    private boolean keepsTombstone(Topic topic, byte[] key, long position) {
+        if (position >= Math.min(cleanTo, rules.tombstonesBelow)) {
             keptTombstones++;
         } else if (!tombstones.isNeeded(topic.name(), key)) {
             tombstoneEnds.put(topic.name(), position + 1);
