@@ -24,12 +24,11 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 | [order-even-overload-moves-roles](order-even-overload-moves-roles.md) | On equally thin links that ordering itself fills, the lead and shards move, and running nodes are declared dead |
 | [overwritten-value-returns-in-the-log](overwritten-value-returns-in-the-log.md) | A reader of the log ends on a key's older value, if the newer one is hidden in a partition that was added |
 | [probe-kept-reset-false-loss-again](probe-kept-reset-false-loss-again.md) | After a reset to `kept:0`, a group can be told of dropped tombstones in a topic that it adds and has never read |
-| [recovery-gives-up-what-a-file-still-has](recovery-gives-up-what-a-file-still-has.md) | A recovery gives up a message that a kept topic's file still has |
 | [recovery-reader-told-of-false-loss](recovery-reader-told-of-false-loss.md) | After a recovery, a reader below the brokers' first position was told of a loss that it did not have |
-| [order-moves-keep-idle-publishers](order-moves-keep-idle-publishers.md) | Dead publishers never expire while their shard moves more often than `publisher.expiry` |
 | [retention-lags-through-constant-restarts](retention-lags-through-constant-restarts.md) | Retention lags by several seconds while reads are slow and the leader restarts every second |
 | [retest-java-admin-without-retries-fails](retest-java-admin-without-retries-fails.md) | Java's Kafka admin client with `retries=0` fails a change on a connection that was idle while its topic or group changed |
 | [rights-kafka-flood-fails-stored-records](rights-kafka-flood-fails-stored-records.md) | Under a lasting flood over its quota, Kafka's producer reports many stored records as failed |
+| [second-first-bookmark-false-loss](second-first-bookmark-false-loss.md) | A bookmark from before the first poll, at a position before its topic's creation, is told of tombstones that had already gone |
 | [slow-reader-told-of-losses-for-ever](slow-reader-told-of-losses-for-ever.md) | A reader in the archive gets nowhere while each `seek(e.start())` is overtaken by a further loss |
 | [small-reads-get-reader-cut-off](small-reads-get-reader-cut-off.md) | A slow reader is disconnected when the memory for answers fills while its small reads are on the disk |
 
@@ -288,8 +287,8 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [record-second-reader-makes-catch-up-sleep](record-second-reader-makes-catch-up-sleep.md) | With a second reader in its client, a loop that caught up slept for its poll's whole timeout |
 | [record-sized-topic-hidden-early](record-sized-topic-hidden-early.md) | With no fault, a topic keeps less than its `retention.bytes` |
 | [recovery-excuses-offsets-that-lost-records](recovery-excuses-offsets-that-lost-records.md) | After a recovery gave up a partition's records, an older Kafka commit passed a later trim untold |
-| [recovery-ignores-accept-repeats](recovery-ignores-accept-repeats.md) | `weft admin recover --accept-repeats` ignored that flag while the root had no leader |
 | [recovery-gives-up-what-a-file-still-has](recovery-gives-up-what-a-file-still-has.md) | A recovery gives up a message that a kept topic's file still has |
+| [recovery-ignores-accept-repeats](recovery-ignores-accept-repeats.md) | `weft admin recover --accept-repeats` ignored that flag while the root had no leader |
 | [recovery-plan-waits-for-stalled-refill](recovery-plan-waits-for-stalled-refill.md) | A recovery's plan waits for minutes when an object is lost and the topic index has stopped |
 | [recovery-without-loss-renumbers-last-record](recovery-without-loss-renumbers-last-record.md) | A recovery that lost no message gave the log's last record a new Kafka offset |
 | [redo-second-recovery-repeats-untold](redo-second-recovery-repeats-untold.md) | After a second recovery, a name whose count is only a lower bound opens without consent, and repeats kept messages |

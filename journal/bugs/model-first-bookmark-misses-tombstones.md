@@ -12,4 +12,4 @@ The reader resumed, and got neither the tombstone nor `TrimmedException`. A book
 **Test.** `ResumedBookmarksTest`.
 
 **Cost.** Such bookmarks are about 50 characters longer, also in HTTP's pages. A program that had really seen nothing is told too, if tombstones have been dropped since.
-So is one that began at a position above 0 and before its topic's creation, and took the bookmark before its first poll, whenever they were dropped.
+[One kind of bookmark](second-first-bookmark-false-loss.md) is told of earlier ones too.

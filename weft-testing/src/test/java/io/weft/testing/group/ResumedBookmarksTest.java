@@ -10,6 +10,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A program may act on messages beyond its stored bookmark, and then die. So no bookmark counts as having seen nothing. */
 class ResumedBookmarksTest extends OnKeptLog {
@@ -66,6 +67,18 @@ class ResumedBookmarksTest extends OnKeptLog {
             take(reader).assertIs(List.of(1L, 2L, last));
             await(reader.closeAsync());
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/second-first-bookmark-false-loss.md", withExceptions = AssertionError.class)
+    void norDoesOneAtItsTopicsCreation() {
+        publish("other", 5);
+        log.create("t", COMPACT);
+        publish("t", 3);
+        deleteTheFirstKey();
+        Reader first = open(reader("t").from(5));
+
+        assertThat(read(from(first.bookmark().toString())).told()).isNull();
     }
 
     private ReaderBuilder from(String bookmark) {
