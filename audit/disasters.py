@@ -54,7 +54,9 @@ class Disasters:
                 for lost in plan["lost_positions"]:
                     self.recording.history.event("given-up", lost["first"], lost["end"])
                 self.until("the recovery", "recover", "--accept-data-loss", "--plan", plan["id"], status=0)
-            self.until("the manual's last step, for names", "recover", "--accept-repeats", status=0)
+                # Names may be refused only if the plan has said that their counts are in doubt.
+                if plan["names"] or plan["set_back_buckets"] or plan["emptied_buckets"]:
+                    self.until("the manual's last step, for names", "recover", "--accept-repeats", status=0)
 
     def until(self, what, *command, status, unless=None):
         deadline = time.monotonic() + self.recording.patience

@@ -289,3 +289,20 @@ These were checked by a reader who had not made the change.
 | `KafkaOffsetsTest`, a producer's extra wait | Yes. The median of 21 sends failed 3 of 85 seeds at f7aa1dbf, and the mean wait has not changed | The same bound now holds for the first 21 sends of ten seeds together, and for 201 of one. That form is the reader's, who found a first replacement weaker |
 | `BackupHoldsTest.backupsThatKeepFailingDoNotFillTheirDisk` | Yes. It took a new copy of a surviving segment for the old file | As strict, and it fails without its fix. Neither form checks drafts |
 | `KafkaResetsTest.aSilentToolsResetPassesOnItsNextConnection` | In part. It required that idle connections are closed, which ended other clients | **Asks less:** a timely reset now [fails once](bugs/kafka-idle-tools-reset-fails-once.md). `aSilentToolsTimelyResetPassesAtOnce` keeps that promise, and is expected to fail |
+
+### Since ed9c05c7
+
+These too were checked by a reader who had not made the change.
+
+| Test | Was the old one wrong? | Verdict |
+| --- | --- | --- |
+| `KafkaLateChangesTest.javasClientMustRepeatADeletionThatCouldUndoAnyChange` | In part. It refused a deletion that undid no change, in the same bytes as a timely one that must pass | **Asks less.** The old case stood for every call after any silence. Added: a creation, a setting, a deletion of records and a repeat elsewhere, which pass. `evenIfItWasRepeatedAtOnce`, with the change in the silence's first second, [is expected to fail](bugs/kafka-held-change-on-open-connection.md) |
+| `KafkaUsersTest.aUserWhoOnlyReadsGetsAProducerIdButStoresNothing` | Not by the promises, but its refusal [made Java's client spin](bugs/kafka-read-only-producer-spins.md) | **Asks less** of the id, which release 0.4 gave out too. Stricter in that the user's record must be refused and absent |
+| `RecoveryCommandsTest.withEveryDiskLostThePlanNamesTheLossAndATrimOfAllGoesOn` | In part. Its open [lifted a name's refusal unasked](bugs/name-without-resume-accepts-repeats.md) | Stricter on the refusal, with the same positions. **Asks less** in that the command needs `--trust-input`, which 0.4 asked only of `--resume` |
+| The audit's recovery, in `disasters.py` | **No,** by 0.4's promises: every name opened after a recovery. The changelog lists the new step, which [stops silent repeats](bugs/name-with-lost-count-repeats-messages.md) | **Asks less.** It accepted repeats after every recovery. It now does so only if the plan lists a name or a bucket |
+| `AdoptionTest.objectsThatArePutBackAreCopiedAndMeanwhileShownAsMissing` | Yes. It required [a backup that could lack a file](bugs/backup-of-restored-cluster-lists-missing-object.md) | As strict. The same backup must succeed once the object is back, or given up |
+| `ArchiveLossTest.aLostFileIsCopiedAgainWithoutWhatTheLogGivesUp` | Yes. It wanted a message given up that a file still had | The same assertions, with that file lost too. `aLostFileAndLaterLostBatchesMakeUpForEachOther` has the old steps, and allows no loss |
+| `HiddenTombstonesTest.aGroupIsToldOnceACleaningHasDroppedThatOfAMovedKey` | Yes. It wanted a tombstone dropped long before its day had passed | The same assertions, with a second for that day. `untilThatHasAgedTheGroupGetsIt` has the old steps, and wants the tombstone itself |
+| `RecoveryInAnUpgradeTest`, `CancelledPullsTest`, `noSegmentOfAnyNodeGivesItAGroupANameOrANote`, `andTheirBrokerThenTakesTheLoadOfANodeThatDies` | Their scripts [no longer stage](#reproductions-that-no-longer-stage) | As strict, by reading: the same triggers and bounds. The first has today's code speak the old formats, and only the second runs real processes |
+| Two rules in an independent test's copy of the checker of histories | Yes. A reader may open past a trim that took none of its messages, and a commit leaves out slots that were sought back | As strict, by reading. The first excuses only a start up to the trim with no known message of the reader's between. The second makes the check for skips stricter |
+| `ArchiveLossTest.norPastALostFileOfATopicUnlessTheLogHasIt`, `ExpiryAcrossMovesTest`, `RenumberedOffsetsTest`, `ConditionsTest`, `formats/records.txt` and the rest | No | As strict: more cases, helpers that moved, and marks of expected failures that went |

@@ -1,6 +1,7 @@
 package io.weft.testing.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.weft.client.Groups;
 import io.weft.client.TopicAdmin;
@@ -173,21 +174,60 @@ class KafkaLateChangesTest extends OnThreeListeners {
             value = "journal/bugs/kafka-held-change-on-open-connection.md",
             withExceptions = AssertionError.class)
     void aHeldDeletionWhoseRepeatFoundNothingElsewhereSparesANewerTopic() throws Exception {
-        assertThat(survivesRepeatAt(2, "first-elsewhere")).isTrue();
+        assertThat(survivesRepeatAt(2, "sarama", 0, "first-elsewhere")).isTrue();
     }
 
     @Test
     void oneWhoseRepeatFoundNothingAtTheSameListenerDoes() throws Exception {
-        assertThat(survivesRepeatAt(1, "first-here")).isTrue();
+        assertThat(survivesRepeatAt(1, "sarama", 0, "first-here")).isTrue();
     }
 
-    private static boolean survivesRepeatAt(int node, String topic) throws Exception {
-        try (Line held = named(1, "sarama", "1");
-                Line second = named(node, "sarama", "1")) {
+    @Test
+    void soDoesJavasWhereverItWasRepeated() throws Exception {
+        assertThat(survivesRepeatAt(2, "apache-kafka-java", HELD_MS, "java-elsewhere"))
+                .isTrue();
+    }
+
+    /** A busy machine can miss the silence's first second, so it takes several rounds. */
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/kafka-held-change-on-open-connection.md",
+            withExceptions = AssertionError.class)
+    void evenIfItWasRepeatedAtOnce() throws Exception {
+        for (int round = 0; round < 20; round++) {
+            assertThat(survivesRepeatAt(2, "apache-kafka-java", 0, "java-at-once-" + round))
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void javasClientMustRepeatOtherCallsThatCouldUndoAChange() throws Exception {
+        cluster.create("dropped", 1);
+        cluster.create("tuned", 1);
+        try (Line creator = named(1, "apache-kafka-java", "4");
+                Line changer = named(1, "apache-kafka-java", "4");
+                Line purger = named(1, "apache-kafka-java", "4")) {
+            Thread.sleep(HELD_MS);
+            topics().delete("dropped").join();
+            topics().set("tuned", Map.of("retention.time", "30d")).join();
+            assertThatIOException()
+                    .isThrownBy(() -> creator.call(creation("dropped"), 4, CreateTopicsResponseData.class));
+            assertThatIOException().isThrownBy(() -> retain(changer, "tuned", 3_600_000));
+            assertThatIOException().isThrownBy(() -> purge(purger, 0));
+        }
+        assertThat(exists("dropped")).isFalse();
+        assertThat(topics().describe("tuned").join().settings()).containsEntry("retention.time", "30d");
+    }
+
+    private static boolean survivesRepeatAt(int node, String software, long afterMs, String topic) throws Exception {
+        try (Line held = named(1, software, "1");
+                Line second = named(node, software, "1")) {
+            Thread.sleep(afterMs);
             delete(second, topic);
             cluster.create(topic, 1);
             Thread.sleep(HELD_MS);
-            delete(held, topic);
+            held.send(deletion(topic), 4);
+            held.isClosedByListener();
             return exists(topic);
         }
     }
@@ -224,13 +264,10 @@ class KafkaLateChangesTest extends OnThreeListeners {
     @Test
     void aPipelinedDeletionDoesNotConflictWithThoseBeforeIt() throws Exception {
         cluster.create("cycled", 1);
-        CreateTopicsRequestData creation = new CreateTopicsRequestData();
-        creation.topics()
-                .add(new CreatableTopic().setName("cycled").setNumPartitions(1).setReplicationFactor((short) 1));
         try (Line tool = named(1, "librdkafka", "2.13.2")) {
             Thread.sleep(HELD_MS);
             tool.send(deletion("cycled"), 4);
-            tool.send(creation, 4);
+            tool.send(creation("cycled"), 4);
             tool.send(deletion("cycled"), 4);
             tool.receive(DeleteTopicsResponseData.class);
             assertThat(tool.receive(CreateTopicsResponseData.class).topics()).allMatch(made -> made.errorCode() == 0);
@@ -418,6 +455,13 @@ class KafkaLateChangesTest extends OnThreeListeners {
 
     private static TopicAdmin topics() {
         return cluster.weft.admin().topics();
+    }
+
+    private static CreateTopicsRequestData creation(String topic) {
+        CreateTopicsRequestData creation = new CreateTopicsRequestData();
+        creation.topics()
+                .add(new CreatableTopic().setName(topic).setNumPartitions(1).setReplicationFactor((short) 1));
+        return creation;
     }
 
     private static DeleteTopicsRequestData deletion(String topic) {
