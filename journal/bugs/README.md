@@ -28,6 +28,7 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 | [retention-lags-through-constant-restarts](retention-lags-through-constant-restarts.md) | Retention lags by several seconds while reads are slow and the leader restarts every second |
 | [retest-java-admin-without-retries-fails](retest-java-admin-without-retries-fails.md) | Java's Kafka admin client with `retries=0` fails a change on a connection that was idle while its topic or group changed |
 | [rights-kafka-flood-fails-stored-records](rights-kafka-flood-fails-stored-records.md) | Under a lasting flood over its quota, Kafka's producer reports many stored records as failed |
+| [second-bookmark-in-files-excuses-tombstone-of-log-value](second-bookmark-in-files-excuses-tombstone-of-log-value.md) | A program that read on into the log, and then resumes from a bookmark in the archive, can miss a deletion untold |
 | [second-first-bookmark-false-loss](second-first-bookmark-false-loss.md) | A bookmark from before the first poll, at a position before its topic's creation, is told of tombstones that had already gone |
 | [slow-reader-told-of-losses-for-ever](slow-reader-told-of-losses-for-ever.md) | A reader in the archive gets nowhere while each `seek(e.start())` is overtaken by a further loss |
 | [small-reads-get-reader-cut-off](small-reads-get-reader-cut-off.md) | A slow reader is disconnected when the memory for answers fills while its small reads are on the disk |

@@ -81,6 +81,43 @@ class ResumedBookmarksTest extends OnKeptLog {
         assertThat(read(from(first.bookmark().toString())).told()).isNull();
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/second-bookmark-in-files-excuses-tombstone-of-log-value.md",
+            withExceptions = AssertionError.class)
+    void oneInTheFilesNeedsTheTombstoneOfAValueThatItsProgramWentOnToReadInTheLog() {
+        Reader first = openBelowATombstoneThatOnlyTheLogHas();
+        Bookmark stored = first.bookmark();
+        take(first, 2);
+        log.trimAll();
+
+        read(reader("t", "idle").from(stored)).assertTold();
+    }
+
+    /** Its bookmark and the cluster are the same as above. */
+    @Test
+    void aProgramThatStoppedAtThatBookmarkNeedsNone() {
+        Bookmark stored = openBelowATombstoneThatOnlyTheLogHas().bookmark();
+        log.trimAll();
+
+        assertThat(read(reader("t", "idle").from(stored)).told()).isNull();
+    }
+
+    private Reader openBelowATombstoneThatOnlyTheLogHas() {
+        log.create("t", COMPACT);
+        log.send("t", "old-1", 10);
+        log.send("t", "old-2", 10);
+        run(1);
+        log.trimAll();
+        publish("t", 3);
+        log.send("t", "key-0", 0);
+        log.send("t", "last", 10);
+        run(60);
+        Reader reader = open(reader("t", "idle"));
+        take(reader, 1);
+        return reader;
+    }
+
     private ReaderBuilder from(String bookmark) {
         return reader("t").from(Bookmark.parse(bookmark));
     }
