@@ -20,6 +20,7 @@ Each listener notes what is done to topics as it follows the root's table (`Rece
 
 The last row is the trace of a client that gave up and repeated its call, and is rare in plain use. The middle row is common in plain use.
 A listener polls, so it can miss a state between two changes. The table's versions are consecutive, which shows when it may have.
+But a call that finds nothing to do raises a version too. So such guesses count only against Java's client: against the others they [refused plain use](bugs/second-idle-purge-refuses-later-changes.md).
 
 | Option | Why not |
 | --- | --- |

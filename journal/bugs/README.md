@@ -14,7 +14,7 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 | [forced-trim-past-every-sample-resets-commits](forced-trim-past-every-sample-resets-commits.md) | A forced trim almost to the log's end, or a recovery that lost all stored counts, put Kafka commits out of range that had lost nothing |
 | [groups-key-or-until-reader-told-falsely](groups-key-or-until-reader-told-falsely.md) | A reader of one key, or with an end, can be stopped by a trim of messages that it would never return |
 | [groups-share-told-of-message-hidden-before](groups-share-told-of-message-hidden-before.md) | A reader of a share of the keys gets `TrimmedException` for a message that was hidden before it began |
-| [kafka-held-change-on-open-connection](kafka-held-change-on-open-connection.md) | A Kafka admin call that the network holds up, while its connection stays open, can undo a later change if no repeat of it has left a trace |
+| [kafka-held-change-on-open-connection](kafka-held-change-on-open-connection.md) | A Kafka admin call that the network holds up, while its connection stays open, can undo a later change if no repeat of it has left a sure trace |
 | [kafka-held-up-request-lands-late](kafka-held-up-request-lands-late.md) | Without idempotence, librdkafka's held-up request is stored after later records if the producer first hears of a move on a new connection |
 | [kafka-idle-tools-reset-fails-once](kafka-idle-tools-reset-fails-once.md) | A reset by librdkafka's admin client can fail once if its connection has been idle since before the group's last commit |
 | [kafka-short-lived-producers-use-up-names](kafka-short-lived-producers-use-up-names.md) | Thirty runs of a short job with an idempotent Kafka producer use up the names, and new producers are refused for hours |
@@ -330,6 +330,8 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [salvage-rollback-after-trim-drops-archived-messages](salvage-rollback-after-trim-drops-archived-messages.md) | After a rollback, kept topics lose what was trimmed since, though their files have it |
 | [salvage-rollback-locks-out-kafka-producers](salvage-rollback-locks-out-kafka-producers.md) | After a recovery from an old root log, Kafka's producers without idempotence cannot write |
 | [salvage-second-loss-is-not-named](salvage-second-loss-is-not-named.md) | A plan says that the log has a lost file's messages, though an earlier recovery gave them up |
+| [second-idle-purge-refuses-later-changes](second-idle-purge-refuses-later-changes.md) | A deletion of records that found nothing made librdkafka's next change of that topic fail |
+| [second-purge-refused-by-its-own-parts](second-purge-refused-by-its-own-parts.md) | A purge of all partitions by librdkafka's admin client was refused for its own parts |
 | [sized-topic-hidden-early](storage/sized-topic-hidden-early.md) | A topic with `retention.bytes` kept less than that |
 | [slow-key-reader-never-finishes](slow-key-reader-never-finishes.md) | A slow reader of one busy key of a compacted topic never reached its end |
 | [slow-readers-of-large-messages-hold-up-others](slow-readers-of-large-messages-hold-up-others.md) | Slow readers of large messages keep readers of small ones waiting |

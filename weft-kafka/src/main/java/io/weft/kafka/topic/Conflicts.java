@@ -30,9 +30,9 @@ import org.apache.kafka.common.requests.DeleteRecordsRequest;
 /**
  * Judges a change that the network may have held, by what was done to its topics meanwhile. Any thread may use it.
  *
- * <p>A held request and a timely one are the same bytes, so a refusal may hit either. Any client is refused where the same change has been
- * made meanwhile, and making it again could cost newer records. Java's client repeats a refused call, so it is refused wherever
- * the change could undo another.
+ * <p>A held request and a timely one are the same bytes, so a refusal may hit either. A client is refused where the same change is known to have
+ * been made meanwhile, and making it again could cost newer records. Java's client repeats a refused call, so it is refused
+ * wherever the change could undo another, even by a guess.
  */
 public final class Conflicts {
     private final TopicTable table;
@@ -47,13 +47,18 @@ public final class Conflicts {
     /** The times are {@link System#nanoTime}. The table must have been refreshed by the second. */
     public boolean exist(Caller caller, ApiMessage request, long fromNs, long toNs) {
         boolean repeats = caller.software() == Software.JAVA;
-        Map<String, List<Event>> events = table.recentChanges().between(fromNs, toNs);
+        if (!repeats && caller.software() != Software.PERHAPS_LIBRDKAFKA && changesSettings(request)) {
+            // Clients such as sarama pick any listener for each of these, so the changes in the silence may be their
+            // own.
+            return false;
+        }
+        Map<String, List<Event>> events = table.recentChanges().between(fromNs, toNs, repeats);
         if (repeats && (deletesToEnd(request) || !table.recentChanges().hasAllSince(fromNs))) {
             return true;
         }
         // No client gives a call up sooner. What was learned by then ran beside the call, or even before the silence.
         Map<String, List<Event>> later =
-                repeats ? table.recentChanges().between(fromNs + Times.CALL_NS, toNs) : Map.of();
+                repeats ? table.recentChanges().between(fromNs + Times.CALL_NS, toNs, true) : Map.of();
         return parts(request)
                 .filter(part ->
                         caller.principal().mayAll(Right.ADMIN) || TopicTable.maySee(caller.principal(), part.topic))
@@ -113,6 +118,10 @@ public final class Conflicts {
                                 .skip(1)
                                 .anyMatch(changes.or(Deleted.class::isInstance)),
                 maySame);
+    }
+
+    private static boolean changesSettings(ApiMessage request) {
+        return request instanceof AlterConfigsRequestData || request instanceof IncrementalAlterConfigsRequestData;
     }
 
     /** Retention by size can hide that such a deletion has been repeated. */

@@ -47,7 +47,8 @@ final class RecentChanges {
     /** A change of settings or a deletion of records found nothing to do. */
     record Repeated() implements Event {}
 
-    private record Entry(String topic, long atNs, Event event) {}
+    /** A guess comes from a version that rose while the record shows no reason, as it does for any call that finds nothing to do. */
+    private record Entry(String topic, long atNs, Event event, boolean isGuess) {}
 
     /** Takes a topic's records around a change, during a sync that began at a version of the table. The first sync has no news. */
     synchronized void add(long syncedVersion, @Nullable Topic before, @Nullable Topic after) {
@@ -79,9 +80,10 @@ final class RecentChanges {
     }
 
     /** By topic, oldest first. */
-    synchronized Map<String, List<Event>> between(long fromNs, long toNs) {
+    synchronized Map<String, List<Event>> between(long fromNs, long toNs, boolean withGuesses) {
         return entries.stream()
                 .filter(entry -> entry.atNs - fromNs > 0 && entry.atNs - toNs <= 0)
+                .filter(entry -> withGuesses || !entry.isGuess)
                 .collect(groupingBy(Entry::topic, mapping(Entry::event, toList())));
     }
 
@@ -100,13 +102,19 @@ final class RecentChanges {
         boolean mayBeSeveral = missedOne && looksSame;
         // A topic that was deleted and created while the log stood still can have its forebear's record.
         boolean mayBeTwin = mayBeSeveral && after.hasForebear() && after.floor() == after.created();
-        if (before.created() != after.created() || !before.earlierSpans().equals(after.earlierSpans()) || mayBeTwin) {
+        if (before.created() != after.created() || !before.earlierSpans().equals(after.earlierSpans())) {
             note(after.name(), new Deleted());
+        } else if (mayBeTwin) {
+            guess(after.name(), new Deleted());
         }
-        if (!before.settings().equals(after.settings()) || mayBeSeveral) {
-            note(after.name(), new Configured(differingKeys(before.settings(), after.settings()), mayBeSeveral));
-        } else if (looksSame) {
-            note(after.name(), new Repeated());
+        boolean isConfigured = !before.settings().equals(after.settings());
+        if (isConfigured) {
+            note(after.name(), new Configured(differingKeys(before.settings(), after.settings()), false));
+        }
+        if (mayBeSeveral) {
+            guess(after.name(), new Configured(Set.of(), true));
+        } else if (looksSame && !isConfigured) {
+            guess(after.name(), new Repeated());
         }
         if (before.partitions() != after.partitions()) {
             note(after.name(), new Grown());
@@ -125,7 +133,15 @@ final class RecentChanges {
     }
 
     private void note(String topic, Event event) {
-        entries.add(new Entry(topic, System.nanoTime(), event));
+        append(new Entry(topic, System.nanoTime(), event, false));
+    }
+
+    private void guess(String topic, Event event) {
+        append(new Entry(topic, System.nanoTime(), event, true));
+    }
+
+    private void append(Entry entry) {
+        entries.add(entry);
         if (entries.size() > MAX_EVENTS) {
             forgottenNs = entries.remove().atNs;
         }

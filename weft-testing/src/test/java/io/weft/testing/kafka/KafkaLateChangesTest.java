@@ -1,5 +1,9 @@
 package io.weft.testing.kafka;
 
+import static io.weft.testing.kafka.AdminCalls.delete;
+import static io.weft.testing.kafka.AdminCalls.deletion;
+import static io.weft.testing.kafka.AdminCalls.purge;
+import static io.weft.testing.kafka.AdminCalls.retain;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -12,22 +16,13 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
-import org.apache.kafka.common.message.DeleteRecordsRequestData;
-import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
-import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTopic;
-import org.apache.kafka.common.message.DeleteRecordsResponseData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
-import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
-import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData.AlterConfigsResource;
-import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData.AlterableConfig;
-import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestPartition;
@@ -213,7 +208,7 @@ class KafkaLateChangesTest extends OnThreeListeners {
             assertThatIOException()
                     .isThrownBy(() -> creator.call(creation("dropped"), 4, CreateTopicsResponseData.class));
             assertThatIOException().isThrownBy(() -> retain(changer, "tuned", 3_600_000));
-            assertThatIOException().isThrownBy(() -> purge(purger, 0));
+            assertThatIOException().isThrownBy(() -> purge(purger, "purged", 0));
         }
         assertThat(exists("dropped")).isFalse();
         assertThat(topics().describe("tuned").join().settings()).containsEntry("retention.time", "30d");
@@ -276,15 +271,14 @@ class KafkaLateChangesTest extends OnThreeListeners {
         assertThat(exists("cycled")).isFalse();
     }
 
-    /** Without a gap, the listener learns of both changes at once as a rule. */
-    @ParameterizedTest
-    @ValueSource(longs = {0, HELD_MS})
-    void aHeldSettingThatWasRepeatedDoesNotUndoALaterOne(long gapMs) throws Exception {
-        String topic = cluster.create("retained-" + gapMs, 1).get(0).topic();
+    /** {@link KafkaTimelyChangesTest} has this without the gap. */
+    @Test
+    void aHeldSettingThatWasRepeatedDoesNotUndoALaterOne() throws Exception {
+        String topic = cluster.create("retained", 1).get(0).topic();
         metadata(1, 3, null);
         try (Line held = named(1, "librdkafka", "2.13.2")) {
             topics().set(topic, Map.of("retention.time", "1h")).join();
-            Thread.sleep(gapMs);
+            Thread.sleep(HELD_MS);
             topics().set(topic, Map.of("retention.time", "default")).join();
             Thread.sleep(HELD_MS);
             assertThat(retain(held, topic, 3_600_000)).isEqualTo(Errors.NOT_CONTROLLER);
@@ -302,11 +296,11 @@ class KafkaLateChangesTest extends OnThreeListeners {
             try (Line held = named(1, "librdkafka", "2.13.2");
                     Line timely = named(1, "librdkafka", "2.13.2");
                     Line second = named(2, "librdkafka", "2.13.2")) {
-                assertThat(purge(second, 0)).isEqualTo(Errors.NONE);
+                assertThat(purge(second, "purged", 0)).isEqualTo(Errors.NONE);
                 producer.send(new ProducerRecord<>("purged", 0, null, "new")).get();
                 Thread.sleep(HELD_MS);
-                assertThat(purge(held, 0)).isEqualTo(Errors.NOT_CONTROLLER);
-                assertThat(purge(timely, 1)).isEqualTo(Errors.NONE);
+                assertThat(purge(held, "purged", 0)).isEqualTo(Errors.NOT_CONTROLLER);
+                assertThat(purge(timely, "purged", 1)).isEqualTo(Errors.NONE);
             }
         }
         assertThat(cluster.values("purged")).containsExactly("new");
@@ -418,41 +412,6 @@ class KafkaLateChangesTest extends OnThreeListeners {
         assertThat(refused).isTrue();
     }
 
-    private static Errors delete(Line line, String topic) throws IOException {
-        return Errors.forCode(line.call(deletion(topic), 4, DeleteTopicsResponseData.class)
-                .responses()
-                .find(topic)
-                .errorCode());
-    }
-
-    private static Errors retain(Line line, String topic, long retentionMs) throws IOException {
-        AlterConfigsResource resource = new AlterConfigsResource()
-                .setResourceType(ConfigResource.Type.TOPIC.id())
-                .setResourceName(topic);
-        resource.configs().add(new AlterableConfig().setName("retention.ms").setValue("" + retentionMs));
-        IncrementalAlterConfigsRequestData request = new IncrementalAlterConfigsRequestData();
-        request.resources().add(resource);
-        return Errors.forCode(line.call(request, 1, IncrementalAlterConfigsResponseData.class)
-                .responses()
-                .get(0)
-                .errorCode());
-    }
-
-    private static Errors purge(Line line, int partition) throws IOException {
-        DeleteRecordsTopic topic = new DeleteRecordsTopic()
-                .setName("purged")
-                .setPartitions(List.of(new DeleteRecordsPartition()
-                        .setPartitionIndex(partition)
-                        .setOffset(-1)));
-        return Errors.forCode(
-                line.call(new DeleteRecordsRequestData().setTopics(List.of(topic)), 1, DeleteRecordsResponseData.class)
-                        .topics()
-                        .find("purged")
-                        .partitions()
-                        .find(partition)
-                        .errorCode());
-    }
-
     private static TopicAdmin topics() {
         return cluster.weft.admin().topics();
     }
@@ -462,10 +421,6 @@ class KafkaLateChangesTest extends OnThreeListeners {
         creation.topics()
                 .add(new CreatableTopic().setName(topic).setNumPartitions(1).setReplicationFactor((short) 1));
         return creation;
-    }
-
-    private static DeleteTopicsRequestData deletion(String topic) {
-        return new DeleteTopicsRequestData().setTopicNames(List.of(topic));
     }
 
     private static boolean exists(String name) {

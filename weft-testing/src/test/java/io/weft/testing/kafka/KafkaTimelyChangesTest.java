@@ -1,0 +1,124 @@
+package io.weft.testing.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import io.weft.client.TopicAdmin;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Changes that end a silence and conflict with nothing, from clients that repeat no call, and the held ones that look the same. */
+class KafkaTimelyChangesTest extends OnThreeListeners {
+    private static final long IDLE_MS = 1_500;
+
+    @Test
+    void thePartsOfOnePurgeDoNotRefuseEachOther() throws Exception {
+        cluster.create("parts", 2);
+        try (KafkaProducer<String, String> producer = cluster.producer()) {
+            producer.send(new ProducerRecord<>("parts", 0, null, "old")).get();
+        }
+        try (Line first = idle(1, "librdkafka");
+                Line second = idle(2, "librdkafka")) {
+            Thread.sleep(IDLE_MS);
+            assertThat(AdminCalls.purge(second, "parts", 1)).isEqualTo(Errors.NONE);
+            assertThat(AdminCalls.purge(first, "parts", 0)).isEqualTo(Errors.NONE);
+        }
+        assertThat(cluster.values("parts")).isEmpty();
+    }
+
+    @Test
+    void aSettingIsChangedAfterPurgesThatFoundNothing() throws Exception {
+        cluster.create("set", 1);
+        try (Line tool = idle(1, "librdkafka")) {
+            purgeInVain("set");
+            assertThat(AdminCalls.retain(tool, "set", 3_600_000)).isEqualTo(Errors.NONE);
+        }
+    }
+
+    @Test
+    void soIsATopicDeletedWhoseNameWasUsedBefore() throws Exception {
+        cluster.create("reused", 1);
+        topics().delete("reused").join();
+        cluster.create("reused", 1);
+        try (KafkaProducer<String, String> producer = cluster.producer()) {
+            producer.send(new ProducerRecord<>("reused", 0, null, "old")).get();
+        }
+        topics().delete("reused").join();
+        cluster.create("reused", 1);
+        try (Line tool = idle(1, "librdkafka")) {
+            purgeInVain("reused");
+            assertThat(AdminCalls.delete(tool, "reused")).isEqualTo(Errors.NONE);
+        }
+    }
+
+    @Test
+    void aClientThatPicksAnyListenerForASettingIsNotRefusedForItsOwnChanges() throws Exception {
+        cluster.create("anywhere", 1);
+        try (Line first = idle(1, "sarama");
+                Line second = idle(2, "sarama")) {
+            for (long retentionMs : List.of(3_600_000L, 7_200_000L)) {
+                assertThat(AdminCalls.retain(second, "anywhere", retentionMs)).isEqualTo(Errors.NONE);
+                Thread.sleep(IDLE_MS);
+            }
+            assertThat(AdminCalls.retain(first, "anywhere", 3_600_000)).isEqualTo(Errors.NONE);
+        }
+    }
+
+    @Test
+    void javasHeldSettingDoesNotUndoTwoThatTheListenerLearnedOfAtOnce() throws Exception {
+        cluster.create("by-java", 1);
+        try (Line held = idle(1, "apache-kafka-java")) {
+            setAndReset("by-java");
+            assertThatIOException().isThrownBy(() -> AdminCalls.retain(held, "by-java", 3_600_000));
+        }
+        assertThat(topics().describe("by-java").join().settings()).isEmpty();
+    }
+
+    /** A poll can fall between the two, so it takes several rounds. */
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/kafka-held-change-on-open-connection.md",
+            withExceptions = AssertionError.class)
+    void norDoesLibrdkafkas() throws Exception {
+        for (int round = 0; round < 20; round++) {
+            String topic = cluster.create("by-librdkafka-" + round, 1).get(0).topic();
+            try (Line held = idle(1, "librdkafka")) {
+                setAndReset(topic);
+                assertThat(AdminCalls.retain(held, topic, 3_600_000)).isEqualTo(Errors.NOT_CONTROLLER);
+            }
+            assertThat(topics().describe(topic).join().settings()).isEmpty();
+        }
+    }
+
+    private static void setAndReset(String topic) throws InterruptedException {
+        topics().set(topic, Map.of("retention.time", "1h")).join();
+        topics().set(topic, Map.of("retention.time", "default")).join();
+        Thread.sleep(IDLE_MS);
+    }
+
+    private static TopicAdmin topics() {
+        return cluster.weft.admin().topics();
+    }
+
+    /** So many, that other listeners learn of several at once. */
+    private static void purgeInVain(String topic) throws IOException, InterruptedException {
+        try (Line other = named(2, "librdkafka", "1")) {
+            for (int i = 0; i < 20; i++) {
+                assertThat(AdminCalls.purge(other, topic, 0)).isEqualTo(Errors.NONE);
+            }
+        }
+        Thread.sleep(IDLE_MS);
+    }
+
+    /** Its listener knows of all that was done before its silence. */
+    private static Line idle(int node, String software) throws IOException, InterruptedException {
+        metadata(node, 3, null);
+        return named(node, software, "1");
+    }
+}
