@@ -331,6 +331,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [salvage-rollback-locks-out-kafka-producers](salvage-rollback-locks-out-kafka-producers.md) | After a recovery from an old root log, Kafka's producers without idempotence cannot write |
 | [salvage-second-loss-is-not-named](salvage-second-loss-is-not-named.md) | A plan says that the log has a lost file's messages, though an earlier recovery gave them up |
 | [second-idle-purge-refuses-later-changes](second-idle-purge-refuses-later-changes.md) | A deletion of records that found nothing made librdkafka's next change of that topic fail |
+| [second-new-groups-first-commit-fails-after-listener-stops](second-new-groups-first-commit-fails-after-listener-stops.md) | After a listener had stopped, librdkafka's idle admin client could not set a new group's offsets |
 | [second-purge-refused-by-its-own-parts](second-purge-refused-by-its-own-parts.md) | A purge of all partitions by librdkafka's admin client was refused for its own parts |
 | [sized-topic-hidden-early](storage/sized-topic-hidden-early.md) | A topic with `retention.bytes` kept less than that |
 | [slow-key-reader-never-finishes](slow-key-reader-never-finishes.md) | A slow reader of one busy key of a compacted topic never reached its end |

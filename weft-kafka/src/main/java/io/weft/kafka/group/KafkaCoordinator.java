@@ -11,6 +11,7 @@ import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.FencedOffsets;
 import io.weft.kafka.common.Futures;
 import io.weft.kafka.common.Listeners;
+import io.weft.kafka.common.Software;
 import io.weft.protocol.group.GroupMessages;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.net.HistoryGate;
@@ -340,9 +341,12 @@ public final class KafkaCoordinator {
         });
     }
 
+    /** A move makes that only a guess, so it counts only against Java's client, which repeats any refused call. */
     private boolean mayHaveBeenDeletedUnseen(Caller caller, String name) {
         return letGo.mayFollow(caller, name)
-                || caller.silentSinceNs().stream().anyMatch(sinceNs -> listeners.wasElsewhereSince(name, sinceNs));
+                || (caller.software() == Software.JAVA
+                        && caller.silentSinceNs().stream()
+                                .anyMatch(sinceNs -> listeners.wasElsewhereSince(name, sinceNs)));
     }
 
     /** Its position would hide the lag of Kafka's consumers, so the shard takes no listener's write to it. */

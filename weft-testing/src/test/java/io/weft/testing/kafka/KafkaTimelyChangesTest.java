@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -67,6 +68,26 @@ class KafkaTimelyChangesTest extends OnThreeListeners {
                 Thread.sleep(IDLE_MS);
             }
             assertThat(AdminCalls.retain(first, "anywhere", 3_600_000)).isEqualTo(Errors.NONE);
+        }
+    }
+
+    @Test
+    void aNewGroupTakesItsFirstCommitAfterItsCoordinatorHasMoved() throws Exception {
+        String group = cluster.create("moved", 1).get(0).topic();
+        int usual = coordinator(1, 0, group);
+        // Node 1 coordinates nothing while there is another.
+        int standIn = usual == 2 ? 3 : 2;
+        try (Line tool = idle(standIn, "librdkafka")) {
+            Thread.sleep(IDLE_MS);
+            cluster.nodes.node(usual).kill();
+            assertThat(coordinator(standIn, usual, group)).isEqualTo(standIn);
+            Errors outcome = commit(tool, group, new JoinGroupResponseData(), 100);
+            while (outcome == Errors.COORDINATOR_NOT_AVAILABLE || outcome == Errors.NOT_COORDINATOR) {
+                outcome = commit(tool, group, new JoinGroupResponseData(), 100);
+            }
+            assertThat(outcome).isEqualTo(Errors.NONE);
+        } finally {
+            cluster.nodes.up();
         }
     }
 
