@@ -296,7 +296,8 @@ These too were checked by a reader who had not made the change.
 
 | Test | Was the old one wrong? | Verdict |
 | --- | --- | --- |
-| `KafkaLateChangesTest.javasClientMustRepeatADeletionThatCouldUndoAnyChange` | In part. It refused a deletion that undid no change, in the same bytes as a timely one that must pass | **Asks less.** The old case stood for every call after any silence. Added: a creation, a setting, a deletion of records and a repeat elsewhere, which pass. `evenIfItWasRepeatedAtOnce`, with the change in the silence's first second, [is expected to fail](bugs/kafka-held-change-on-open-connection.md) |
+| `KafkaLateChangesTest.javasClientMustRepeatADeletionThatCouldUndoAnyChange` | In part. It refused a deletion that undid no change, in the same bytes as a timely one that must pass | **Asks less.** The old case stood for every call after any silence. Added: a creation, a setting, a deletion of records and a repeat elsewhere, which pass. `evenIfItWasRepeatedAtOnce`, with the change in the silence's first second, [is expected to fail](bugs/kafka-held-change-on-open-connection.md). Tried: it passes under the earlier rule |
+| `KafkaLateChangesTest.aHeldSettingThatWasRepeatedDoesNotUndoALaterOne` | **No.** It passed by a guess that [refused plain use](bugs/second-idle-purge-refuses-later-changes.md) | **Asks less:** it lost its case with no gap. `KafkaTimelyChangesTest.norDoesLibrdkafkas` has that with the same assertions, and is expected to fail |
 | `KafkaUsersTest.aUserWhoOnlyReadsGetsAProducerIdButStoresNothing` | Not by the promises, but its refusal [made Java's client spin](bugs/kafka-read-only-producer-spins.md) | **Asks less** of the id, which release 0.4 gave out too. Stricter in that the user's record must be refused and absent |
 | `RecoveryCommandsTest.withEveryDiskLostThePlanNamesTheLossAndATrimOfAllGoesOn` | In part. Its open [lifted a name's refusal unasked](bugs/name-without-resume-accepts-repeats.md) | Stricter on the refusal, with the same positions. **Asks less** in that the command needs `--trust-input`, which 0.4 asked only of `--resume` |
 | The audit's recovery, in `disasters.py` | **No,** by 0.4's promises: every name opened after a recovery. The changelog lists the new step, which [stops silent repeats](bugs/name-with-lost-count-repeats-messages.md) | **Asks less.** It accepted repeats after every recovery. It now does so only if the plan lists a name or a bucket |
