@@ -17,6 +17,7 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 | [kafka-held-change-on-open-connection](kafka-held-change-on-open-connection.md) | A Kafka admin call that the network holds up, while its connection stays open, can undo a later change if no repeat of it has left a sure trace |
 | [kafka-held-up-request-lands-late](kafka-held-up-request-lands-late.md) | Without idempotence, librdkafka's held-up request is stored after later records if the producer first hears of a move on a new connection |
 | [kafka-idle-tools-reset-fails-once](kafka-idle-tools-reset-fails-once.md) | A reset by librdkafka's admin client can fail once if its connection has been idle since before the group's last commit |
+| [kafka-java-admin-a-second-away-never-deletes](kafka-java-admin-a-second-away-never-deletes.md) | Over a link with a round trip of a second or more, Java's Kafka admin client cannot make some deletions |
 | [kafka-short-lived-producers-use-up-names](kafka-short-lived-producers-use-up-names.md) | Thirty runs of a short job with an idempotent Kafka producer use up the names, and new producers are refused for hours |
 | [kafka-topic-listing-repeats-nodes](kafka-topic-listing-repeats-nodes.md) | After listeners change, librdkafka's next listing of topics can repeat brokers, some at another's address |
 | [ledger-repeat-stored-twice-after-topic-recreated](ledger-repeat-stored-twice-after-topic-recreated.md) | A conditional POST with an Idempotency-Key is stored twice if its topic is deleted and created again |
@@ -209,6 +210,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [kafka-acks-0-batch-of-many-records-vanishes](kafka-acks-0-batch-of-many-records-vanishes.md) | An `acks=0` batch of over 65,536 records vanishes |
 | [kafka-deleted-group-still-described](kafka-deleted-group-still-described.md) | A Kafka group that `weft groups delete` has deleted is still described as existing |
 | [kafka-deleted-topics-offsets-cannot-be-deleted](kafka-deleted-topics-offsets-cannot-be-deleted.md) | A Kafka group's offsets in a deleted topic cannot be deleted, and pile up until its commits are refused |
+| [kafka-distant-java-admin-never-deletes](kafka-distant-java-admin-never-deletes.md) | Over a link with a round trip above 200 ms, Java's Kafka admin client could not delete one of Weft's own groups, or a busy group's old offsets |
 | [kafka-empty-group-forgets-its-kind](kafka-empty-group-forgets-its-kind.md) | A Kafka consumer group with no members loses its protocol type when its coordinator changes |
 | [kafka-failing-partition-starves-others](kafka-failing-partition-starves-others.md) | A Kafka consumer gets no records while it keeps naming a partition that has an error |
 | [kafka-fetch-overtaken-by-trim-skips](kafka-fetch-overtaken-by-trim-skips.md) | A Kafka fetch from the archive that a trim overtakes skips records, and the consumer is not told |

@@ -1,6 +1,7 @@
 package io.weft.kafka.common;
 
 import io.weft.protocol.net.Principal;
+import io.weft.protocol.time.Times;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.errors.ApiException;
@@ -35,6 +36,11 @@ public record Caller(
     /** Whether the network may have held the request since before a time. */
     public boolean wasSilentAt(long atNs) {
         return silentSinceNs.stream().anyMatch(sinceNs -> sinceNs - atNs < 0);
+    }
+
+    /** Whether its silence was long enough for a client to give a call up. A shorter one may be the round trip of a slow link. */
+    public boolean mayBeGivenUp() {
+        return wasSilentAt(System.nanoTime() - Times.CALL_NS);
     }
 
     /** Refuses a request that its sender may have given up. A client that means it sends it again, on a new connection. */

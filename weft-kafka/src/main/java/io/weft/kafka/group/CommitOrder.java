@@ -126,7 +126,7 @@ final class CommitOrder {
 
     /** Whether a request that its client would repeat may have been sent before the last commit, of whichever offsets. */
     boolean mayPrecedeLastCommit(Caller caller) {
-        return caller.software() == Software.JAVA && caller.wasSilentAt(committedNs);
+        return caller.software() == Software.JAVA && caller.mayBeGivenUp() && caller.wasSilentAt(committedNs);
     }
 
     /** About what it takes on the heap. */

@@ -120,10 +120,10 @@ public final class GroupAdmin {
                         Futures.is(thrown, Failure.Code.INVALID) ? Errors.NON_EMPTY_GROUP.exception() : thrown));
     }
 
-    /** No listener sees such a group's commits, so Java's client, which repeats a refused call, is refused after any silence. */
+    /** No listener sees such a group's commits, so Java's client, which repeats a refused call, is refused after a second's silence. */
     private CompletableFuture<Void> deleteWeftsOwn(Caller caller, String name) {
         if (coordinator.mayPrecedeDeletion(caller, name)
-                || (caller.software() == Software.JAVA && caller.silentSinceNs().isPresent())) {
+                || (caller.software() == Software.JAVA && caller.mayBeGivenUp())) {
             throw caller.refuseAsLate();
         }
         return store.deleteWhile(name, caller.isAwaited());

@@ -9,7 +9,13 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestPartition;
+import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestTopic;
+import org.apache.kafka.common.message.OffsetDeleteResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -17,6 +23,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Changes that end a silence and conflict with nothing, from clients that repeat no call, and the held ones that look the same. */
 class KafkaTimelyChangesTest extends OnThreeListeners {
     private static final long IDLE_MS = 1_500;
+    private static final long FAR_MS = 400;
 
     @Test
     void thePartsOfOnePurgeDoNotRefuseEachOther() throws Exception {
@@ -115,6 +122,68 @@ class KafkaTimelyChangesTest extends OnThreeListeners {
             }
             assertThat(topics().describe(topic).join().settings()).isEmpty();
         }
+    }
+
+    @Test
+    void javasDistantClientDeletesOneOfWeftsOwnGroups() throws Exception {
+        assertThat(deletesWeftsOwn("distant", FAR_MS)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/kafka-java-admin-a-second-away-never-deletes.md",
+            withExceptions = AssertionError.class)
+    void evenIfARoundTripTakesMoreThanASecond() throws Exception {
+        assertThat(deletesWeftsOwn("remote", IDLE_MS)).isTrue();
+    }
+
+    @Test
+    void javasDistantClientRemovesTheOldOffsetsOfABusyGroup() throws Exception {
+        String group = cluster.create("busy", 1).get(0).topic();
+        int node = coordinator(coordinator(1, 0, group), 0, group);
+        OffsetDeleteRequestData removal = new OffsetDeleteRequestData().setGroupId(group);
+        removal.topics()
+                .add(new OffsetDeleteRequestTopic()
+                        .setName(group)
+                        .setPartitions(List.of(new OffsetDeleteRequestPartition())));
+        try (Line consumer = named(node, "librdkafka", "1")) {
+            assertThat(passesWhenRepeated(node, tool -> {
+                        commit(consumer, group, new JoinGroupResponseData(), 7).maybeThrow();
+                        Thread.sleep(FAR_MS);
+                        tool.call(removal, 0, OffsetDeleteResponseData.class);
+                    }))
+                    .isTrue();
+        }
+        assertThat(cluster.weft.groups().describe(group).partitionOffsets()).doesNotContainEntry(group + "/0", 7L);
+    }
+
+    private static boolean deletesWeftsOwn(String group, long roundTripMs) throws Exception {
+        cluster.weft.groups().resetToKept(group, 0);
+        return passesWhenRepeated(1, tool -> {
+                    Thread.sleep(roundTripMs);
+                    tool.call(
+                            new DeleteGroupsRequestData().setGroupsNames(List.of(group)),
+                            2,
+                            DeleteGroupsResponseData.class);
+                })
+                && !cluster.weft.groups().listAsync().join().contains(group);
+    }
+
+    private interface Call {
+        void makeOn(Line tool) throws IOException, InterruptedException;
+    }
+
+    /** Java's client repeats a call on a new connection. */
+    private static boolean passesWhenRepeated(int node, Call call) throws IOException, InterruptedException {
+        for (int tries = 0; tries < 5; tries++) {
+            try (Line tool = named(node, "apache-kafka-java", "3.9.1")) {
+                call.makeOn(tool);
+                return true;
+            } catch (IOException refused) {
+                // The listener has closed the connection.
+            }
+        }
+        return false;
     }
 
     private static void setAndReset(String topic) throws InterruptedException {
