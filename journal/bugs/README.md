@@ -18,6 +18,7 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 | [kafka-held-up-request-lands-late](kafka-held-up-request-lands-late.md) | Without idempotence, librdkafka's held-up request is stored after later records if the producer first hears of a move on a new connection |
 | [kafka-idle-tools-reset-fails-once](kafka-idle-tools-reset-fails-once.md) | A reset by librdkafka's admin client can fail once if its connection has been idle since before the group's last commit |
 | [kafka-java-admin-a-second-away-never-deletes](kafka-java-admin-a-second-away-never-deletes.md) | Over a link with a round trip of a second or more, Java's Kafka admin client cannot make some deletions |
+| [kafka-own-purge-refused-after-leader-moves](kafka-own-purge-refused-after-leader-moves.md) | After a partition's leader has moved, librdkafka's deletion of all its records can fail once because of the client's own earlier one |
 | [kafka-short-lived-producers-use-up-names](kafka-short-lived-producers-use-up-names.md) | Thirty runs of a short job with an idempotent Kafka producer use up the names, and new producers are refused for hours |
 | [kafka-topic-listing-repeats-nodes](kafka-topic-listing-repeats-nodes.md) | After listeners change, librdkafka's next listing of topics can repeat brokers, some at another's address |
 | [ledger-repeat-stored-twice-after-topic-recreated](ledger-repeat-stored-twice-after-topic-recreated.md) | A conditional POST with an Idempotency-Key is stored twice if its topic is deleted and created again |

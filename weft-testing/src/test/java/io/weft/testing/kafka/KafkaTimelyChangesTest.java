@@ -157,6 +157,46 @@ class KafkaTimelyChangesTest extends OnThreeListeners {
         assertThat(cluster.weft.groups().describe(group).partitionOffsets()).doesNotContainEntry(group + "/0", 7L);
     }
 
+    @Test
+    @ExpectedToFail("journal/bugs/kafka-held-change-on-open-connection.md")
+    void aHeldPurgeThatWasRepeatedSparesNewerRecordsUnderRetentionBySize() throws Exception {
+        cluster.create("sized", 2);
+        topics().set("sized", Map.of("retention.bytes", "1000000000")).join();
+        try (KafkaProducer<String, String> producer = cluster.producer()) {
+            producer.send(new ProducerRecord<>("sized", 0, null, "old")).get();
+            try (Line held = idle(1, "librdkafka");
+                    Line second = idle(2, "librdkafka")) {
+                AdminCalls.purge(second, "sized", 0).maybeThrow();
+                producer.send(new ProducerRecord<>("sized", 0, null, "new")).get();
+                Thread.sleep(IDLE_MS);
+                assertThat(AdminCalls.purge(held, "sized", 0)).isEqualTo(Errors.NOT_CONTROLLER);
+            }
+        }
+        assertThat(cluster.values("sized")).containsExactly("new");
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/kafka-own-purge-refused-after-leader-moves.md")
+    void aPurgeIsNotRefusedForTheClientsOwnAtTheFormerLeader() throws Exception {
+        cluster.create("own", 2);
+        try (KafkaProducer<String, String> producer = cluster.producer()) {
+            producer.send(new ProducerRecord<>("own", 0, null, "old")).get();
+        }
+        int former = leader("own");
+        try (Line one = idle(1, "librdkafka");
+                Line two = idle(2, "librdkafka");
+                Line three = idle(3, "librdkafka")) {
+            List<Line> tool = List.of(one, two, three);
+            AdminCalls.purge(tool.get(former - 1), "own", 0).maybeThrow();
+            Thread.sleep(IDLE_MS);
+            cluster.nodes.node(former).kill();
+            int next = leader(former % 3 + 1, 2, "own");
+            assertThat(AdminCalls.purge(tool.get(next - 1), "own", 0)).isEqualTo(Errors.NONE);
+        } finally {
+            cluster.nodes.up();
+        }
+    }
+
     private static boolean deletesWeftsOwn(String group, long roundTripMs) throws Exception {
         cluster.weft.groups().resetToKept(group, 0);
         return passesWhenRepeated(1, tool -> {
