@@ -12,13 +12,14 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 | [bucket-device-clone-deletes-objects](bucket-device-clone-deletes-objects.md) | A clone of an idle cluster's whole machines, at the same addresses, can delete that cluster's objects |
 | [floor-hides-tombstone-in-other-partition](floor-hides-tombstone-in-other-partition.md) | A deleted key comes back when a size or `DeleteRecords` hides its tombstone, and its value is in another partition |
 | [forced-trim-past-every-sample-resets-commits](forced-trim-past-every-sample-resets-commits.md) | A forced trim almost to the log's end, or a recovery that lost all stored counts, put Kafka commits out of range that had lost nothing |
+| [fourth-held-purge-with-retention-bytes-erases](fourth-held-purge-with-retention-bytes-erases.md) | If a topic has `retention.bytes`, librdkafka's held deletion of all records erases newer ones, although it was repeated meanwhile |
+| [fourth-own-purge-refused-after-listener-stops](fourth-own-purge-refused-after-listener-stops.md) | After a partition's leader has moved, librdkafka's deletion of all its records can fail once because of the client's own earlier one |
 | [groups-key-or-until-reader-told-falsely](groups-key-or-until-reader-told-falsely.md) | A reader of one key, or with an end, can be stopped by a trim of messages that it would never return |
 | [groups-share-told-of-message-hidden-before](groups-share-told-of-message-hidden-before.md) | A reader of a share of the keys gets `TrimmedException` for a message that was hidden before it began |
 | [kafka-held-change-on-open-connection](kafka-held-change-on-open-connection.md) | A Kafka admin call that the network holds up, while its connection stays open, can undo a later change if no repeat of it has left a sure trace |
 | [kafka-held-up-request-lands-late](kafka-held-up-request-lands-late.md) | Without idempotence, librdkafka's held-up request is stored after later records if the producer first hears of a move on a new connection |
 | [kafka-idle-tools-reset-fails-once](kafka-idle-tools-reset-fails-once.md) | A reset by librdkafka's admin client can fail once if its connection has been idle since before the group's last commit |
 | [kafka-java-admin-a-second-away-never-deletes](kafka-java-admin-a-second-away-never-deletes.md) | Over a link with a round trip of a second or more, Java's Kafka admin client cannot make some deletions |
-| [kafka-own-purge-refused-after-leader-moves](kafka-own-purge-refused-after-leader-moves.md) | After a partition's leader has moved, librdkafka's deletion of all its records can fail once because of the client's own earlier one |
 | [kafka-short-lived-producers-use-up-names](kafka-short-lived-producers-use-up-names.md) | Thirty runs of a short job with an idempotent Kafka producer use up the names, and new producers are refused for hours |
 | [kafka-topic-listing-repeats-nodes](kafka-topic-listing-repeats-nodes.md) | After listeners change, librdkafka's next listing of topics can repeat brokers, some at another's address |
 | [ledger-repeat-stored-twice-after-topic-recreated](ledger-repeat-stored-twice-after-topic-recreated.md) | A conditional POST with an Idempotency-Key is stored twice if its topic is deleted and created again |
@@ -170,6 +171,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [floor-hides-tombstone-of-moved-key](floor-hides-tombstone-of-moved-key.md) | A deleted key comes back when `retention.bytes` hides its tombstone in a partition that was added |
 | [forced-trim-hides-older-files-from-kafka](forced-trim-hides-older-files-from-kafka.md) | After a forced trim, a Kafka consumer cannot read the whole files that lie before the loss |
 | [forced-trim-resets-commits-that-lost-nothing](forced-trim-resets-commits-that-lost-nothing.md) | A forced trim put Kafka commits out of range that had lost nothing |
+| [fourth-distant-java-admin-never-deletes](fourth-distant-java-admin-never-deletes.md) | Over a link with a round trip above 200 ms, Java's Kafka admin client could not delete one of Weft's own groups, or a busy group's old offsets |
 | [groups-crash-at-first-delivery-misses-tombstones](groups-crash-at-first-delivery-misses-tombstones.md) | A new group whose member crashes right after its first poll misses tombstones untold |
 | [groups-forgotten-topic-loss-untold-in-archive](groups-forgotten-topic-loss-untold-in-archive.md) | A reader in the archive was not told of trimmed messages of a forgotten topic |
 | [groups-forgotten-topic-loss-untold-to-shares](groups-forgotten-topic-loss-untold-to-shares.md) | Shares of all topics were not told of trimmed messages of a forgotten topic |
@@ -211,7 +213,6 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [kafka-acks-0-batch-of-many-records-vanishes](kafka-acks-0-batch-of-many-records-vanishes.md) | An `acks=0` batch of over 65,536 records vanishes |
 | [kafka-deleted-group-still-described](kafka-deleted-group-still-described.md) | A Kafka group that `weft groups delete` has deleted is still described as existing |
 | [kafka-deleted-topics-offsets-cannot-be-deleted](kafka-deleted-topics-offsets-cannot-be-deleted.md) | A Kafka group's offsets in a deleted topic cannot be deleted, and pile up until its commits are refused |
-| [kafka-distant-java-admin-never-deletes](kafka-distant-java-admin-never-deletes.md) | Over a link with a round trip above 200 ms, Java's Kafka admin client could not delete one of Weft's own groups, or a busy group's old offsets |
 | [kafka-empty-group-forgets-its-kind](kafka-empty-group-forgets-its-kind.md) | A Kafka consumer group with no members loses its protocol type when its coordinator changes |
 | [kafka-failing-partition-starves-others](kafka-failing-partition-starves-others.md) | A Kafka consumer gets no records while it keeps naming a partition that has an error |
 | [kafka-fetch-overtaken-by-trim-skips](kafka-fetch-overtaken-by-trim-skips.md) | A Kafka fetch from the archive that a trim overtakes skips records, and the consumer is not told |

@@ -18,7 +18,7 @@ Other clients are not refused on a guess, since [that failed in plain use](secon
 
 | Held call | Unguarded if |
 | --- | --- |
-| A deletion of all records | Its repeat found nothing to delete, and records came afterwards. Or its topic has `retention.bytes`, whose work leaves the same trace as a repeat |
+| A deletion of all records | Its repeat found nothing to delete, and records came afterwards. Or [its topic has `retention.bytes`](fourth-held-purge-with-retention-bytes-erases.md), whose work leaves the same trace as a repeat |
 | A change of a setting | Its repeat changed nothing, or the listener learned of the repeat and the later change in one poll |
 | The same from sarama, kafka-python, or a client that does not name itself | Always. They may pick any listener for each call, so the changes in the silence may be their own |
 | A deletion of a topic | The name had been used before, and the topic was deleted and created alike within one poll, while the log stood still |
@@ -27,7 +27,7 @@ Other clients are not refused on a guess, since [that failed in plain use](secon
 **What to do.** Close an admin client whose call has timed out, or use Weft's tools. Java's are exposed only for that second.
 
 **Test.** `KafkaLateChangesTest`, in which `aHeldDeletionWhoseRepeatFoundNothingElsewhereSparesANewerTopic` and, for Java, `evenIfItWasRepeatedAtOnce` are expected to fail. `anIdleToolChangesAndDeletesWhatOthersHaveCreatedAndChanged` is the first one's twin.
-`KafkaTimelyChangesTest.norDoesLibrdkafkas` is expected to fail for a setting, and `aHeldPurgeThatWasRepeatedSparesNewerRecordsUnderRetentionBySize` for records.
+`KafkaTimelyChangesTest.norDoesLibrdkafkas` is expected to fail for a setting.
 
 **Cost.** An idle tool fails once with `NOT_CONTROLLER` if others have deleted and created its topic, emptied its partition or changed its setting twice. A new group's first commit by Java's client can be refused once after its coordinator has moved.
-A client's own calls count as others' if they went to another listener: so if [a partition's leader has changed](kafka-own-purge-refused-after-leader-moves.md) between two purges, or a library that names itself, and is taken for librdkafka, picks any listener for a setting.
+A client's own calls count as others' if they went to another listener: so if [a partition's leader has changed](fourth-own-purge-refused-after-listener-stops.md) between two purges, or a library that names itself, and is taken for librdkafka, picks any listener for a setting.

@@ -1,6 +1,6 @@
 # Over a link with a round trip of a second or more, Java's Kafka admin client cannot make some deletions
 
-**Open.** It is what [the fix for distant clients](kafka-distant-java-admin-never-deletes.md) left. Release 0.4 does not have it.
+**Open.** It is what [the fix for distant clients](fourth-distant-java-admin-never-deletes.md) left. Release 0.4 does not have it.
 
 **Cause.** On such a link each request ends a second's silence, also a repeat on a new connection. So [the rule for held calls](../kafka-late-changes.md) always refuses the deletion of one of Weft's own groups.
 By the code, the same goes for the offsets of a group that commits every second, and for a deletion of records up to the offset -1. No data is lost.

@@ -158,7 +158,7 @@ class KafkaTimelyChangesTest extends OnThreeListeners {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/kafka-held-change-on-open-connection.md")
+    @ExpectedToFail("journal/bugs/fourth-held-purge-with-retention-bytes-erases.md")
     void aHeldPurgeThatWasRepeatedSparesNewerRecordsUnderRetentionBySize() throws Exception {
         cluster.create("sized", 2);
         topics().set("sized", Map.of("retention.bytes", "1000000000")).join();
@@ -176,7 +176,7 @@ class KafkaTimelyChangesTest extends OnThreeListeners {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/kafka-own-purge-refused-after-leader-moves.md")
+    @ExpectedToFail("journal/bugs/fourth-own-purge-refused-after-listener-stops.md")
     void aPurgeIsNotRefusedForTheClientsOwnAtTheFormerLeader() throws Exception {
         cluster.create("own", 2);
         try (KafkaProducer<String, String> producer = cluster.producer()) {
