@@ -8,6 +8,6 @@
 
 **Fix.** They set one of 32 marks by their hash, which commits and bookmarks keep.
 
-**Cost.** Up to 32 more marks. Keys share them, so a reader can get a hidden tombstone that it does not need.
+**Cost.** Up to 32 more marks. Keys that share one [can show a hidden tombstone](model-hidden-tombstone-shown.md).
 
 **Test.** `HiddenTombstonesTest.oneOfAKeyThatAnAddedPartitionHasMovedIsReadInTheLog`.

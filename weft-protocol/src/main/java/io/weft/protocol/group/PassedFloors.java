@@ -234,16 +234,22 @@ public final class PassedFloors {
         return and(other.only(mark -> mark.name().startsWith(STRAY)));
     }
 
-    /** The same for a key that added partitions have moved. Keys share a few marks by their hashes, so that bookmarks stay short. */
+    /** The same for a key that added partitions have moved. The first few have a mark each. The rest share some, so that bookmarks stay short. */
     public boolean hasMovedKey(int hash, long position) {
-        return position < get(movedName(hash));
+        return position < Math.max(get(ownName(hash)), get(sharedName(hash)));
     }
 
     public PassedFloors withMovedKeyTo(int hash, long position) {
-        return with(new Offset(movedName(hash), position, ""));
+        boolean hasRoom =
+                marks.keySet().stream().filter(name -> name.startsWith(STRAY)).count() < MOVED_MARKS;
+        return with(new Offset(hasRoom ? ownName(hash) : sharedName(hash), position, ""));
     }
 
-    private static String movedName(int hash) {
+    private static String ownName(int hash) {
+        return STRAY + "-" + Integer.toHexString(hash);
+    }
+
+    private static String sharedName(int hash) {
         return STRAY + Math.floorMod(hash, MOVED_MARKS);
     }
 
