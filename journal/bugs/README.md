@@ -36,6 +36,7 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 | [second-first-bookmark-false-loss](second-first-bookmark-false-loss.md) | A bookmark from before the first poll, at a position before its topic's creation, is told of tombstones that had already gone |
 | [slow-reader-told-of-losses-for-ever](slow-reader-told-of-losses-for-ever.md) | A reader in the archive gets nowhere while each `seek(e.start())` is overtaken by a further loss |
 | [small-reads-get-reader-cut-off](small-reads-get-reader-cut-off.md) | A slow reader is disconnected when the memory for answers fills while its small reads are on the disk |
+| [third-substitutes-make-retention-trim-log](third-substitutes-make-retention-trim-log.md) | What a recovery puts back can be larger than what was lost, so `retention.bytes` trims intact messages |
 
 ## Limits, and other programs' behaviour
 
@@ -372,6 +373,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [stress-compressed-batch-crashes-http-node](stress-compressed-batch-crashes-http-node.md) | One large compressed batch ran a node with 40 HTTP readers out of memory |
 | [stress-compressible-messages-crash-archivers](stress-compressible-messages-crash-archivers.md) | Very compressible messages in many kept topics ran one archiver after another out of memory |
 | [stress-many-keys-make-compaction-quadratic](stress-many-keys-make-compaction-quadratic.md) | With more keys than its table holds, compaction rewrites the whole backlog again and again |
+| [third-straddling-substitute-vanishes](third-straddling-substitute-vanishes.md) | After a second recovery, readers of the whole log pass over the rest of a rebuilt batch that the log begins inside |
 | [time-search-passes-uncounted-files](time-search-passes-uncounted-files.md) | After a forced trim or a recovery, Kafka's search by time passed over records in the archive |
 | [topics-compact-delete-ignores-shown-retention](topics-compact-delete-ignores-shown-retention.md) | A `compact,delete` topic never expires, though `DescribeConfigs` shows a `retention.ms` |
 | [topics-compacted-lag-counts-read-messages](topics-compacted-lag-counts-read-messages.md) | After a trim, a group's lag on a compacted topic counts messages that it has read, and is called exact |

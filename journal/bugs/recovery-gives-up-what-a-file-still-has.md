@@ -10,5 +10,5 @@ Found by reading the code. The plan named the positions, and the file was then d
 
 **Test.** `SubstitutesTest`, and `ArchiveLossTest.aMessageThatOnlyItsTopicsFileHasIsKept`. `aLostFileIsCopiedAgainWithoutWhatTheLogGivesUp` had required the loss. It now loses the message's file too, and `aLostFileAndLaterLostBatchesMakeUpForEachOther` has its old case.
 
-**Cost and limits.** The recovery reads those files twice, and needs room on f+1 brokers for the messages, uncompressed. They count for `retention.bytes`.
+**Cost and limits.** The recovery reads those files twice, and needs room on f+1 brokers for the messages. They [count for `retention.bytes`](third-substitutes-make-retention-trim-log.md).
 The log holds up to 524,288 such batches. The plan names any further ones as given up.

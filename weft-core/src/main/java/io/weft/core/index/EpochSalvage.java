@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -45,6 +46,7 @@ public final class EpochSalvage {
     private final Set<Span> newGaps = new HashSet<>();
     private final TreeMap<Long, Found> found = new TreeMap<>();
     private final TreeMap<Long, Epoch> remembered = new TreeMap<>();
+    private long earliestGap;
     private long position;
     private long lastWallMs;
 
@@ -94,8 +96,13 @@ public final class EpochSalvage {
         return log.directory.firstEpoch();
     }
 
-    /** Reads the pages, and replaces what is lost. All else is for afterwards. */
-    public CompletableFuture<Void> mend() {
+    /**
+     * Reads the pages, and replaces what is lost. All else is for afterwards.
+     *
+     * @param earliest gives, for the log's start, the position below which no gap begins
+     */
+    public CompletableFuture<Void> mend(LongUnaryOperator earliest) {
+        earliestGap = earliest.applyAsLong(log.start);
         CompletableFuture<Void> searched = surviving.lastLostMark(Kind.EPOCHS) < 0
                 ? completedFuture(null)
                 : surviving
@@ -257,7 +264,7 @@ public final class EpochSalvage {
             endPosition = epoch.getValue().firstPosition();
             wallMs = lastWallMs;
         }
-        Span gap = Span.gap(first, end, Math.min(Math.max(position, log.start), endPosition), endPosition, wallMs);
+        Span gap = Span.gap(first, end, Math.min(Math.max(position, earliestGap), endPosition), endPosition, wallMs);
         newGaps.add(gap);
         return gap;
     }

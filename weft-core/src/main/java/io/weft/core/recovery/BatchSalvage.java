@@ -64,6 +64,16 @@ final class BatchSalvage {
         return kept.isEmpty() ? completedFuture(null) : Steps.forEach(loop, kept, this::readEarlier);
     }
 
+    /** Where the substitute that has a position begins, or else that position. A gap shows only those that begin in it. */
+    long firstOfBatchAt(long position) {
+        return batches.stream()
+                .filter(batch ->
+                        batch.position() <= position && position < batch.range().end())
+                .mapToLong(Substitutes.Batch::position)
+                .findAny()
+                .orElse(position);
+    }
+
     /** What the log has had until now of a lost batch or slice, in order. {@code news} unless an earlier recovery gave that up. */
     Stream<PositionRange> lostOf(PositionRange range, boolean news) {
         return news ? left.outside(range) : lostAgain.within(range);

@@ -111,8 +111,8 @@ final class RecoveryPlanner {
         return surviving.measure().thenCompose(measured -> {
             BucketSalvage buckets = new BucketSalvage(surviving, tenant, root.checkpoints);
             boolean hasCuts = !surviving.cuts().isEmpty();
-            Supplier<CompletableFuture<Void>> walk =
-                    () -> epochs.mend().thenCompose(mended -> epochs.walk(0, earlier, new LostPositions(buckets)));
+            Supplier<CompletableFuture<Void>> walk = () -> epochs.mend(batches::firstOfBatchAt)
+                    .thenCompose(mended -> epochs.walk(0, earlier, new LostPositions(buckets)));
             return batches.readEarlier()
                     .thenCompose(read -> hasCuts ? walk.get() : completedFuture(null))
                     .thenCompose(walked -> index.findSamples())

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Stores files' messages as batches again, as a broker would. Each is a run of one old batch, with its publisher and its sequence numbers.
- * They stay uncompressed, since a reader may lack a codec's library.
+ * They are compressed, since the old one may have been, and the log is trimmed to make room for what they add.
  */
 final class SubstituteWriter implements SegmentWriter.Listener {
     private final Cluster cluster;
@@ -125,7 +125,7 @@ final class SubstituteWriter implements SegmentWriter.Listener {
             return;
         }
         run = null;
-        ByteBuf bytes = ended.batch.finish(Compression.NONE);
+        ByteBuf bytes = ended.batch.finish(Compression.ZSTD);
         try {
             Batches.stamp(bytes, 0, ended.publisher, ended.sequence);
             digests.digest(reader.wrap(bytes, 0, bytes.writerIndex()));

@@ -139,7 +139,7 @@ public final class BatchBuilder {
         messages++;
     }
 
-    /** Adds a message whose body is as a batch has held it, to one that has only this topic and stays uncompressed. */
+    /** Adds a message whose body is as a batch has held it, to one that has only this topic. A pinned one stays so. */
     public void addBody(String topic, int routing, ByteBuf body) {
         if (topics.isEmpty()) {
             topics.add(topic);
@@ -150,6 +150,10 @@ public final class BatchBuilder {
         leaveHeapFor(bytes() + Batches.ROW_BYTES + body.readableBytes());
         int start = out.writerIndex();
         out.writeBytes(body);
+        if (Batches.hasPaddedKey(out, start, out.writerIndex())) {
+            pins = pins == null ? new BitSet() : pins;
+            pins.set(messages);
+        }
         rows[row + 1] = routing;
         rows[row + 2] = out.writerIndex() - Batches.HEADER_BYTES;
         rows[row + 3] =

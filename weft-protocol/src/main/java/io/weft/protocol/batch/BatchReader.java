@@ -148,13 +148,7 @@ public final class BatchReader {
     }
 
     private boolean hasPaddedKey(int message) {
-        int keyAt = bodyStart(message) + Long.BYTES;
-        if (keyAt + Integer.BYTES > bodyEnd(message)) {
-            return false;
-        }
-        int length = bodies().getInt(bodiesIndex() + keyAt);
-        return (length & Batches.PADDING_MASK) == Batches.PADDING
-                || (length & Batches.SHORT_PADDING_MASK) == Batches.SHORT_PADDING;
+        return Batches.hasPaddedKey(bodies(), bodiesIndex() + bodyStart(message), bodiesIndex() + bodyEnd(message));
     }
 
     /** The size of a message's body, uncompressed. */

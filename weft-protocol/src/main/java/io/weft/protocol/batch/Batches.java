@@ -63,6 +63,15 @@ public final class Batches {
         return pinned ? routing >>> Byte.SIZE & MAX_PARTITIONS - 1 : routing;
     }
 
+    /** Whether the uncompressed body between two indexes is that of a pinned message. */
+    static boolean hasPaddedKey(ByteBuf bodies, int start, int end) {
+        if (end - start < Long.BYTES + Integer.BYTES) {
+            return false;
+        }
+        int length = bodies.getInt(start + Long.BYTES);
+        return (length & PADDING_MASK) == PADDING || (length & SHORT_PADDING_MASK) == SHORT_PADDING;
+    }
+
     /** The routing number of a message that is pinned to a partition, and keeps the slot of another number. */
     public static int pin(int routing, int partition) {
         return partition << Byte.SIZE | routing & 0xFF;

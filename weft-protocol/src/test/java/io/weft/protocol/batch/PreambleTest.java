@@ -33,6 +33,27 @@ class PreambleTest {
     }
 
     @Test
+    void soDoThoseOfBodiesThatAreAddedWhole() {
+        ByteBuf plain = build(i -> i % 3 == 1).finish(Compression.NONE);
+        BatchBuilder builder = new BatchBuilder(UnpooledByteBufAllocator.DEFAULT, 0);
+        int rows = plain.writerIndex() - 2 - MESSAGES * Batches.ROW_BYTES;
+        int start = 0;
+        for (int i = 0; i < MESSAGES; i++) {
+            int end = plain.getInt(rows + i * Batches.ROW_BYTES + 6);
+            builder.addBody("t", Batches.pin(i, PARTITION), plain.slice(Batches.HEADER_BYTES + start, end - start));
+            start = end;
+        }
+
+        BatchReader batch = read(builder.finish(Compression.ZSTD));
+
+        assertThat(batch.compression()).isEqualTo(Compression.ZSTD);
+        assertThat(batch.areIntact() && batch.areReadable()).isTrue();
+        for (int i = 0; i < MESSAGES; i++) {
+            assertThat(batch.isPinned(i)).isEqualTo(i % 3 == 1);
+        }
+    }
+
+    @Test
     void anEarlierFormatLeavesPinsUncompressed() {
         BatchBuilder builder = build(i -> true);
         builder.setKafkaCodec(1);

@@ -128,6 +128,8 @@ class SubstitutesTest {
         damaged.recover();
         log.create("later", Map.of("compact", "true"));
         List<Long> lost = new ArrayList<>(damaged.files());
+        lost.removeAll(damaged.compressedBatches());
+        assertThat(lost).as("the files").isNotEmpty();
         log.publish("later", 3);
         log.world.run(ofSeconds(20));
         lost.addAll(damaged.batchesOf(log.sent("later").get(0)));
@@ -138,6 +140,26 @@ class SubstitutesTest {
         assertThat(log.read()).isEqualTo(log.sent());
         log.trimAll();
         assertThat(log.read("keyed", "later")).isEqualTo(log.sent("keyed", "later"));
+    }
+
+    @Test
+    void oneThatTheLogBeginsInsideOutlastsTheEpochLog() throws IOException {
+        log.publish("keyed", 100);
+        log.world.run(ofSeconds(20));
+        damaged.lose(laterBatches());
+        damaged.recover();
+        log.weft.admin().trim(10);
+        log.cluster.awaitStatus("the log is trimmed", report -> report.start() == 10);
+        log.world.run(ofSeconds(60));
+        List<Long> lost = new ArrayList<>(damaged.segments());
+        lost.removeAll(damaged.files());
+        lost.removeAll(damaged.compressedBatches());
+        lost.removeAll(laterBatches());
+        damaged.lose(lost);
+
+        assertThat(damaged.recover().plan().lostMessages()).isZero();
+
+        assertThat(log.read(log.weft.reader().from(10))).isEqualTo(log.sent().subList(10, 101));
     }
 
     private List<Long> laterBatches() throws IOException {

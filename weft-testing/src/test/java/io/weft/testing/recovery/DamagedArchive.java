@@ -23,6 +23,7 @@ import java.util.regex.Pattern;
 /** Finds and loses chosen segments of a cluster that uses the archive, and recovers it. */
 public final class DamagedArchive {
     private static final Pattern COMPRESSED = Pattern.compile("(?s)^.{0,200}\\x28\\xb5\\x2f\\xfd");
+    private static final Pattern ZSTD_BATCH = Pattern.compile("(?s)\\x01\\x00{3}.{8}\\x01\\x02\\x00[\\x01\\x02]");
     private static final Pattern NAMING_A_FILE = Pattern.compile("(?s)^(?!.*WEFTNAME).*[0-9a-f]{24}/[0-9a-f]{12}-");
 
     private final KeptLog log;
@@ -50,6 +51,11 @@ public final class DamagedArchive {
     /** The segments in which files begin. */
     public List<Long> files() throws IOException {
         return segmentsWith(COMPRESSED);
+    }
+
+    /** The segments of the log that have a batch in zstd, of one topic or two. They may pass for {@link #files} too. */
+    public List<Long> compressedBatches() throws IOException {
+        return segmentsWith(ZSTD_BATCH);
     }
 
     public List<Long> pages() throws IOException {
