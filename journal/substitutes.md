@@ -33,3 +33,5 @@ The epochs of a lost block are shown as one, and an index server needs all table
 Each substitute is compressed alone, so short ones [can outgrow the lost batch](bugs/third-substitutes-make-retention-trim-log.md).
 
 A message that compaction has dropped is given up, though only a later one of its key matters. Its name then goes back, and the files are copied again.
+
+An index server fills a whole gap anew for each frame (`SubstituteTables.fill`). In an independent test with 520,000 batches and 16 readers, on overloaded cores, a node once stalled for a minute. Two more runs gave 0.9 and 4 seconds. Nothing has been changed for it.
