@@ -10,6 +10,7 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 | --- | --- |
 | [backup-refused-in-upgrade-with-bucket](backup-refused-in-upgrade-with-bucket.md) | During an upgrade from 0.4, this release's command does not back up a cluster that has an object store |
 | [bucket-device-clone-deletes-objects](bucket-device-clone-deletes-objects.md) | A clone of an idle cluster's whole machines, at the same addresses, can delete that cluster's objects |
+| [fifth-kafka-tombstone-of-moved-key-dropped-untold](fifth-kafka-tombstone-of-moved-key-dropped-untold.md) | A reader can keep a moved key, untold, if its hidden tombstone names a partition and follows a newer value |
 | [floor-hides-tombstone-in-other-partition](floor-hides-tombstone-in-other-partition.md) | A deleted key comes back when a size or `DeleteRecords` hides its tombstone, and its value is in another partition |
 | [forced-trim-past-every-sample-resets-commits](forced-trim-past-every-sample-resets-commits.md) | A forced trim almost to the log's end, or a recovery that lost all stored counts, put Kafka commits out of range that had lost nothing |
 | [fourth-held-purge-with-retention-bytes-erases](fourth-held-purge-with-retention-bytes-erases.md) | If a topic has `retention.bytes`, librdkafka's held deletion of all records erases newer ones, although it was repeated meanwhile |
@@ -23,7 +24,7 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 | [kafka-short-lived-producers-use-up-names](kafka-short-lived-producers-use-up-names.md) | Thirty runs of a short job with an idempotent Kafka producer use up the names, and new producers are refused for hours |
 | [kafka-topic-listing-repeats-nodes](kafka-topic-listing-repeats-nodes.md) | After listeners change, librdkafka's next listing of topics can repeat brokers, some at another's address |
 | [ledger-repeat-stored-twice-after-topic-recreated](ledger-repeat-stored-twice-after-topic-recreated.md) | A conditional POST with an Idempotency-Key is stored twice if its topic is deleted and created again |
-| [model-hidden-tombstone-shown](model-hidden-tombstone-shown.md) | A reader that has got over 32 moved keys can get a hidden tombstone of another key |
+| [model-hidden-tombstone-shown](model-hidden-tombstone-shown.md) | A reader that has got over eight moved keys can get a hidden tombstone of another key |
 | [old-conditions-stall-after-takeover](publishing/old-conditions-stall-after-takeover.md) | After a takeover, conditions with old positions wait for seconds |
 | [order-even-overload-moves-roles](order-even-overload-moves-roles.md) | On equally thin links that ordering itself fills, the lead and shards move, and running nodes are declared dead |
 | [overwritten-value-returns-in-the-log](overwritten-value-returns-in-the-log.md) | A reader of the log ends on a key's older value, if the newer one is hidden in a partition that was added |
@@ -153,6 +154,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [delete-records-in-upgrade-hides-nothing](delete-records-in-upgrade-hides-nothing.md) | During an upgrade, `DeleteRecords` below a forced trim's loss succeeded and hid nothing |
 | [empty-voter-follows-foreign-log](empty-voter-follows-foreign-log.md) | A voter with an empty disk follows another cluster's log, and the voter with the right one stops |
 | [excess-moves-waste-ticks](excess-moves-waste-ticks.md) | A broker's excess moves more slowly than `repair.rate` allows |
+| [fifth-moved-keys-overflow-http-bookmark](fifth-moved-keys-overflow-http-bookmark.md) | With many moved keys, HTTP's pages lost their bookmarks |
 | [fixes-accepted-loss-hides-later-tombstones](fixes-accepted-loss-hides-later-tombstones.md) | A group that accepted one topic's loss was not told when another's tombstones were dropped later |
 | [fixes-acks-0-hang-up-reorders-records](fixes-acks-0-hang-up-reorders-records.md) | One refused `acks=0` record makes the producer's other records land out of order |
 | [fixes-backup-fails-on-busy-machine](fixes-backup-fails-on-busy-machine.md) | On a busy machine, `weft admin backup` often fails with "loop weft-backup was used from main" |

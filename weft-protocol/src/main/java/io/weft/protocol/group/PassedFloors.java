@@ -48,6 +48,10 @@ public final class PassedFloors {
     public static final Offset PENDING = new Offset(PREFIX + "*", 0, "");
 
     private static final int MOVED_MARKS = 32;
+
+    /** Together with those that moved keys share, they must leave room in a bookmark of HTTP. */
+    private static final int OWN_MOVED_MARKS = 8;
+
     static final int MOST_IN_GROUP = 2048;
     private static final int MOST_BYTES_IN_REQUEST = 1 << 20;
 
@@ -241,7 +245,7 @@ public final class PassedFloors {
 
     public PassedFloors withMovedKeyTo(int hash, long position) {
         boolean hasRoom =
-                marks.keySet().stream().filter(name -> name.startsWith(STRAY)).count() < MOVED_MARKS;
+                marks.keySet().stream().filter(name -> name.startsWith(STRAY)).count() < OWN_MOVED_MARKS;
         return with(new Offset(hasRoom ? ownName(hash) : sharedName(hash), position, ""));
     }
 

@@ -12,7 +12,7 @@ class MovedKeysTest {
 
     @Test
     void aFewMarksCoverNoOtherKey() {
-        assertThat(coveredAfterMarking(32)).isEqualTo(32);
+        assertThat(coveredAfterMarking(8)).isEqualTo(8);
     }
 
     @Test
@@ -23,7 +23,7 @@ class MovedKeysTest {
 
     @Test
     void manyKeysAreAllCoveredByFewMarks() {
-        assertThat(marking(1000).marks()).hasSizeLessThanOrEqualTo(64);
+        assertThat(marking(1000).marks()).hasSizeLessThanOrEqualTo(40);
         assertThat(coveredAfterMarking(1000)).isEqualTo(1000);
     }
 

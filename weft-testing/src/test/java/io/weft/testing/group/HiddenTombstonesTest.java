@@ -118,6 +118,25 @@ class HiddenTombstonesTest extends OnKeptLog {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "journal/bugs/fifth-kafka-tombstone-of-moved-key-dropped-untold.md",
+            withExceptions = AssertionError.class)
+    void itAlsoGetsOneThatNamesItsPartitionAndFollowsANewerValue() {
+        String key = KeptLog.keyOf(3, 4);
+        log.create("kept", KeptLog.FOR_EVER);
+        log.send("t", KeptLog.keyOf(0, 12), 10);
+        log.send("t", key, 10);
+        run(1);
+        await(log.weft.admin().topics().setPartitions("t", 4));
+        log.send("t", key, 10);
+        log.send("t", 3, key, 0);
+        run(1);
+        hide("t", 0, 0, 0, 4);
+
+        resumeAfterATrim(List.of(0L, 1L), "t", "kept").assertIs(List.of(3L));
+    }
+
+    @Test
     void aGroupThatHasNotGotTheValueGoesOnWithoutIt() {
         hideTheTombstoneOfAMovedKey();
 
