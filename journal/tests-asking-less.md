@@ -307,3 +307,4 @@ These too were checked by a reader who had not made the change.
 | `RecoveryInAnUpgradeTest`, `CancelledPullsTest`, `noSegmentOfAnyNodeGivesItAGroupANameOrANote`, `andTheirBrokerThenTakesTheLoadOfANodeThatDies` | Their scripts [no longer stage](#reproductions-that-no-longer-stage) | As strict, by reading: the same triggers and bounds. The first has today's code speak the old formats, and only the second runs real processes |
 | Two rules in an independent test's copy of the checker of histories | Yes. A reader may open past a trim that took none of its messages, and a commit leaves out slots that were sought back | As strict, by reading. The first excuses only a start up to the trim with no known message of the reader's between. The second makes the check for skips stricter |
 | `ArchiveLossTest.norPastALostFileOfATopicUnlessTheLogHasIt`, `ExpiryAcrossMovesTest`, `RenumberedOffsetsTest`, `ConditionsTest`, `formats/records.txt` and the rest | No | As strict: more cases, helpers that moved, and marks of expected failures that went |
+| `SubstitutesTest.aLaterRecoveryKeepsThemWithoutTheFiles` | Yes, once rebuilt batches were compressed: it knew files by zstd's mark | As strict, by reading. It also requires that files are lost |
