@@ -1,7 +1,10 @@
 package io.weft.core.archive;
 
+import io.weft.core.archive.file.Rows;
+import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topic.TopicSettings;
 import io.weft.protocol.wire.Added;
+import io.weft.protocol.wire.Since;
 import io.weft.protocol.wire.Sized;
 import java.util.List;
 import java.util.stream.Stream;
@@ -44,7 +47,7 @@ public record KeptTopic(
      */
     @Sized
     public record Tidied(long firstEnd, long smallFrom, long seenFiles, long freedBytes, Cleaned cleaned) {
-        static final Tidied NEVER = new Tidied(1, 0, 0, 0, new Cleaned(0, 0, 0, 0, 0, 0, 0, 0));
+        static final Tidied NEVER = new Tidied(1, 0, 0, 0, new Cleaned(0, 0, 0, 0, 0, 0, 0, 0, 0));
     }
 
     /**
@@ -54,9 +57,10 @@ public record KeptTopic(
      * @param seenEnd the topic's {@code end} then
      * @param seenBytes the topic's {@code copiedBytes} when that last got through all files
      * @param floorsHash it tells whether a floor has risen since
-     * @param cleanTo below this position no key repeats
+     * @param cleanTo below this position no key repeats within a partition
      * @param tombstonesFrom below this position tombstones have been dropped
      * @param agingTo if not 0, the tombstones below this position have been their keys' only messages since {@code agingSinceMs}
+     * @param flaggedTo below this position a key has only one message that is not {@linkplain Rows#isReplaced flagged}. It is 0 before format 6
      */
     @Sized
     public record Cleaned(
@@ -67,7 +71,8 @@ public record KeptTopic(
             long cleanTo,
             long tombstonesFrom,
             long agingTo,
-            long agingSinceMs) {}
+            long agingSinceMs,
+            @Added @Since(6) long flaggedTo) {}
 
     /** The size of its files. */
     public long bytes() {
@@ -82,6 +87,23 @@ public record KeptTopic(
     /** Compaction has dropped no message from this position on, and none because of one that lies there. */
     public long compactedTo() {
         return tidied.cleaned.cleanTo == 0 ? 0 : tidied.cleaned.seenEnd;
+    }
+
+    /** Below this position no key repeats for Weft's readers, who see no partitions. A recovery can lower it. */
+    public long cleanTo(Topic topic) {
+        long inOnePartition = topic.spans().stream()
+                .filter(span -> span.partitions() > 1)
+                .mapToLong(Topic.Span::from)
+                .reduce(tidied.cleaned.cleanTo, Math::min);
+        return Math.max(inOnePartition, tidied.cleaned.flaggedTo);
+    }
+
+    /**
+     * Whether a floor may hide a key's last message from Weft's readers while another partition still shows an older one. That can be so
+     * after a recovery, and if the floor rose before format 6 or before the topic was compacted.
+     */
+    public boolean awaitsCleaning(Topic topic) {
+        return compact && topic.forReaders().highestFloor() > Math.max(topic.lowestFloor(), cleanTo(topic));
     }
 
     Task.Track copiedBy() {
@@ -115,7 +137,11 @@ public record KeptTopic(
                 Math.min(last.cleanTo, nextEnd),
                 last.tombstonesFrom,
                 Math.min(last.agingTo, nextEnd),
-                last.agingSinceMs);
+                last.agingSinceMs,
+                // The files that it brings back may be older than their last cleaning.
+                change.added().stream()
+                        .mapToLong(file -> file.info().from())
+                        .reduce(Math.min(last.flaggedTo, nextEnd), Math::min));
         Tidied next = new Tidied(
                 Tidied.NEVER.firstEnd,
                 Math.min(tidied.smallFrom, nextEnd),
@@ -171,7 +197,8 @@ public record KeptTopic(
                 last.cleanTo,
                 last.tombstonesFrom,
                 last.agingTo,
-                agingSinceMs);
+                agingSinceMs,
+                last.flaggedTo);
         return with(new Tidied(tidied.firstEnd, tidied.smallFrom, tidied.seenFiles, tidied.freedBytes, next));
     }
 

@@ -109,7 +109,8 @@ final class TidyJob {
                     isAging ? cleaned.agingTo() : result.keptTombstones() > 0 ? cleanTo : 0,
                     isAging
                             ? cleaned.agingSinceMs()
-                            : job.worker.cluster().view().hasFormat(5) ? TidyClock.NOT_YET : nowMs);
+                            : job.worker.cluster().view().hasFormat(5) ? TidyClock.NOT_YET : nowMs,
+                    cleaned.flaggedTo());
             seenFiles = compact && !isUnfinished ? kept.copiedFiles() : seenFiles;
         });
     }

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param floors the same for single partitions. It may be shorter than their number
  * @param deleted {@link #NOT_DELETED}, or the position below which its deletion knew every message. A later one brings it back
  * @param renumbered null unless a recovery or a forced trim has renumbered messages that were gone by then
+ * @param reach null unless some floors do not apply in full to Weft's readers yet
  */
 @Sized
 public record Topic(
@@ -35,7 +36,8 @@ public record Topic(
         long[] floors,
         TopicSettings settings,
         long deleted,
-        @Added @Nullable Renumbered renumbered) {
+        @Added @Nullable Renumbered renumbered,
+        @Added @Nullable Reach reach) {
     public static final int MAX_PARTITIONS = 4096;
     public static final long NO_BASE = Long.MAX_VALUE;
     public static final long NOT_DELETED = -1;
@@ -57,6 +59,15 @@ public record Topic(
     @Sized
     public record Renumbered(long from, long floor, long[] floors) {}
 
+    /**
+     * A key of a compacted topic may have an older value in another partition, which would come back if a floor hid the later message
+     * before a cleaning had seen both. So for Weft's readers, single partitions' floors reach only as far as the topic has been clean.
+     *
+     * @param askedTo the highest floor that a user has asked for meanwhile, or 0. Its cleaning is due at once
+     */
+    @Sized
+    public record Reach(long position, long askedTo) {}
+
     /** A node may hold 100,000, so they share what they can. */
     public Topic {
         name = name.intern();
@@ -68,7 +79,7 @@ public record Topic(
 
     public static Topic of(String name, long created, long base, int partitions, TopicSettings settings) {
         List<Span> spans = List.of(new Span(0, partitions));
-        return new Topic(name, 0, created, base, spans, List.of(), 0, new long[0], settings, NOT_DELETED, null);
+        return new Topic(name, 0, created, base, spans, List.of(), 0, new long[0], settings, NOT_DELETED, null, null);
     }
 
     /** As the successor of a deleted topic of its name, whose counts and offsets go on in it. */
@@ -80,7 +91,7 @@ public record Topic(
             }
         }
         return new Topic(
-                name, version, created, earlier.base, spans, all, floor, floors, settings, deleted, renumbered);
+                name, version, created, earlier.base, spans, all, floor, floors, settings, deleted, renumbered, reach);
     }
 
     /** The position from which the messages of its name are counted. */
@@ -174,6 +185,20 @@ public record Topic(
         return Arrays.stream(floors).reduce(floor, Math::max);
     }
 
+    /** With the floors that apply to Weft's readers, which never fall either. Kafka's consumers get this record's own. */
+    public Topic forReaders() {
+        return reach == null ? this : withFloorsUpTo(reach.position);
+    }
+
+    /** With no floor above a position, except as far as all partitions are hidden. */
+    public Topic withFloorsUpTo(long position) {
+        long limit = Math.max(position, lowestFloor());
+        return withFloors(
+                        floor,
+                        Arrays.stream(floors).map(own -> Math.min(own, limit)).toArray())
+                .withReach(null);
+    }
+
     public boolean hides(long position, int partitioning) {
         return position < floor(partitionOf(position, partitioning));
     }
@@ -192,31 +217,92 @@ public record Topic(
 
     public Topic withVersion(long newVersion) {
         return new Topic(
-                name, newVersion, created, base, spans, earlierSpans, floor, floors, settings, deleted, renumbered);
+                name,
+                newVersion,
+                created,
+                base,
+                spans,
+                earlierSpans,
+                floor,
+                floors,
+                settings,
+                deleted,
+                renumbered,
+                reach);
     }
 
     public Topic withSpans(List<Span> newSpans) {
         return new Topic(
-                name, version, created, base, newSpans, earlierSpans, floor, floors, settings, deleted, renumbered);
+                name,
+                version,
+                created,
+                base,
+                newSpans,
+                earlierSpans,
+                floor,
+                floors,
+                settings,
+                deleted,
+                renumbered,
+                reach);
     }
 
     public Topic withFloors(long newFloor, long[] newFloors) {
         return new Topic(
-                name, version, created, base, spans, earlierSpans, newFloor, newFloors, settings, deleted, renumbered);
+                name,
+                version,
+                created,
+                base,
+                spans,
+                earlierSpans,
+                newFloor,
+                newFloors,
+                settings,
+                deleted,
+                renumbered,
+                reach);
     }
 
     public Topic withSettings(TopicSettings newSettings) {
         return new Topic(
-                name, version, created, base, spans, earlierSpans, floor, floors, newSettings, deleted, renumbered);
+                name,
+                version,
+                created,
+                base,
+                spans,
+                earlierSpans,
+                floor,
+                floors,
+                newSettings,
+                deleted,
+                renumbered,
+                reach);
     }
 
     public Topic renumberedFrom(long from, long start) {
         Renumbered now = new Renumbered(from, Math.max(floor, start), floors);
-        return new Topic(name, version, created, base, spans, earlierSpans, floor, floors, settings, deleted, now);
+        return new Topic(
+                name, version, created, base, spans, earlierSpans, floor, floors, settings, deleted, now, reach);
+    }
+
+    public Topic withReach(@Nullable Reach next) {
+        return new Topic(
+                name, version, created, base, spans, earlierSpans, floor, floors, settings, deleted, renumbered, next);
     }
 
     public Topic withDeleted(long position) {
         return new Topic(
-                name, version, created, base, spans, earlierSpans, floor, floors, settings, position, renumbered);
+                name,
+                version,
+                created,
+                base,
+                spans,
+                earlierSpans,
+                floor,
+                floors,
+                settings,
+                position,
+                renumbered,
+                reach);
     }
 }

@@ -18,7 +18,7 @@ public final class Rows {
     static final int ORDINAL = 2;
     static final int FIRST_SEQUENCE = 3;
 
-    /** The partition (2), the place in its batch (2), and the end of the body (4). */
+    /** The partition (2, of which the top bit is {@link #REPLACED}), the place in its batch (2), and the end of the body (4). */
     static final int LAYOUT = 4;
 
     static final int PUBLISHER = 5;
@@ -26,6 +26,7 @@ public final class Rows {
     /** The routing number (4), and the publisher's checksum (4). */
     static final int CHECKS = 6;
 
+    static final long REPLACED = Long.MIN_VALUE;
     static final int DIFFERENCED = 5;
     static final int COLUMNS = 7;
     static final int ROW_BYTES = COLUMNS * Long.BYTES;
@@ -78,7 +79,12 @@ public final class Rows {
     }
 
     public int partition(int row) {
-        return (int) (get(LAYOUT, row) >>> 48);
+        return partitionIn(get(LAYOUT, row));
+    }
+
+    /** Whether a later message of its key lies in another partition. Kafka's consumers still get it, and Weft's readers do not. */
+    public boolean isReplaced(int row) {
+        return (get(LAYOUT, row) & REPLACED) != 0;
     }
 
     public int routing(int row) {
@@ -121,6 +127,10 @@ public final class Rows {
 
     static long layout(int partition, int place) {
         return (long) partition << 48 | (long) place << 32;
+    }
+
+    static int partitionIn(long layout) {
+        return (int) ((layout & ~REPLACED) >>> 48);
     }
 
     static long checks(int routing, int checksum) {
