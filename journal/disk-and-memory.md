@@ -1,5 +1,7 @@
 # Why does the main job not hold 20 ms for a minute?
 
+**A later correction:** with `--retention 1GiB` or more, Weft's files were large enough to slow the test disk down, and BookKeeper's were not. [That](size-of-the-files.md) probably explains much of what is put down to hosts below.
+
 ## The problem
 
 The targets are 850,000 messages a second within a p99 of 20 ms for 60 s, and a peak of 1,050,000. Even 600,000 had not held for a minute. The log reached only 3.4 GB/s where a bare probe took 4.6, and [nobody knew why](stalls.md).
@@ -52,7 +54,7 @@ So the log keeps the disk fed, and the disk itself is slower. The likely reason 
 The bare 4.6 GB/s is therefore the wrong roofline. On B, 850,000/s writes 2.74 GB/s, which is 90 to 100% of what the log gets, and a peak of 1,050,000 would need 3.4.
 That is a bound on this way of moving bytes, not on the hardware. The prototype, which uses a third of the cores, held 850,000/s on B and nearly did on A.
 
-One more copy of each commit, through a ring of 12 MiB, took B's peak from 863,000 to 792,000. So one fewer may gain about as much. **That is the thing to try next:** receive appends straight into the tail cache, and push from it without a copy.
+One more copy of each commit, through a ring of 12 MiB, took B's peak from 863,000 to 792,000. So one fewer may gain about as much. **That is the thing to try next:** receive appends straight into the tail cache, and push from it without a copy. [It was tried](write-path-bounds.md), and that gain was not seen.
 
 ## A stall of the disk counts three times
 

@@ -73,4 +73,6 @@ bench/point --systems weft --retention 1GiB --prime 15 --prime-rate 400000 --war
 | 500,000 | 28.1, 13.3, 11.1 | 13.7, 11.7, 21.2 | 42.2, 24.8, 32.1 | 44.0, 365.6, 26.0 |
 | Peak, thousand/s | 645, 845, 747 | 648, 659, 624 | 384, 642, 731 | 572, 651, 607 |
 
-Latency is within the noise. **The median peak is 13% lower,** and 17 to 22% in the two pairs that the host disturbed least. The cause was not traced, and nothing was tuned. No run had a violation.
+Latency is within the noise. The median peak was 13% lower here, and 17 to 22% in the two pairs that the host disturbed least. No run had a violation.
+
+**That loss did not reproduce.** At this retention the files are just large enough to slow the disk down, and [nine more pairs](size-of-the-files.md#release-05-does-not-peak-lower) show no difference.

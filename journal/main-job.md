@@ -1,5 +1,7 @@
 # What limits the main job?
 
+**A later correction:** with `--retention 1GiB` or more, Weft's files were large enough to slow the test disk down, and BookKeeper's were not. [That](size-of-the-files.md) probably explains much of what is put down to hosts below.
+
 ## 5. Where the main job's time goes
 
 The first working version is commit `8f1126a`.

@@ -1,6 +1,8 @@
 # Each run behind the figures of release 0.4
 
-The method is in [performance](../docs/performance.md#method) and [scale](../docs/scale.md#method). Cells list each run's ack p50 / p99 in ms. Hosts are shared and drift, so compare only within a table.
+**A later correction:** with `--retention 1GiB` or more, Weft's files were large enough to slow the test disk down, and BookKeeper's were not. [That](size-of-the-files.md) probably explains much of what is put down to hosts below.
+
+The machines and the main job are as in [performance](../docs/performance.md#method) and [scale](../docs/scale.md#method). Cells list each run's ack p50 / p99 in ms. Hosts are shared and drift, so compare only within a table.
 
 ## The light load and the peak
 

@@ -1,5 +1,7 @@
 # What stalls the main job near the disk's limit, and where do its cores go?
 
+**A later correction:** with `--retention 1GiB` or more, Weft's files were large enough to slow the test disk down, and BookKeeper's were not. [That](size-of-the-files.md) probably explains much of what is put down to hosts below.
+
 ## The problem
 
 Five nodes held 500,000 messages a second with a p99 of 10 to 13 ms. A step to 700,000 then had 343 to 736 ms, one peak of three was a third lower, and 6,400/s just afterwards had 11 to 27 ms.

@@ -23,6 +23,16 @@ def workload(name):
     raise ValueError(name)
 
 
+def retention_bytes(options) -> int:
+    number, unit = re.fullmatch(r"(\d+)(|KiB|MiB|GiB)", options.retention).groups()
+    return int(number) << 10 * ["", "KiB", "MiB", "GiB"].index(unit)
+
+
+def files_bytes(options) -> int:
+    """What all of Weft's brokers keep. Any other system gets as much, since a disk can be slower under larger files."""
+    return options.nodes * retention_bytes(options)
+
+
 def use_jdk(folder):
     os.environ["JAVA_HOME"] = os.path.abspath(folder)
 

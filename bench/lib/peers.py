@@ -62,6 +62,7 @@ class Aeron(Peer):
     def start(self):
         members = int(self.case.split("-")[1])
         self.settings.update(port=self.options.port, members=members, shm=self.scratch(Path("/dev/shm")))
+        self.settings["kept-mib"] = self.kept_bytes(members) >> 20
         for member in range(members):
             self.spawn(self.java("io.weft.peers.AeronMember", member, self.folder / f"member-{member}", *self.pairs()))
 
@@ -105,7 +106,8 @@ class BookKeeper(Peer):
             "flushEntrylogBytes": 8 << 20,
             # Journals are written over, and stay in memory.
             "journalChannelProvider": "io.weft.peers.ReusedJournals", "journalReuseFiles": "true",
-            "journalMaxSizeMB": 64, "journalMaxBackups": 8, "journalRemoveFromPageCache": "false",
+            "journalMaxSizeMB": 64, "journalMaxBackups": max(1, self.kept_bytes(5) >> 26),
+            "journalRemoveFromPageCache": "false",
             # Entry logs are small and soon deleted, which bounds the memory in use.
             "logSizeLimit": 64 << 20, "flushInterval": 500, "gcWaitTime": 500,
             "minorCompactionInterval": 0, "majorCompactionInterval": 0,

@@ -13,7 +13,7 @@ LARGE_HEAP = ["-Xms4g", "-Xmn2g"]
 
 
 class System:
-    """Has start(), pids(), and bench_command(tuning), which runs weft bench against it."""
+    """Has start(), a folder, pids(), and bench_command(tuning), which runs weft bench against it."""
     tunable = False
 
     def __init__(self, case, data, options, cleanup):
@@ -21,6 +21,10 @@ class System:
 
     def scratch(self, parent):
         return self.cleanup.enter_context(cluster.scratch(parent))
+
+    def kept_bytes(self, servers: int) -> int:
+        """What each of so many servers may keep."""
+        return cluster.files_bytes(self.options) // servers
 
     def pid_flags(self):
         return [f"--pids={pid}" for pid in self.pids()]

@@ -1,11 +1,8 @@
 """Starts and stops the systems that bench/compare and bench/point measure."""
 import base64
 import contextlib
-import json
 import math
 import os
-import re
-import shutil
 import subprocess
 import sys
 import uuid
@@ -43,7 +40,7 @@ def some_of(allowed):
 
 def add_arguments(parser, **defaults):
     add = parser.add_argument
-    cluster.add_arguments(parser, **defaults)
+    cluster.add_arguments(parser, **{"retention": "512MiB", **defaults})
     add("--client", type=Path, help="the bin/weft whose client is used, if not that of Weft's servers")
     add("--kafka-set", action="append", default=[], metavar="KEY=VALUE", help="a setting of Kafka's brokers")
     add("--kafka-heap", default="4g", help="of each broker")
@@ -60,16 +57,12 @@ def start(case, data, options):
         yield system
 
 
-def retention_bytes(options):
-    number, unit = re.fullmatch(r"(\d+)(|KiB|MiB|GiB)", options.retention).groups()
-    return int(number) << 10 * ["", "KiB", "MiB", "GiB"].index(unit)
-
-
 class Weft(System):
     """By default five nodes with f = 2, so three synced copies."""
 
     def start(self, *more):
         self.cluster = self.cleanup.enter_context(cluster.start(self.options, data=self.data, set=[*more, *self.options.set]))
+        self.folder = self.cluster.folder
 
     def pids(self):
         return self.cluster.pids()
@@ -138,7 +131,7 @@ class Kafka(KafkaClients, Servers):
             "controller.quorum.voters": ",".join(f"{i}@127.0.0.1:{p + 3}" for i, p in enumerate(self.ports)),
             "listeners": f"PLAINTEXT://127.0.0.1:{port},CONTROLLER://127.0.0.1:{port + 3}",
             "log.dirs": self.folder / f"data-{node}",
-            **kafka_settings(self.case.endswith("synced"), retention_bytes(self.options) // self.partitions),
+            **kafka_settings(self.case.endswith("synced"), self.kept_bytes(3) // self.partitions),
             **dict(setting.split("=", 1) for setting in self.options.kafka_set),
         }
 
@@ -190,24 +183,3 @@ def start_kafka(servers, file, cluster_id):
     name = base64.urlsafe_b64encode(cluster_id.bytes).decode().rstrip("=")
     servers.finish([*java, "kafka.tools.StorageTool", "format", f"--cluster-id={name}", "-c", file])
     return servers.spawn([*java, *tuned, "kafka.Kafka", file])
-
-
-def synced_write_rates(options):
-    """Bytes a second from six writers that sync each MiB, in each way that a log might write."""
-    if not shutil.which("fio"):
-        print("fio is not installed, so the disk is not measured", file=sys.stderr)
-        return {}
-    rates = {}
-    for access, direct in (("buffered", 0), ("direct", 1)):
-        with cluster.scratch(options.disk) as folder:
-            # The first pass makes the files, and the second writes over them for a fixed time.
-            for kind, extra in (("appending", ["--create_on_open=1", "--fallocate=none"]),
-                                ("overwriting", ["--time_based", "--invalidate=0"])):
-                output = subprocess.run(
-                    ["fio", "--name=synced", f"--directory={folder}", "--rw=write", "--bs=1M", "--fdatasync=1",
-                     "--numjobs=6", f"--size={max(1, retention_bytes(options) >> 21)}M", f"--direct={direct}",
-                     f"--runtime={min(options.seconds, 10) if kind == 'overwriting' else 60}", "--refill_buffers",
-                     "--group_reporting", "--output-format=json", *extra],
-                    check=True, stdout=subprocess.PIPE, text=True).stdout
-                rates[f"{access}, {kind}"] = json.loads(output[output.index("{"):])["jobs"][0]["write"]["bw_bytes"]
-    return rates

@@ -141,7 +141,7 @@ class KafkaServer(Server):
         plan = self.plan
         role, listener = ("controller", "CONTROLLER") if plan.index in plan.roots else ("broker", "PLAINTEXT")
         # Each client's topic has a partition for each broker, with three copies.
-        kept = systems.retention_bytes(plan) // (3 * len(plan.clients))
+        kept = cluster.retention_bytes(plan) // (3 * len(plan.clients))
         file = self.write("kafka.properties", {
             "process.roles": role, "node.id": plan.index, "log.dirs": self.folder / "data",
             "controller.quorum.voters": ",".join(f"{place}@{plan.address(place)}" for place in plan.roots),

@@ -14,8 +14,9 @@ import org.agrona.concurrent.IdleStrategy;
  * @param shm a folder on tmpfs for the media drivers' buffers
  * @param idleMicros the longest sleep of a thread with no work. 0 spins, at five cores a member
  * @param windowBytes what a follower may have received and not yet applied, which bounds what one sync covers
+ * @param keptBytes how much of its log a member keeps under load
  */
-record AeronLayout(int port, int members, String shm, long idleMicros, int windowBytes) {
+record AeronLayout(int port, int members, String shm, long idleMicros, int windowBytes, long keptBytes) {
     /** The interface keeps sending sockets off the wildcard address. */
     static final String UDP = "aeron:udp?interface=127.0.0.1";
 
@@ -40,7 +41,8 @@ record AeronLayout(int port, int members, String shm, long idleMicros, int windo
                 Integer.parseInt(Objects.requireNonNull(settings.get("members"))),
                 Objects.requireNonNull(settings.get("shm")),
                 Long.parseLong(settings.getOrDefault("idle-us", "50")),
-                Integer.parseInt(settings.getOrDefault("window-mib", "4")) << 20);
+                Integer.parseInt(settings.getOrDefault("window-mib", "4")) << 20,
+                Long.parseLong(Objects.requireNonNull(settings.get("kept-mib"))) << 20);
     }
 
     String endpoint(int member, Port use) {

@@ -20,7 +20,6 @@ import org.agrona.concurrent.SleepingMillisIdleStrategy;
 /** One member's process: media driver, an archive that syncs, consensus module and {@link AeronService}. */
 public final class AeronMember {
     private static final int SEGMENT_BYTES = 128 << 20;
-    private static final long MOST_KEPT_BYTES = 4L << 30;
 
     private AeronMember() {}
 
@@ -81,7 +80,7 @@ public final class AeronMember {
                 .clusteredService(new AeronService(layout.feed(id)))
                 .idleStrategySupplier(layout::idle)
                 .errorHandler(Throwable::printStackTrace));
-        trim(AeronArchive.connect(local.clone().idleStrategy(new SleepingMillisIdleStrategy())));
+        trim(AeronArchive.connect(local.clone().idleStrategy(new SleepingMillisIdleStrategy())), layout.keptBytes());
     }
 
     private static String members(AeronLayout layout) {
@@ -96,11 +95,11 @@ public final class AeronMember {
      * Deletes old segments of the log, which is the only recording. The archive cannot reuse a file, and deleting one
      * delays syncs, so this waits for a pause in the load for as long as it can. A real service would need snapshots too.
      */
-    private static void trim(AeronArchive archive) throws InterruptedException {
+    private static void trim(AeronArchive archive, long keptBytes) throws InterruptedException {
         for (long start = 0, before = 0; ; Thread.sleep(200)) {
             try {
                 long end = archive.getRecordingPosition(0);
-                long wanted = (end - (end == before ? SEGMENT_BYTES : MOST_KEPT_BYTES)) / SEGMENT_BYTES * SEGMENT_BYTES;
+                long wanted = (end - (end == before ? SEGMENT_BYTES : keptBytes)) / SEGMENT_BYTES * SEGMENT_BYTES;
                 before = end;
                 if (wanted > start) {
                     archive.purgeSegments(0, wanted);
