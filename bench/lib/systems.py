@@ -3,6 +3,7 @@ import base64
 import contextlib
 import math
 import os
+import re
 import subprocess
 import sys
 import uuid
