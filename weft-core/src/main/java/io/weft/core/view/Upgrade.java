@@ -16,7 +16,7 @@ import java.util.random.RandomGenerator;
  * that of its own format. The number was all random in format 1, so the roots of every release keep it, and agree on it.
  */
 public final class Upgrade {
-    public static final int NEWEST_FORMAT = 5;
+    public static final int NEWEST_FORMAT = 6;
 
     /** A leader raises an older format before it answers anyone. So only the root's commands, which are replayed, meet one. */
     public static final int OLDEST_SERVED_FORMAT = 3;
@@ -36,7 +36,8 @@ public final class Upgrade {
     private static final long MARK_BASE = 0x5745_4600L;
 
     /** From format 2 on. */
-    private static final List<Class<?>> MARKERS = List.of(Required.class, Format3.class, Format4.class, Format5.class);
+    private static final List<Class<?>> MARKERS =
+            List.of(Required.class, Format3.class, Format4.class, Format5.class, Format6.class);
 
     private Upgrade() {}
 
@@ -59,6 +60,9 @@ public final class Upgrade {
 
     /** Marks a command of the root that format 4 does not have. It fails as {@link #UNFINISHED} until the cluster has format 5. */
     public interface Format5 {}
+
+    /** Marks a command of the root that format 5 does not have. It fails as {@link #UNFINISHED} until the cluster has format 6. */
+    public interface Format6 {}
 
     /** The first format whose voters know a command, and all that is {@link Since in it}. */
     public static int formatOf(Request<?> command) {

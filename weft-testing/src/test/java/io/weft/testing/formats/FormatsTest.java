@@ -83,7 +83,7 @@ class FormatsTest {
                 .runUntil(
                         "the upgrade ends",
                         Duration.ofSeconds(10),
-                        () -> cluster.node(1).format() == 5);
+                        () -> cluster.node(1).format() == 6);
         stored.check(cluster);
     }
 
@@ -124,7 +124,7 @@ class FormatsTest {
         cluster.world().run(Duration.ofSeconds(5));
         assertThat(cluster.await(cluster.client("late").historyAsync())).isEqualTo(recovered);
         assertThat(cluster.await(early.log().boundsAsync()).end()).isPositive();
-        assertThat(cluster.node(3).format()).isEqualTo(5);
+        assertThat(cluster.node(3).format()).isEqualTo(6);
         StoredCluster.check(cluster);
     }
 

@@ -189,7 +189,7 @@ class UpgradeStepsTest {
         cluster.machine(3).speakRelease(5);
         cluster.start(3);
         cluster.world().run(Duration.ofSeconds(15));
-        assertThat(cluster.node(1).format()).isEqualTo(5);
+        assertThat(cluster.node(1).format()).isEqualTo(6);
         assertThat(cluster.await(groups.describeAsync("moving")).members()).isEqualTo(first);
         assertThat(reader.poll(Duration.ZERO, 1)).hasSize(1);
     }

@@ -106,7 +106,7 @@ class TrimOutcomeTest {
         cluster.machine(3).speakRelease(5);
         cluster.start(3);
         cluster.world().run(ofSeconds(30));
-        assertThat(cluster.node(1).format()).isEqualTo(5);
+        assertThat(cluster.node(1).format()).isEqualTo(6);
         stored.check(cluster);
     }
 
