@@ -1,21 +1,28 @@
 # A conditional POST with an Idempotency-Key is stored twice if its topic is deleted and created again
 
-**Open.** Found by an independent check of a record of clients' requests. It is fixed for as long as the log has the first attempt.
+**Fixed.** Found by an independent check of a record of clients' requests.
 
 **How it showed.** After the deletion a repeat got 404, "lost". After the creation it was stored again.
 
-**Cause.** A repeat is known by its conflict with the first attempt, and a deleted topic's messages conflict with nothing.
+**Cause.** A request's only record is its message. A repeat is known by its conflict with the first attempt, and a deleted topic's messages conflict with nothing.
+Release 0.5 searched the deleted topic for as long as the log had it. After a trim, "cannot look" became "not found".
 
-**Fix, in part.** If the condition reaches into a deleted topic of that name, the gateway first searches the log there for its own attempt.
+**Fix.** Deleted counts as expired. If the condition reaches into a deleted topic, the gateway searches what the log has of it. If it finds no attempt there, and the condition
+also reaches into a trimmed part that may be younger than `name.expiry`, the answer is 504, with the position to name for a new request.
 
-**Test.** `HttpRepeatsTest.aRepeatFindsItsFirstAttemptInADeletedTopic` fails without the fix. `norIsItStoredAgainOnceTheLogHasTrimmedThatAttempt` is expected to fail.
+The age comes from the clock of topics' retention, which is running time and errs on the young side. It now also runs while the cluster has a conditional name and messages that have not expired.
+So nothing new is stored, and a log that keeps `name.expiry` or more refuses nobody.
 
-**Cost.** Each conditional POST with a key asks the root for its topic first. One whose position lies before a deletion also reads its key's slot in the old topic, until the log is trimmed.
+**Tests.** In `HttpRepeatsTest`, `norIsItStoredAgainOnceTheLogHasTrimmedThatAttempt` fails without the fix. Its neighbours cover a partial trim, and the expiry.
 
-**Open.** Once the log has trimmed the first attempt too, nothing tells the repeat from a new request, and it is stored. These options were not built:
+**Cost.** Each conditional POST with a key asks the root for its topic first. One whose position lies before a deletion also reads its key's slot in the old topic, or asks the root for the age.
+A cluster with a conditional topic commits two small commands a second, as one with a topic's `retention.time` does. Messages from before the upgrade count as new at the upgrade.
 
 | Option | Why not |
 | --- | --- |
-| Answer 504 to a condition that reaches into what is gone | It refuses every new key with position 0 in that topic, for good |
-| Do so only for `name.expiry` after the deletion | A topic that was created again would still refuse them for a day |
+| Answer 504 to any condition that reaches into what is gone | It refuses every new key with position 0 in that topic, for good |
+| Do so for `name.expiry` after the deletion | A topic that was created again would refuse them for a day, however long the log is |
+| Stamp the deletion, and judge the log's start by its age too | It is the same rule with two ages. The age of the last position that is both deleted and trimmed needs no stamp |
+| Keep the ages in the leader's memory | Each new leader would begin the day again |
+| Keep the topic's files for a day | A deletion would no longer free them |
 | Keep the outcome under a name | A name is not written in one step with a conditional batch, and every such request would take one |

@@ -8,9 +8,11 @@ import io.weft.protocol.batch.Topics;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topic.TopicChange;
 import io.weft.protocol.topic.TopicFollower;
+import io.weft.protocol.topic.TopicMessages.AskExpired;
 import io.weft.protocol.topic.TopicMessages.ChangeTopics;
 import io.weft.protocol.topic.TopicMessages.DescribeTopics;
 import io.weft.protocol.topic.TopicMessages.Described;
+import io.weft.protocol.topic.TopicMessages.Expired;
 import io.weft.protocol.topic.TopicMessages.Reason;
 import io.weft.protocol.topic.TopicMessages.Refused;
 import io.weft.protocol.topic.TopicMessages.UseTopics;
@@ -109,6 +111,11 @@ public final class TopicAdmin {
                 topics,
                 (first, piece) ->
                         weft.ask(new DescribeTopics(piece, false, whenSettled)).thenApply(Described::topics));
+    }
+
+    /** For Weft's own use: every message below this position is older than {@code name.expiry}. */
+    public CompletableFuture<Long> expiredEnd() {
+        return weft.ask(new AskExpired()).thenApply(Expired::end);
     }
 
     /** For the Kafka listener: creates those of the topics that are missing and fit, as their first messages would. */

@@ -384,6 +384,10 @@ public final class TopicRegistry implements RootPart {
         return (deletion == null ? version == topic.version() : version >= deletion.version()) ? topic : null;
     }
 
+    boolean hasConditional() {
+        return store != null && store.hasConditional();
+    }
+
     Collection<Topic> withRetention() {
         return store == null ? List.of() : store.withRetention();
     }

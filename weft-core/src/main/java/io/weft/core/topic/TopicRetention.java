@@ -10,11 +10,14 @@ import io.weft.core.root.Requests;
 import io.weft.core.root.RootPart;
 import io.weft.core.root.RootState;
 import io.weft.core.segment.StoreSettings;
+import io.weft.core.shard.ShardSettings;
 import io.weft.core.topic.AgeMarks.SavedMarks;
 import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.Upgrade;
 import io.weft.protocol.time.Times;
 import io.weft.protocol.topic.Topic;
+import io.weft.protocol.topic.TopicMessages.AskExpired;
+import io.weft.protocol.topic.TopicMessages.Expired;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Sized;
@@ -30,6 +33,8 @@ import java.util.function.LongSupplier;
  *
  * <p>As for the log, age is no time of day. Each leader advances a clock by its own monotonic one, while some topic has a
  * {@code retention.time}. So a message may be hidden late, but never early. Each command goes by the settings that it finds.
+ *
+ * <p>The same clock tells for how long a conditional request may still be repeated.
  */
 public final class TopicRetention implements RootPart {
     private final RootState root;
@@ -66,6 +71,7 @@ public final class TopicRetention implements RootPart {
     public void register(Requests requests) {
         requests.command(AgeTopics.class, this::age);
         requests.command(ShrinkTopics.class, this::shrink);
+        requests.query(AskExpired.class, ask -> new Expired(expiredEnd()));
     }
 
     /** Format 4 did not note since when the log has had its {@code retention.time}, but the log's own clock runs only then. */
@@ -119,6 +125,11 @@ public final class TopicRetention implements RootPart {
         return retentionNs == UNLIMITED ? UNLIMITED : TimeUnit.NANOSECONDS.toMillis(retentionNs);
     }
 
+    private long expiredEnd() {
+        long expiryNs = SettingsInForce.of(root.view()).get(ShardSettings.NAME_EXPIRY);
+        return marks.olderThan(TimeUnit.NANOSECONDS.toMillis(expiryNs));
+    }
+
     private long due(Topic topic, long logMs) {
         long due = topic.settings().followsLog()
                 ? ArchiveBounds.logStart(root.view())
@@ -156,6 +167,7 @@ public final class TopicRetention implements RootPart {
             long nowNs = leadership.loop().nowNs();
             long logMs = logRetentionMs();
             if ((marks.isLogLimited() && logMs == UNLIMITED)
+                    || (topics.hasConditional() && expiredEnd() < root.end())
                     || topics.withRetention().stream()
                             .anyMatch(topic -> topic.settings().retentionMs(logMs) != UNLIMITED
                                     || due(topic, logMs) > topic.floor())) {

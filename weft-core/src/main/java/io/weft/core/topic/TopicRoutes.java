@@ -29,10 +29,12 @@ import io.weft.protocol.publish.ListTopics;
 import io.weft.protocol.time.Times;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topic.TopicFollower;
+import io.weft.protocol.topic.TopicMessages.AskExpired;
 import io.weft.protocol.topic.TopicMessages.AskTopics;
 import io.weft.protocol.topic.TopicMessages.ChangeTopics;
 import io.weft.protocol.topic.TopicMessages.DescribeTopics;
 import io.weft.protocol.topic.TopicMessages.Described;
+import io.weft.protocol.topic.TopicMessages.Expired;
 import io.weft.protocol.topic.TopicMessages.Page;
 import io.weft.protocol.topic.TopicMessages.Refusals;
 import io.weft.protocol.topic.TopicMessages.UseTopics;
@@ -65,6 +67,7 @@ public final class TopicRoutes {
         front.onRequest(ListTopics.class, new RequestLimiter<>(1, TopicRoutes::list));
         front.onRequest(DescribeTopics.class, new RequestLimiter<>(DESCRIBED_AT_ONCE, routes::describe));
         front.onRequest(AskTopics.class, new RequestLimiter<>(4, routes::page));
+        front.onRequest(AskExpired.class, new RequestLimiter<>(DESCRIBED_AT_ONCE, TopicRoutes::expired));
         front.onRequest(UseTopics.class, new RequestLimiter<>(4, routes::use, TopicRoutes::ownerOf));
         front.onChange(ChangeTopics.class, TopicRoutes::change);
         front.onChange(
@@ -145,6 +148,18 @@ public final class TopicRoutes {
                                 onFailure),
                         onRefused),
                 onFailure);
+    }
+
+    /** A leader of release 0.5 cannot tell, so nothing counts as expired until the upgrade has ended. */
+    private static void expired(Cluster cluster, AskExpired ask, Reply<Expired> reply) {
+        if (!FrontRoutes.isAdmin(reply)) {
+            return;
+        }
+        if (cluster.view().hasFormat(6)) {
+            cluster.askRoot(ask, reply::send, reply::fail);
+        } else {
+            reply.send(new Expired(0));
+        }
     }
 
     private void use(Cluster cluster, UseTopics request, Reply<Done> reply) {

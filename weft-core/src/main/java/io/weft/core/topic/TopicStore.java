@@ -60,6 +60,7 @@ final class TopicStore {
     private final SortedSet<String> droppedConditional = new TreeSet<>();
     private final Map<String, Integer> liveByOwner = new HashMap<>();
     private final Map<String, Long> partitionsByOwner = new HashMap<>();
+    private boolean hasConditional;
     private final LongSet liveIds = new LongOpenHashSet();
     private final LongSet deletedIds = new LongOpenHashSet();
     private final BitSet usedNames = new BitSet();
@@ -244,6 +245,11 @@ final class TopicStore {
                 : topic.settings().conditional();
     }
 
+    /** Whether some name is conditional. None ever ceases to be. */
+    boolean hasConditional() {
+        return hasConditional || !droppedConditional.isEmpty();
+    }
+
     private void keepName(String name) {
         droppedConditional.add(name);
         bytes += NAME_BYTES + name.length();
@@ -324,6 +330,7 @@ final class TopicStore {
 
     private void add(Topic record) {
         Topic topic = SharedTopics.intern(record);
+        hasConditional |= topic.settings().conditional();
         byName.put(topic.name(), topic);
         byVersion.put(topic.version(), topic);
         (topic.isDeleted() ? deletedIds : liveIds).add(topic.id());

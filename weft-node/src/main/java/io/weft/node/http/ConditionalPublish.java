@@ -83,22 +83,31 @@ final class ConditionalPublish {
         }
         return weft.log()
                 .boundsAsync()
-                .thenComposeAsync(
-                        bounds -> bounds.start() >= end
-                                ? completedFuture(Optional.<Found>empty())
-                                : search(
-                                        Math.max(unchangedSince, bounds.start()),
-                                        end - 1,
-                                        TopicScan::readAsStored,
-                                        Found::isOwn),
-                        loop)
-                .handle((own, thrown) -> {
-                    if (thrown != null) {
-                        throw Problem.UNKNOWN_OUTCOME.because(
-                                "a deleted topic of this name could not be searched for an earlier attempt: try again");
-                    }
-                    return own.map(Found::position);
+                .thenComposeAsync(bounds -> ownInDeleted(Math.max(unchangedSince, bounds.start()), end), loop)
+                .exceptionally(thrown -> {
+                    throw ApiException.unwrap(thrown) instanceof ApiException told
+                            ? told
+                            : Problem.UNKNOWN_OUTCOME.because(
+                                    "a deleted topic of this name could not be searched for an earlier attempt: try again");
                 });
+    }
+
+    /** The log has all from {@code kept} on. An attempt below that leaves the outcome unknown, until it has expired. */
+    private CompletableFuture<Optional<Long>> ownInDeleted(long kept, long end) {
+        CompletableFuture<Optional<Found>> found = kept >= end
+                ? completedFuture(Optional.empty())
+                : search(kept, end - 1, TopicScan::readAsStored, Found::isOwn);
+        return found.thenCompose(own -> own.isPresent() || kept == unchangedSince
+                ? completedFuture(own.map(Found::position))
+                : weft.admin().topics().expiredEnd().thenApply(expired -> {
+                    if (expired < Math.min(kept, end)) {
+                        throw Problem.UNKNOWN_OUTCOME.at(
+                                end,
+                                "an earlier attempt may have been in a deleted topic of this name, and is trimmed:"
+                                        + " to store this as a new request, name position " + end);
+                    }
+                    return Optional.empty();
+                }));
     }
 
     private CompletableFuture<List<Topic>> records() {

@@ -75,6 +75,18 @@ public final class TopicMessages {
 
     public record Described(List<Topic> topics) {}
 
+    /** Asks which messages are so old that a request which stored one need not be recognized again. It needs the admin right. */
+    @Tag(0x70C1A016)
+    public record AskExpired() implements Request<Expired> {
+        @Override
+        public int release() {
+            return 6;
+        }
+    }
+
+    /** Every message below {@code end} has been in the log for {@code name.expiry}. */
+    public record Expired(long end) {}
+
     /** A {@link TopicFollower}'s question, with the {@code version} and {@code dropped} of its last page. It needs the admin right. */
     @Tag(0x70C1A013)
     public record AskTopics(long version, long dropped) implements Request<Page> {

@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Repeats of conditional requests under an Idempotency-Key, once messages have gone. */
 @Timeout(300)
@@ -119,22 +118,57 @@ class HttpRepeatsTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/ledger-repeat-stored-twice-after-topic-recreated.md")
     void norIsItStoredAgainOnceTheLogHasTrimmedThatAttempt() {
         weft.admin().topics().create("t", Map.of("conditional", "true")).join();
         post("k");
         weft.admin().topics().delete("t").join();
         weft.admin().trim(1).join();
+        assertThat(post("k").statusCode()).isEqualTo(504);
         weft.admin().topics().create("t", Map.of("conditional", "true")).join();
 
-        post("k");
+        HttpResponse<String> repeat = post("k");
 
         assertThat(weft.log().bounds().end()).isEqualTo(1);
+        assertThat(repeat.statusCode()).isEqualTo(504);
+        assertThat(repeat.body()).contains("\"position\":1");
+        assertThat(post("k", 1).body()).contains("\"position\":1", "\"count\":1");
+    }
+
+    @Test
+    void aTrimOfOlderMessagesOfTheDeletedTopicHidesNoLaterAttempt() {
+        weft.admin().topics().create("t", Map.of("conditional", "true")).join();
+        post("old");
+        String answer = post("k").body();
+        weft.admin().topics().delete("t").join();
+        weft.admin().trim(1).join();
+        weft.admin().topics().create("t", Map.of("conditional", "true")).join();
+
+        assertThat(post("k").body()).isEqualTo(answer);
+        assertThat(post("old").statusCode()).isEqualTo(504);
+    }
+
+    @Test
+    void aLogThatOutlastsTheExpiryRefusesNoNewKey() throws IOException {
+        Cli.at(cluster.servers()).run("admin settings name.expiry=1s").expect(0);
+        weft.admin().topics().create("t", Map.of("conditional", "true")).join();
+        post("k");
+        while (weft.admin().topics().expiredEnd().join() < 1) {
+            Drill.sleep(ofMillis(200));
+        }
+        weft.admin().topics().delete("t").join();
+        weft.admin().trim(1).join();
+        weft.admin().topics().create("t", Map.of("conditional", "true")).join();
+
+        assertThat(post("other").statusCode()).isEqualTo(200);
     }
 
     private HttpResponse<String> post(String key) {
+        return post(key, 0);
+    }
+
+    private HttpResponse<String> post(String key, long unchangedSince) {
         return user.post(
-                "topic=t&if_unchanged_since=0",
+                "topic=t&if_unchanged_since=" + unchangedSince,
                 "{\"key\":\"" + key + "\",\"value\":\"first\"}",
                 "Idempotency-Key",
                 "once");

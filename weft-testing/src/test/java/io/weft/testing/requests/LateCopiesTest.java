@@ -78,6 +78,7 @@ class LateCopiesTest {
             "AskRetention",
             "AskRootRemains",
             "AskTopics",
+            "AskExpired",
             "DescribeTopics",
             "AskGivenUp",
             "AskTopicCounts",
