@@ -193,13 +193,17 @@ class Client(Machine):
         return flags
 
     def readers(self):
-        plan, groups = self.plan, self.share(self.plan.groups)
+        """Groups that want the same bytes have a client each, or those would cross the links only once."""
+        plan, topics = self.plan, self.share(self.plan.topics)
+        groups = topics * plan.fan_out
         if plan.is_kafka:
-            return ["--topics", 1, "--read-topics", 0, "--first-topic", plan.index, "--readers", min(groups, 1),
-                    "--read", "shares", "--members", max(1, min(groups, len(plan.brokers)))]
+            return ["--topics", 1, "--read-topics", 0, "--first-topic", plan.index, "--readers", min(topics, 1) * plan.fan_out,
+                    "--read", "shared", "--members", max(1, min(topics, len(plan.brokers)))]
         flags = ["--readers", groups, "--read", "group"]
+        if groups and (plan.fan_out > 1 or plan.each_reads == "all"):
+            flags += ["--reader-clients", groups]
         if plan.each_reads == "topic" and groups:
-            flags += ["--topics", groups, "--read-topics", 1, "--first-topic", self.before(plan.groups)]
+            flags += ["--topics", topics, "--read-topics", 1, "--first-topic", self.before(plan.topics)]
         return flags
 
     def take_steps(self):

@@ -45,6 +45,7 @@ def parse(description):
     add("--publishers", type=int, help="in all, if not the workload's")
     add("--groups", type=int, default=300, help="in all (300)")
     add("--each-reads", choices=["topic", "all"], default="topic", help="a topic for each group, or the whole log")
+    add("--fan-out", type=int, default=1, metavar="N", help="groups that read each such topic (1)")
     add("--rates", required=True, metavar="RATE[:SECONDS],...",
         help="messages a second in all, and 0 for the peak. The first also warms up. A run without faults ends early at"
              " a later one of which under 90%% gets through")
@@ -63,8 +64,10 @@ def parse(description):
     plan = Plan(options, flags)
     if not 0 < min(plan.everyone) <= max(plan.everyone) < len(plan.hosts) or set(plan.clients) & set(plan.servers):
         parser.error("places must lie among --hosts and above 0, and a client needs a place of its own")
-    if plan.each_reads == "topic" and not 1 <= plan.groups / len(plan.clients) <= 64 and plan.groups:
-        parser.error("a client can have 1 to 64 groups that each read a topic")
+    if plan.fan_out < 1 or plan.groups % plan.fan_out:
+        parser.error("--groups must be a multiple of --fan-out")
+    if plan.each_reads == "topic" and not 1 <= plan.topics / len(plan.clients) <= 64 and plan.groups:
+        parser.error("a client can have 1 to 64 topics, each with --fan-out groups")
     if any(each.second >= plan.steps[-1].seconds or plan.is_kafka and each.victims.isalpha() for each in plan.fault):
         parser.error("a fault must fall within the last rate's seconds, and on Kafka it must name places")
     return plan
@@ -77,6 +80,7 @@ class Plan(argparse.Namespace):
         super().__init__(**vars(options))
         self.bench_flags = bench_flags
         self.is_kafka = self.system != "weft"
+        self.topics = self.groups // max(1, self.fan_out)
         self.logs = self.out / self.name
         self.fault.sort()
         self.steps = [Step(*map(int, f"{text}:{self.seconds}".split(":")[:2])) for text in self.rates.split(",")]

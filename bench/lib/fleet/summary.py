@@ -50,7 +50,7 @@ def left_over(result):
 
 def rate(plan, result):
     """Messages a second that were both acknowledged and delivered."""
-    reads = plan.groups if plan.each_reads == "all" and not plan.is_kafka else 1
+    reads = plan.groups if plan.each_reads == "all" and not plan.is_kafka else plan.fan_out
     return min(result["acked_per_s"], result["delivered_per_s"] / reads) if plan.groups else result["acked_per_s"]
 
 

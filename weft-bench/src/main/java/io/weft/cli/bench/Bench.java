@@ -4,13 +4,13 @@ import io.weft.cli.check.Checker;
 import io.weft.cli.check.History;
 import io.weft.cli.check.HistoryReader;
 import io.weft.cli.check.HistoryWriter;
+import io.weft.cli.check.Promise;
 import io.weft.client.Weft;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Consumer;
@@ -40,7 +40,7 @@ public final class Bench {
 
     /** The client stays the caller's to close. */
     public static Bench of(Weft weft) {
-        return new Bench(workload -> new WeftDriver(weft, List.of(weft), workload));
+        return new Bench(workload -> new WeftDriver(weft, List.of(weft), null, workload));
     }
 
     /** Keeps a temporary history too if it shows a violation, which may never happen again, and says where it is. */
@@ -107,7 +107,7 @@ public final class Bench {
     }
 
     private Result run(Workload workload, Path file) throws IOException {
-        long id = new SecureRandom().nextLong() >>> 29;
+        long id = Run.newId(workload);
         Run run;
         Conductor conductor;
         try (HistoryWriter writer =
@@ -121,6 +121,12 @@ public final class Bench {
         }
         // Only now, so that checking takes no time or memory from the measurement.
         Checker checker = new Checker();
+        if (!workload.get(Workload.GROUP).isEmpty()) {
+            // Members elsewhere have the rest. The file waives nothing, so all the histories together are held to
+            // these.
+            checker.waive(Promise.GROUPS_SKIP_NOTHING);
+            checker.waive(Promise.EXACT_FILTERS);
+        }
         try (InputStream in = Files.newInputStream(file)) {
             HistoryReader.replay(in, checker);
         }

@@ -87,6 +87,12 @@ public final class BenchCommand implements Callable<Integer> {
             description = "Before each run, print `ready` and read when to start, in Unix milliseconds.")
     private boolean inStep;
 
+    @Option(
+            names = "--on-cue",
+            description =
+                    "Run once for each line of standard input, with the KEY=VALUE settings on it. The clients stay.")
+    private boolean onCue;
+
     @Option(names = "--dir", paramLabel = "DIR", description = "The local cluster, for its CPU time. Default: .weft.")
     private @Nullable Path folder;
 
@@ -117,7 +123,8 @@ public final class BenchCommand implements Callable<Integer> {
             } else {
                 option.type(String.class)
                         .paramLabel(setting.defaultText().matches("\\d+") ? "N" : "VALUE")
-                        .description(setting.description() + " Default: " + setting.defaultText() + ".");
+                        .description(setting.description()
+                                + (setting.defaultText().isEmpty() ? "" : " Default: " + setting.defaultText() + "."));
             }
             command.addOption(option.build());
         }
@@ -129,6 +136,7 @@ public final class BenchCommand implements Callable<Integer> {
         UsageException.require(
                 !search && rates.size() < 2 || startAt == null,
                 "--search and --rates take no --start-at: use --in-step");
+        UsageException.require(!onCue || (!search && rates.isEmpty()), "--on-cue takes no --search or --rates");
         UsageException.require(searchRuns > 0 && p99BoundMs > 0, "--search-runs and --p99 must be above zero");
         if (!kafka.servers.isEmpty()) {
             UsageException.require(kafka.producers > 0, "--kafka-producers must be above zero");
@@ -151,7 +159,7 @@ public final class BenchCommand implements Callable<Integer> {
                                         .threads(Math.max(1, readThreads / clients))
                                         .connect());
             }
-            return run(new Bench(each -> new WeftDriver(publishing, reading, each)), workload);
+            return run(new Bench(each -> new WeftDriver(publishing, reading, server, each)), workload);
         } finally {
             reading.forEach(Weft::close);
         }
@@ -216,6 +224,14 @@ public final class BenchCommand implements Callable<Integer> {
         int status = 0;
         bench.progress(this::showProgress);
         bench.keepIfBroken(file -> System.err.println("weft: the history of this run is kept in " + file));
+        if (onCue) {
+            for (int i = 0; times.hasNextLine(); i++) {
+                bench.history(history == null ? null : Path.of(history + "." + i));
+                String cue = times.nextLine();
+                status |= status(print(bench.run(UsageException.checked(() -> workload.withAll(cue)))));
+            }
+            return status;
+        }
         List<Workload> steps = steps(workload);
         for (int i = 0; i < steps.size(); i++) {
             bench.history(history == null || steps.size() == 1 ? history : Path.of(history + "." + i));
@@ -232,7 +248,11 @@ public final class BenchCommand implements Callable<Integer> {
         }
         System.out.println("ready");
         UsageException.require(times.hasNextLong(), "--in-step needs a time on standard input for each run");
-        return Instant.ofEpochMilli(times.nextLong());
+        long startMs = times.nextLong();
+        if (times.hasNextLine()) {
+            times.nextLine();
+        }
+        return Instant.ofEpochMilli(startMs);
     }
 
     /** The runs that are no part of a search. */

@@ -21,16 +21,19 @@ final class CheckingReader implements Driver.Deliveries {
     private final Driver.Subscription subscription;
     private final int member;
     private final boolean late;
+    private final boolean laggard;
     private final AtomicLongArray membersBehind;
-    private final Driver.Source source;
-    private final long reader;
     private final History history;
     private final Payloads payloads = new Payloads();
     private final Tally tally = new Tally();
+    private Driver.Source source;
+    private long reader;
     private Interval window = new Interval(0, 0, 0);
     private Tally.Ticker ticker;
     private long newlyPassed;
     private long lastDeliveryNs = Long.MIN_VALUE;
+
+    private long lastDueNs;
 
     private long position;
     private int messages;
@@ -46,12 +49,17 @@ final class CheckingReader implements Driver.Deliveries {
         this.subscription = subscription;
         this.member = member;
         late = subscription.index() < run.workload.get(Workload.LATE_READERS);
+        laggard = subscription.index() < run.workload.laggards();
         this.membersBehind = membersBehind;
         membersBehind.set(member, Long.MAX_VALUE);
-        source = run.driver.openSource(subscription, member);
-        reader = run.newIdentity();
         history = run.history.stream();
         ticker = new Tally.Ticker(run.timeline, window);
+        source = run.driver.openSource(subscription, member);
+        recordOpening();
+    }
+
+    private void recordOpening() {
+        reader = run.newIdentity();
         String group = subscription.kind() == Workload.Read.PLAIN ? "" : subscription.name();
         history.readerOpened(reader, group, !isExclusive(), subscription.tags(), source.from());
     }
@@ -67,7 +75,15 @@ final class CheckingReader implements Driver.Deliveries {
             if (late) {
                 run.sleepUntil(window.fromNs());
             }
+            lastDueNs = window.startNs();
+            int crashes = 0;
             while (readerBehind() > 0 && System.nanoTime() < run.readersDeadlineNs() && !run.isAborted()) {
+                if (laggard && !late && crashNs(crashes) < Math.min(System.nanoTime(), window.toNs())) {
+                    crashes++;
+                    source.crash();
+                    source = run.driver.openSource(subscription, member);
+                    recordOpening();
+                }
                 poll();
             }
             finish(readerBehind());
@@ -75,6 +91,13 @@ final class CheckingReader implements Driver.Deliveries {
         } finally {
             source.close();
         }
+    }
+
+    /** One member dies each second. The crashing readers take turns, and so do the members of each. */
+    private long crashNs(int earlierCrashes) {
+        long turn = (long) earlierCrashes * subscription.members() + member;
+        int place = subscription.index() - run.workload.get(Workload.LATE_READERS);
+        return window.fromNs() + (turn * run.workload.get(Workload.CRASHING_READERS) + place) * Interval.SECOND_NS;
     }
 
     private void poll() {
@@ -91,7 +114,12 @@ final class CheckingReader implements Driver.Deliveries {
         }
         run.readerLag.onPassed(subscription.index(), newlyPassed);
         newlyPassed = 0;
-        ticker.at(System.nanoTime());
+        long nowNs = System.nanoTime();
+        Tally.Second second = ticker.at(nowNs);
+        // One that gets nothing is behind too, unless it may only be standing by.
+        if (late && (subscription.members() == 1 || !isExclusive())) {
+            second.lateNs = Math.max(second.lateNs, Math.min(nowNs, window.toNs()) - lastDueNs);
+        }
     }
 
     /** An exclusive group is as far on as its active member, and one that shares as its slowest. */
@@ -122,7 +150,7 @@ final class CheckingReader implements Driver.Deliveries {
     public void onMessage(long at, String topic, @Nullable ByteBuffer key, @Nullable ByteBuffer value) {
         Payloads.Finding finding = payloads.check(key, value);
         boolean foreign = finding == Payloads.Finding.FOREIGN;
-        if (!foreign && (finding == Payloads.Finding.DAMAGED || !topic.equals(topics.get(payloads.tag())))) {
+        if (!foreign && (finding == Payloads.Finding.DAMAGED || !isItsTopic(topic))) {
             history.damaged(reader, at);
         }
         long itsPublisher = foreign ? History.FOREIGN : payloads.publisher();
@@ -141,6 +169,10 @@ final class CheckingReader implements Driver.Deliveries {
         }
         messages++;
         bytes += value == null ? 0 : value.remaining();
+    }
+
+    private boolean isItsTopic(String topic) {
+        return payloads.tag() < topics.size() && topic.equals(topics.get(payloads.tag()));
     }
 
     @Override
@@ -169,17 +201,21 @@ final class CheckingReader implements Driver.Deliveries {
         }
         // Another process's due times are on another clock, so all that is known is the time between deliveries.
         long waitingSinceNs = lastDeliveryNs == Long.MIN_VALUE ? nowNs : lastDeliveryNs;
-        if (run.owns(publisher) && late) {
+        if (run.canTime(publisher) && laggard) {
+            lastDueNs = dueNs;
             second.lateNs = Math.max(second.lateNs, nowNs - dueNs);
-        } else if (run.owns(publisher)) {
+        } else if (run.canTime(publisher)) {
             newlyPassed += messages;
             waitingSinceNs = Math.max(lastDeliveryNs, dueNs);
+            Tally.record(second.delivery, nowNs - dueNs, messages);
             second.deliveryMaxNs = Math.max(second.deliveryMaxNs, nowNs - dueNs);
             if (window.contains(dueNs)) {
                 Tally.record(tally.delivery, nowNs - dueNs, messages);
             }
         }
-        tally.readerStallNs = Math.max(tally.readerStallNs, nowNs - Math.max(waitingSinceNs, window.fromNs()));
+        if (!laggard) {
+            tally.readerStallNs = Math.max(tally.readerStallNs, nowNs - Math.max(waitingSinceNs, window.fromNs()));
+        }
         lastDeliveryNs = nowNs;
         messages = 0;
         bytes = 0;

@@ -69,6 +69,10 @@ final class Conductor {
             CompletableFuture<Tally> probing = start(this::probeEnd);
             measure(window(startAt.get()), openSeconds);
             joinAll(publishing).forEach(tally::add);
+            if (generators.isEmpty() && workload.get(Workload.ONE_CLOCK)) {
+                // Other processes' last batches fell due in the measured seconds too.
+                run.sleepUntil(run.window.join().toNs() + Interval.SECOND_NS);
+            }
             run.publishersFinished();
             joinAll(reading).forEach(tally::add);
             tally.add(probing.join());
@@ -115,8 +119,9 @@ final class Conductor {
         for (int reader = 0; reader < workload.get(Workload.READERS); reader++) {
             int members = workload.membersOf(reader);
             long tags = Mix.tagsOf(workload, reader);
-            var subscription = new Driver.Subscription(
-                    reader, "bench-" + Long.toHexString(run.newIdentity()), workload.get(Workload.READ), members, tags);
+            String group = workload.get(Workload.GROUP);
+            String name = group.isEmpty() ? "bench-" + Long.toHexString(run.newIdentity()) : group + "-" + reader;
+            var subscription = new Driver.Subscription(reader, name, workload.get(Workload.READ), members, tags);
             AtomicLongArray behind = new AtomicLongArray(members);
             for (int i = 0; i < members; i++) {
                 int member = i;
@@ -149,6 +154,9 @@ final class Conductor {
             long timeNs = window.fromNs() + second * Interval.SECOND_NS;
             run.sleepUntil(timeNs);
             gcBeforeMs = second == 0 ? gcMs() : gcBeforeMs;
+            if (second == 0 && workload.get(Workload.GAP) > 0) {
+                run.driver.loseNextBatch(workload.get(Workload.GAP) * Interval.SECOND_NS);
+            }
             if (second >= 0) {
                 servers.sample();
                 client.sample();

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A log's client, as the benchmark uses it. Timing, payloads and checks are all on the other side of this. One for {@code
- * --driver} is made for each run, by a constructor that takes a list of the topics by tag and a map of its settings.
+ * --driver} is made for each run, by a constructor that takes a list of the topics and a map of its settings.
  */
 public interface Driver extends AutoCloseable {
     String name();
@@ -32,6 +32,11 @@ public interface Driver extends AutoCloseable {
     /** The share of batches that reached their shard early, if there is such a thing. */
     OptionalDouble heldShare();
 
+    /** Keeps the next batch from the servers for so long, while later ones of its publisher reach them. */
+    default void loseNextBatch(long durationNs) {
+        throw new IllegalArgumentException("the driver of " + name() + " cannot make a gap");
+    }
+
     @Override
     void close();
 
@@ -39,7 +44,7 @@ public interface Driver extends AutoCloseable {
      * What one reader asks for.
      *
      * @param name unique to the reader and the run
-     * @param tags a bit for each topic
+     * @param tags a bit for each topic, by its index modulo 64
      */
     record Subscription(int index, String name, Workload.Read kind, int members, long tags) {}
 
@@ -50,8 +55,8 @@ public interface Driver extends AutoCloseable {
             return 0;
         }
 
-        /** Copies a message into the next batch. All the messages of a batch have one tag. */
-        void add(int tag, byte @Nullable [] key, byte[] value, int length);
+        /** Copies a message into the next batch. All the messages of a batch have one topic, given by its index. */
+        void add(int topic, byte @Nullable [] key, byte[] value, int length);
 
         /** Sends the batch. Returns false, and keeps it, if the client has no room. */
         boolean trySend(Answers answers);
@@ -67,6 +72,9 @@ public interface Driver extends AutoCloseable {
 
     /** One member of a reader, used by one thread. */
     interface Source {
+        /** How often a member of a group commits. */
+        long COMMIT_EVERY_NS = 200_000_000;
+
         /** The position from which its reader has to get everything. */
         long from();
 
@@ -81,6 +89,11 @@ public interface Driver extends AutoCloseable {
 
         /** The end that {@link #behind} counts to. */
         long end();
+
+        /** Ends it as if its process were killed. */
+        default void crash() {
+            throw new IllegalArgumentException("this driver's readers cannot crash; leave out crashing-readers");
+        }
 
         void close();
     }

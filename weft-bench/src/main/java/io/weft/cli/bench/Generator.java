@@ -51,7 +51,7 @@ final class Generator {
     private final Slot[] slotsAhead = new Slot[RUN];
     private final Queue<Slot> waiting = new ArrayDeque<>();
     private final List<Identity> retiring = new ArrayList<>();
-    private final Payloads payloads = new Payloads();
+    private final Payloads payloads;
     private final History history;
     private final Tally tally = new Tally();
     private Interval window = new Interval(0, 0, 0);
@@ -75,7 +75,8 @@ final class Generator {
         meanBatch = crowd.meanBatch();
         this.inFlightLimitBytes = inFlightLimitBytes;
         publishers = new Weighted(crowd.frequencies());
-        newlyAcknowledged = new long[run.workload.get(Workload.TOPICS)];
+        newlyAcknowledged = new long[run.workload.tags()];
+        payloads = new Payloads(run.workload.get(Workload.COMPRESSIBLE));
         history = run.history.stream();
         ticker = new Tally.Ticker(run.timeline, window);
         for (int batch : crowd.batches()) {
@@ -272,11 +273,11 @@ final class Generator {
     }
 
     private Flight build(Identity identity, long dueNs, int messages) {
-        Flight flight = new Flight(identity, dueNs, messages, mix.drawTag(random));
+        Flight flight = new Flight(identity, dueNs, messages, mix.drawTopic(random));
         for (int i = 0; i < messages; i++) {
             int bytes = mix.drawBytes(random);
-            payloads.make(identity.number, flight.sequence + i, flight.tag, dueNs, mix.drawKey(random), bytes);
-            identity.sender.add(flight.tag, payloads.key(), payloads.value(), bytes);
+            payloads.make(identity.number, flight.sequence + i, flight.topic, dueNs, mix.drawKey(random), bytes);
+            identity.sender.add(flight.topic, payloads.key(), payloads.value(), bytes);
             flight.bytes += bytes;
         }
         return flight;
@@ -304,7 +305,7 @@ final class Generator {
                 identity.number,
                 flight.sequence + flight.answered,
                 messages,
-                flight.tag,
+                flight.topic % Long.SIZE,
                 History.NO_DIGEST,
                 outcome,
                 position,
@@ -320,7 +321,7 @@ final class Generator {
             Tally.record(tally.ack, timeNs - flight.dueNs, messages);
         }
         if (outcome == Outcome.ACKNOWLEDGED) {
-            newlyAcknowledged[flight.tag] += messages;
+            newlyAcknowledged[flight.topic % Long.SIZE] += messages;
             slot.lastAckNs = timeNs;
             slot.failingSinceNs = Long.MAX_VALUE;
             Tally.record(ticker.at(timeNs).ack, timeNs - flight.dueNs, messages);
@@ -457,17 +458,17 @@ final class Generator {
         final long sequence;
         final long dueNs;
         final int messages;
-        final int tag;
+        final int topic;
         long bytes;
         long sentNs;
         int answered;
 
-        Flight(Identity identity, long dueNs, int messages, int tag) {
+        Flight(Identity identity, long dueNs, int messages, int topic) {
             this.identity = identity;
             this.sequence = identity.nextSequence;
             this.dueNs = dueNs;
             this.messages = messages;
-            this.tag = tag;
+            this.topic = topic;
         }
 
         @Override

@@ -13,6 +13,7 @@ import java.util.OptionalDouble;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
@@ -38,13 +39,17 @@ final class KafkaDriver implements Driver {
     private final int partitions;
     private final List<KafkaProducer<byte[], byte[]>> producers = new ArrayList<>();
     private final AtomicInteger opened = new AtomicInteger();
+    private final Map<String, KafkaGroup> groups = new ConcurrentHashMap<>();
     private final boolean replay;
 
     KafkaDriver(KafkaOptions options, Workload workload) {
         this.options = options;
         replay = workload.get(Workload.REPLAY);
-        if (workload.get(Workload.TOPICS) > 1 || workload.get(Workload.READ_TOPICS) > 0) {
-            throw new IllegalArgumentException("the Kafka driver has one topic; leave out topics and read-topics");
+        if (workload.get(Workload.TOPICS) > 1
+                || workload.get(Workload.READ_TOPICS) > 0
+                || !workload.get(Workload.GROUP).isEmpty()) {
+            throw new IllegalArgumentException(
+                    "the Kafka driver has one topic, and groups of its own; leave out topics, read-topics and group");
         }
         topic = Mix.topics(workload).get(0);
         partitions = createTopic();
@@ -117,18 +122,21 @@ final class KafkaDriver implements Driver {
         return CompletableFuture.completedFuture(new KafkaSender(opened.getAndIncrement()));
     }
 
-    /** Members split the partitions, with no group protocol in the way. */
+    /** Members split the partitions. Only those of a group use the group protocol, and commit. */
     @Override
     public Source openSource(Subscription subscription, int member) {
         if (subscription.members() > partitions
                 || subscription.members() > 1 && subscription.kind() == Workload.Read.GROUP) {
-            throw new IllegalArgumentException("on Kafka, members need --read shares and a partition each");
+            throw new IllegalArgumentException("on Kafka, members need --read shares or shared, and a partition each");
         }
-        List<TopicPartition> assigned = IntStream.range(0, partitions)
-                .filter(partition -> partition % subscription.members() == member)
+        KafkaGroup group = subscription.kind().commits()
+                ? groups.computeIfAbsent(subscription.name(), name -> new KafkaGroup(name, subscription.members()))
+                : null;
+        List<TopicPartition> wanted = IntStream.range(0, partitions)
+                .filter(partition -> group != null || partition % subscription.members() == member)
                 .mapToObj(partition -> new TopicPartition(topic, partition))
                 .toList();
-        return new KafkaSource(options, assigned, partitions == 1, replay);
+        return new KafkaSource(options, wanted, partitions == 1, replay, group, member);
     }
 
     @Override

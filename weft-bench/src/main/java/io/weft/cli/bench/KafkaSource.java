@@ -10,18 +10,28 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteBufferDeserializer;
+import org.jspecify.annotations.Nullable;
 
-/** A Kafka consumer of fixed partitions, which hands over records without copying them. */
+/** A Kafka consumer of fixed partitions or in a group, which hands over records without copying them. */
 final class KafkaSource implements Driver.Source {
     private final KafkaConsumer<ByteBuffer, ByteBuffer> consumer;
-    private final List<TopicPartition> assigned;
+    private final List<TopicPartition> partitions;
+    private final boolean commits;
     private final boolean ordered;
     private final long from;
+    private long lastCommitNs = System.nanoTime();
     private Map<TopicPartition, Long> ends = Map.of();
 
     /** @param ordered whether the topic has one partition, so that a single position says how far it has got */
-    KafkaSource(KafkaOptions options, List<TopicPartition> assigned, boolean ordered, boolean replay) {
-        this.assigned = assigned;
+    KafkaSource(
+            KafkaOptions options,
+            List<TopicPartition> partitions,
+            boolean ordered,
+            boolean replay,
+            @Nullable KafkaGroup group,
+            int member) {
+        this.partitions = partitions;
+        commits = group != null;
         this.ordered = ordered;
         Map<String, Object> settings = new HashMap<>(options.common());
         settings.put("auto.offset.reset", "none");
@@ -29,10 +39,19 @@ final class KafkaSource implements Driver.Source {
         settings.put("max.partition.fetch.bytes", 8 << 20);
         settings.put("max.poll.records", 20_000);
         settings.put("receive.buffer.bytes", -1);
+        if (group != null) {
+            settings.put("group.id", group.name());
+            settings.put("enable.auto.commit", false);
+        }
         settings.putAll(options.consumerSettings);
         consumer = new KafkaConsumer<>(settings, new ByteBufferDeserializer(), new ByteBufferDeserializer());
-        consumer.assign(assigned);
-        (replay ? consumer.beginningOffsets(assigned) : consumer.endOffsets(assigned)).forEach(consumer::seek);
+        var starts = replay ? consumer.beginningOffsets(partitions) : consumer.endOffsets(partitions);
+        if (group == null) {
+            consumer.assign(partitions);
+            starts.forEach(consumer::seek);
+        } else {
+            group.join(member, consumer, starts);
+        }
         from = position();
     }
 
@@ -54,30 +73,38 @@ final class KafkaSource implements Driver.Source {
                 consumer.seek(partition, first);
             });
         }
+        if (commits && System.nanoTime() - lastCommitNs > COMMIT_EVERY_NS) {
+            lastCommitNs = System.nanoTime();
+            consumer.commitAsync();
+        }
     }
 
     @Override
     public long position() {
-        return ordered ? consumer.position(assigned.get(0)) : 0;
+        return ordered ? consumer.position(partitions.get(0)) : 0;
     }
 
     @Override
     public long behind() {
         if (ends.isEmpty()) {
-            ends = consumer.endOffsets(assigned);
+            ends = consumer.endOffsets(partitions);
         }
         return ends.entrySet().stream()
+                .filter(end -> consumer.assignment().contains(end.getKey()))
                 .mapToLong(end -> Math.max(0, end.getValue() - consumer.position(end.getKey())))
                 .sum();
     }
 
     @Override
     public long end() {
-        return ordered ? ends.getOrDefault(assigned.get(0), 0L) : 0;
+        return ordered ? ends.getOrDefault(partitions.get(0), 0L) : 0;
     }
 
     @Override
     public void close() {
+        if (commits) {
+            consumer.commitAsync();
+        }
         consumer.close();
     }
 }

@@ -40,18 +40,18 @@ final class Mix {
 
     /** A bit for the tag of each topic that a reader asks for. */
     static long tagsOf(Workload workload, int reader) {
-        int wanted = workload.get(Workload.READ_TOPICS);
+        int wanted = workload.get(Workload.READ_TOPICS) / (workload.get(Workload.TOPICS) / workload.tags());
         long tags = wanted == 0 ? History.ALL_TAGS : 0;
         for (int i = 0; i < wanted; i++) {
-            tags |= 1L << (reader * wanted + i) % workload.get(Workload.TOPICS);
+            tags |= 1L << (reader * wanted + i) % workload.tags();
         }
         return tags;
     }
 
-    /** A topic's tag is its index here. */
+    /** Drivers and payloads name a topic by its index here. */
     static List<String> topics(Workload workload) {
         int first = workload.get(Workload.FIRST_TOPIC);
-        return IntStream.range(first, first + Long.SIZE)
+        return IntStream.range(first, first + Math.max(Long.SIZE, workload.get(Workload.TOPICS)))
                 .mapToObj(number -> TOPIC_PREFIX + number)
                 .toList();
     }
@@ -73,7 +73,7 @@ final class Mix {
         return keys == null ? Payloads.NO_KEY : keys.draw(random);
     }
 
-    int drawTag(SplittableRandom random) {
+    int drawTopic(SplittableRandom random) {
         return topics == 1 ? 0 : random.nextInt(topics);
     }
 }

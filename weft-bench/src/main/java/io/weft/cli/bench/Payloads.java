@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A payload opens with a label: a hash of everything that is known about the message, and then its publisher,
  * sequence number, topic and due time, masked by that hash. The rest is a small table of noise, which stays in the
- * processor's cache, under a mask that is new for each message and each 8 KiB. A value too short for a label has the
+ * processor's cache, under a mask that is new for each message and each 8 KiB. A compressible end has one mask in all messages.
+ * A value too short for a label has the
  * label as its key. An instance is for one thread, and holds the last label that it read.
  */
 final class Payloads {
@@ -23,7 +24,8 @@ final class Payloads {
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final int STRETCH_WORDS = 1024;
     private static final long[] NOISE = new Random(0).longs(2 * STRETCH_WORDS).toArray();
-    private static final int TAG_SHIFT = 56;
+    private static final int TAG_SHIFT = 40;
+    private static final int PERCENT_SHIFT = 56;
 
     /** What a reader makes of a message. */
     enum Finding {
@@ -36,6 +38,7 @@ final class Payloads {
 
     private final byte[] label = new byte[LABEL_BYTES];
     private final byte[] keyBytes = new byte[Integer.BYTES];
+    private final int compressiblePercent;
     private byte[] value = new byte[0];
     private byte @Nullable [] key;
     private long publisher;
@@ -43,10 +46,19 @@ final class Payloads {
     private long dueNs;
     private int tag;
 
+    Payloads() {
+        this(0);
+    }
+
+    /** So much of each value that it makes is the same in all of that size. A label says how much. */
+    Payloads(int compressiblePercent) {
+        this.compressiblePercent = compressiblePercent;
+    }
+
     /** Makes a message, which is in {@link #key} and at the front of {@link #value} until the next call. */
     void make(long publisher, long sequence, int tag, long dueNs, int keyNumber, int bytes) {
         reserve(bytes);
-        long taggedSequence = (long) tag << TAG_SHIFT | sequence;
+        long taggedSequence = (long) compressiblePercent << PERCENT_SHIFT | (long) tag << TAG_SHIFT | sequence;
         long hash = hash(publisher, taggedSequence, dueNs, keyNumber, bytes);
         boolean inValue = bytes >= LABEL_BYTES;
         byte[] target = inValue ? value : label;
@@ -54,7 +66,9 @@ final class Payloads {
         WORD.set(target, 8, publisher ^ mix(hash + 1));
         WORD.set(target, 16, taggedSequence ^ mix(hash + 2));
         WORD.set(target, 24, dueNs ^ mix(hash + 3));
-        fill(value, inValue ? LABEL_BYTES : 0, bytes, hash);
+        int noiseEnd = noiseEnd(bytes, compressiblePercent);
+        fill(value, inValue ? LABEL_BYTES : 0, noiseEnd, hash);
+        fill(value, noiseEnd, bytes, 0);
         key = !inValue
                 ? label
                 : keyNumber == NO_KEY
@@ -83,11 +97,18 @@ final class Payloads {
         long taggedSequence = (long) WORD.get(source, 16) ^ mix(hash + 2);
         dueNs = (long) WORD.get(source, 24) ^ mix(hash + 3);
         sequence = taggedSequence & ((1L << TAG_SHIFT) - 1);
-        tag = (int) (taggedSequence >>> TAG_SHIFT);
+        tag = (int) (taggedSequence >>> TAG_SHIFT) & 0xffff;
         if (hash != hash(publisher, taggedSequence, dueNs, keyNumber, bytes)) {
             return Finding.FOREIGN;
         }
-        return matches(value, inValue ? LABEL_BYTES : 0, bytes, hash) ? Finding.INTACT : Finding.DAMAGED;
+        int noiseEnd = noiseEnd(bytes, (int) (taggedSequence >>> PERCENT_SHIFT));
+        return matches(value, inValue ? LABEL_BYTES : 0, noiseEnd, hash) && matches(value, noiseEnd, bytes, 0)
+                ? Finding.INTACT
+                : Finding.DAMAGED;
+    }
+
+    private static int noiseEnd(int bytes, int compressiblePercent) {
+        return Math.min(bytes, Math.max(LABEL_BYTES, bytes - bytes * compressiblePercent / 100));
     }
 
     byte @Nullable [] key() {

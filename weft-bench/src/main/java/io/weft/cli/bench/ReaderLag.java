@@ -5,7 +5,7 @@ import java.util.stream.IntStream;
 
 /**
  * How many of this run's acknowledged messages its slowest reader has yet to get or to pass over. A run with no rate waits
- * for that reader, so that it finds a rate which is delivered too. Readers that replay or start late are not waited for.
+ * for that reader, so that it finds a rate which is delivered too. Readers that replay, start late or crash are not waited for.
  */
 final class ReaderLag {
     private final AtomicLongArray acknowledged;
@@ -15,13 +15,12 @@ final class ReaderLag {
 
     ReaderLag(Workload workload) {
         int readers = workload.get(Workload.READERS);
-        acknowledged = new AtomicLongArray(workload.get(Workload.TOPICS));
+        acknowledged = new AtomicLongArray(workload.tags());
         passed = new AtomicLongArray(readers);
         tags = IntStream.range(0, workload.get(Workload.REPLAY) ? 0 : readers)
-                .mapToLong(reader -> reader < workload.get(Workload.LATE_READERS) ? 0 : Mix.tagsOf(workload, reader))
+                .mapToLong(reader -> reader < workload.laggards() ? 0 : Mix.tagsOf(workload, reader))
                 .toArray();
-        wantedTopics =
-                workload.get(Workload.READ_TOPICS) == 0 ? acknowledged.length() : workload.get(Workload.READ_TOPICS);
+        wantedTopics = Math.min(workload.tags(), Long.bitCount(Mix.tagsOf(workload, 0)));
     }
 
     void onPassed(int reader, long messages) {

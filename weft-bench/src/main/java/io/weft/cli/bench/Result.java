@@ -81,7 +81,7 @@ public record Result(
     /**
      * What finished in one second. Measuring starts at second 0.
      *
-     * @param lateBehindMs the age of the oldest message that a late reader got. Their deliveries count in no other wait
+     * @param lateBehindMs how far the slowest late or crashing reader was behind. Their deliveries count in no other wait
      */
     public record Second(
             int second,
@@ -89,6 +89,7 @@ public record Result(
             long delivered,
             double ackP99Ms,
             double ackMaxMs,
+            double deliveryP99Ms,
             double deliveryMaxMs,
             double lateBehindMs) {}
 

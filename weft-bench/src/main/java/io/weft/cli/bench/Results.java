@@ -154,6 +154,7 @@ final class Results {
                                     one.delivered() + other.delivered(),
                                     Math.max(one.ackP99Ms(), other.ackP99Ms()),
                                     Math.max(one.ackMaxMs(), other.ackMaxMs()),
+                                    Math.max(one.deliveryP99Ms(), other.deliveryP99Ms()),
                                     Math.max(one.deliveryMaxMs(), other.deliveryMaxMs()),
                                     Math.max(one.lateBehindMs(), other.lateBehindMs()))));
         }

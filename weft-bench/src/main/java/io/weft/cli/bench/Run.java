@@ -1,6 +1,8 @@
 package io.weft.cli.bench;
 
+import io.weft.cli.check.History;
 import io.weft.cli.check.HistoryWriter;
+import java.security.SecureRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -15,6 +17,11 @@ import org.slf4j.LoggerFactory;
 final class Run {
     private static final Logger LOG = LoggerFactory.getLogger(Bench.class);
     private static final int SERIAL_BITS = 28;
+    private static final int RANDOM_BITS = 34;
+
+    /** In the id of each run whose clock is the machine's. */
+    private static final long ONE_CLOCK = 1L << RANDOM_BITS;
+
     private static final int ERRORS_LOGGED = 5;
 
     final Workload workload;
@@ -32,7 +39,6 @@ final class Run {
     private volatile long readersDeadlineNs = Long.MAX_VALUE;
     private volatile boolean aborted;
 
-    /** The id has 35 random bits, which tell this run's messages from those of other processes. */
     Run(Workload workload, Driver driver, HistoryWriter history, long id) {
         this.workload = workload;
         this.driver = driver;
@@ -41,13 +47,20 @@ final class Run {
         readerLag = new ReaderLag(workload);
     }
 
+    /** It tells a run's messages from those of other processes. */
+    static long newId(Workload workload) {
+        return new SecureRandom().nextLong(ONE_CLOCK) | (workload.get(Workload.ONE_CLOCK) ? ONE_CLOCK : 0);
+    }
+
     /** A number for a publisher or reader that no other run uses. */
     long newIdentity() {
         return id << SERIAL_BITS | serial.getAndIncrement();
     }
 
-    boolean owns(long identity) {
-        return identity >>> SERIAL_BITS == id;
+    /** Whether a publisher's due times are on this run's clock. */
+    boolean canTime(long publisher) {
+        long itsId = publisher >>> SERIAL_BITS;
+        return itsId == id || (publisher != History.FOREIGN && (itsId & id & ONE_CLOCK) != 0);
     }
 
     long drainNs() {

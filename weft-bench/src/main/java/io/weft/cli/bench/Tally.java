@@ -71,13 +71,14 @@ final class Tally {
         });
     }
 
-    /** The run second by second, by when things finished. Shared by all threads. A second costs about 20 KiB. */
+    /** The run second by second, by when things finished. Shared by all threads. A second costs about 40 KiB. */
     static final class Timeline {
         private final TreeMap<Integer, Second> seconds = new TreeMap<>();
 
         synchronized void add(int number, Second part) {
             Second whole = seconds.computeIfAbsent(number, unused -> new Second());
             whole.ack.add(part.ack);
+            whole.delivery.add(part.delivery);
             whole.delivered += part.delivered;
             whole.deliveryMaxNs = Math.max(whole.deliveryMaxNs, part.deliveryMaxNs);
             whole.lateNs = Math.max(whole.lateNs, part.lateNs);
@@ -91,6 +92,7 @@ final class Tally {
                     second.delivered,
                     second.ack.getValueAtPercentile(99) / 1e3,
                     second.ack.getMaxValue() / 1e3,
+                    second.delivery.getValueAtPercentile(99) / 1e3,
                     second.deliveryMaxNs / 1000 / 1e3,
                     second.lateNs / 1000 / 1e3);
         }
@@ -102,6 +104,7 @@ final class Tally {
 
     static final class Second {
         final Histogram ack = new Histogram(2);
+        final Histogram delivery = new Histogram(2);
         long delivered;
         long deliveryMaxNs;
         long lateNs;

@@ -3,6 +3,7 @@ package io.weft.cli.bench;
 import io.weft.cli.check.History;
 import io.weft.cli.check.Outcome;
 import io.weft.cli.check.Promise;
+import io.weft.cli.common.ServerOptions;
 import io.weft.client.BatchCallback;
 import io.weft.client.LostException;
 import io.weft.client.MessageBatch;
@@ -21,20 +22,20 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.OptionalDouble;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** Drives Weft through its public client, with the client's default settings. */
 final class WeftDriver implements Driver {
-    private static final long COMMIT_EVERY_NS = 200_000_000;
-
     private final Weft publishing;
     private final Weft weft;
     private final List<Weft> reading;
@@ -47,11 +48,20 @@ final class WeftDriver implements Driver {
     private final String useRelays;
     private final int readers;
     private final int lateReaders;
+    private final int laggards;
+    private final boolean ownsGroups;
+    private final @Nullable ServerOptions server;
+    private final @Nullable FaultyClient lossy;
+    private final AtomicLong nextLossNs = new AtomicLong();
     private final Set<String> groups = ConcurrentHashMap.newKeySet();
 
-    /** The first client publishes, and readers take turns at the others. */
-    WeftDriver(Weft publishing, List<Weft> reading, Workload workload) {
-        this.publishing = publishing;
+    /** The first client publishes, and readers take turns at the others. Those that are to fail get new ones, of the server. */
+    WeftDriver(Weft usual, List<Weft> reading, @Nullable ServerOptions server, Workload workload) {
+        this.server = server;
+        lossy = workload.get(Workload.GAP) > 0 ? newClient(server, true) : null;
+        this.publishing = lossy == null ? usual : lossy.weft();
+        laggards = workload.laggards();
+        ownsGroups = workload.get(Workload.GROUP).isEmpty();
         this.reading = reading;
         this.weft = reading.get(0);
         topics = Mix.topics(workload);
@@ -68,6 +78,18 @@ final class WeftDriver implements Driver {
         before = publishing.publishStats();
         var bounds = weft.log().bounds();
         from = workload.get(Workload.REPLAY) ? bounds.start() : bounds.end();
+    }
+
+    private static FaultyClient newClient(@Nullable ServerOptions server, boolean lossy) {
+        if (server == null) {
+            throw new IllegalArgumentException("gap and crashing-readers need clients of their own: run weft bench");
+        }
+        return new FaultyClient(server, lossy);
+    }
+
+    @Override
+    public void loseNextBatch(long durationNs) {
+        nextLossNs.set(durationNs);
     }
 
     @Override
@@ -89,10 +111,14 @@ final class WeftDriver implements Driver {
     public Source openSource(Subscription subscription, int member) {
         // A group has a client to itself, unless there are enough for its members to have their own.
         int client = reading.size() == readers ? subscription.index() : sources.getAndIncrement();
-        ReaderBuilder builder = reading.get(client % reading.size()).reader().from(from);
+        boolean crashes = subscription.index() >= lateReaders && subscription.index() < laggards;
+        FaultyClient own = crashes ? newClient(server, false) : null;
+        ReaderBuilder builder = (own == null ? reading.get(client % reading.size()) : own.weft())
+                .reader()
+                .from(from);
         if (subscription.tags() != History.ALL_TAGS) {
-            builder.topics(IntStream.range(0, Long.SIZE)
-                    .filter(tag -> (subscription.tags() >>> tag & 1) != 0)
+            builder.topics(IntStream.range(0, topics.size())
+                    .filter(topic -> (subscription.tags() >>> topic % Long.SIZE & 1) != 0)
                     .mapToObj(topics::get)
                     .toArray(String[]::new));
         }
@@ -105,15 +131,18 @@ final class WeftDriver implements Driver {
             case GROUP -> builder.group(subscription.name());
             case SHARED -> builder.group(subscription.name()).sharedByKey();
         }
-        boolean commits = subscription.kind() == Workload.Read.GROUP || subscription.kind() == Workload.Read.SHARED;
+        boolean commits = subscription.kind().commits();
         Reader reader = builder.open();
         if (subscription.index() < lateReaders) {
             // Otherwise it would fetch much of its backlog during the warm-up.
             reader.freeBuffers();
         }
         Source source = new WeftSource(
-                reader, commits, subscription.kind() == Workload.Read.SHARED && member == 0 ? subscription.name() : "");
-        if (commits) {
+                reader,
+                own,
+                commits,
+                subscription.kind() == Workload.Read.SHARED && member == 0 ? subscription.name() : "");
+        if (commits && ownsGroups) {
             groups.add(subscription.name());
         }
         return source;
@@ -133,6 +162,9 @@ final class WeftDriver implements Driver {
 
     @Override
     public void close() {
+        if (lossy != null) {
+            lossy.close();
+        }
         try {
             groups.forEach(weft.groups()::delete);
         } catch (WeftException e) {
@@ -159,8 +191,14 @@ final class WeftDriver implements Driver {
         }
 
         @Override
-        public void add(int tag, byte @Nullable [] key, byte[] value, int length) {
-            batch.add(topics.get(tag), key, value, 0, length);
+        public void add(int topic, byte @Nullable [] key, byte[] value, int length) {
+            if (lossy != null && nextLossNs.get() > 0) {
+                long durationNs = nextLossNs.getAndSet(0);
+                if (durationNs > 0) {
+                    lossy.lose(Arrays.copyOf(value, Payloads.LABEL_BYTES), durationNs);
+                }
+            }
+            batch.add(topics.get(topic), key, value, 0, length);
         }
 
         @Override
@@ -196,8 +234,8 @@ final class WeftDriver implements Driver {
         }
 
         @Override
-        public void add(int tag, byte @Nullable [] key, byte[] value, int length) {
-            pending.add(new Pending(topics.get(tag), key == null ? null : key.clone(), Arrays.copyOf(value, length)));
+        public void add(int topic, byte @Nullable [] key, byte[] value, int length) {
+            pending.add(new Pending(topics.get(topic), key == null ? null : key.clone(), Arrays.copyOf(value, length)));
         }
 
         @Override
@@ -229,13 +267,16 @@ final class WeftDriver implements Driver {
 
     private final class WeftSource implements Source {
         private final Reader reader;
+        private final @Nullable FaultyClient own;
         private final boolean commits;
         private final String answersFor;
+        private boolean killed;
         private long end = -1;
         private long lastCommitNs = System.nanoTime();
 
         /** {@code answersFor} names a group that shares its keys, if this member is to see that all of them are read. */
-        WeftSource(Reader reader, boolean commits, String answersFor) {
+        WeftSource(Reader reader, @Nullable FaultyClient own, boolean commits, String answersFor) {
+            this.own = own;
             this.answersFor = answersFor;
             this.reader = reader;
             this.commits = commits;
@@ -287,11 +328,23 @@ final class WeftDriver implements Driver {
         }
 
         @Override
+        public void crash() {
+            Objects.requireNonNull(own).kill();
+            killed = true;
+        }
+
+        @Override
         public void close() {
+            if (killed) {
+                return;
+            }
             if (commits) {
                 reader.commitAsync(); // Or members that close a moment later would get these messages again.
             }
             reader.close();
+            if (own != null) {
+                own.close();
+            }
         }
     }
 }

@@ -17,7 +17,11 @@ public final class Workload {
         PLAIN,
         GROUP,
         SHARED,
-        SHARES
+        SHARES;
+
+        boolean commits() {
+            return this == GROUP || this == SHARED;
+        }
     }
 
     /** Which of the client's two ways to publish is used. */
@@ -51,8 +55,8 @@ public final class Workload {
     static final Setting<Double> SKEW = exponent("skew", "1", "Zipf exponent of the publishers' rates. 0 is even.");
     static final Setting<Integer> KEYS = Setting.number("keys", 0, 0, 10_000_000, "Distinct keys. 0 is no key.");
     static final Setting<Double> KEY_SKEW = exponent("key-skew", "1", "Zipf exponent of the keys.");
-    static final Setting<Integer> TOPICS =
-            Setting.number("topics", 1, 1, Long.SIZE, "Topics, which batches are spread over evenly.");
+    static final Setting<Integer> TOPICS = Setting.number(
+            "topics", 1, 1, 1 << 16, "Topics, which batches are spread over evenly. Above 64, a multiple of it.");
     static final Setting<Integer> FIRST_TOPIC = Setting.number(
             "first-topic", 0, 0, 1_000_000, "The number of the first topic, so that processes can have their own.");
     static final Setting<Integer> BURST_FACTOR = Setting.number(
@@ -71,6 +75,8 @@ public final class Workload {
         expect(List.of("none", "lz4", "zstd").contains(text), "none, lz4 or zstd");
         return text;
     });
+    static final Setting<Integer> COMPRESSIBLE =
+            Setting.number("compressible", 0, 0, 100, "The percentage of a value that is the same in all of its size.");
     static final Setting<Read> READ = choice(
             "read",
             Read.PLAIN,
@@ -82,11 +88,28 @@ public final class Workload {
             "Members of each reader, with a thread each, or a list that readers take in turn: 1,4,16.",
             Workload::memberCounts);
     static final Setting<Integer> READ_TOPICS =
-            Setting.number("read-topics", 0, 0, Long.SIZE, "Topics that each reader asks for. 0 is no filter.");
+            Setting.number("read-topics", 0, 0, 1 << 16, "Topics that each reader asks for. 0 is no filter.");
     static final Setting<Boolean> REPLAY =
             Setting.flag("replay", false, "Read from the start of the log, not from its end.");
     static final Setting<Integer> LATE_READERS = Setting.number(
             "late-readers", 0, 0, 10_000, "So many of the readers begin only after the warm-up, and must catch up.");
+    static final Setting<Integer> CRASHING_READERS = Setting.number(
+            "crashing-readers",
+            0,
+            0,
+            10_000,
+            "So many other groups take turns to have a member die and be replaced, one a second.");
+    static final Setting<Integer> GAP = Setting.number(
+            "gap", 0, 0, 25, "Seconds for which the first measured batch is lost on its way, while later ones arrive.");
+    static final Setting<String> GROUP = new Setting<>(
+            "group",
+            "",
+            "Names the groups NAME-0 and so on, so that processes can share them. Only weft check then finds skips.",
+            text -> text);
+    static final Setting<Boolean> ONE_CLOCK = Setting.flag(
+            "one-clock",
+            false,
+            "Also time the messages of other processes with this flag. They must be on this machine.");
     static final Setting<String> USE_RELAYS =
             new Setting<>("use-relays", "auto", "auto, or true or false for the readers' useRelays.", text -> {
                 expect(List.of("auto", "true", "false").contains(text), "auto, true or false");
@@ -126,11 +149,16 @@ public final class Workload {
             READER_CLIENTS,
             API,
             COMPRESSION,
+            COMPRESSIBLE,
             READ,
             MEMBERS,
             READ_TOPICS,
             REPLAY,
             LATE_READERS,
+            CRASHING_READERS,
+            GAP,
+            GROUP,
+            ONE_CLOCK,
             USE_RELAYS,
             THREADS,
             IN_FLIGHT,
@@ -161,6 +189,18 @@ public final class Workload {
         return changed;
     }
 
+    /** The same for each KEY=VALUE of a line, with spaces between them. */
+    Workload withAll(String line) {
+        Workload changed = this;
+        for (String pair : line.isBlank() ? new String[0] : line.strip().split("\\s+", -1)) {
+            String[] parts = pair.split("=", 2);
+            expect(parts.length == 2, "KEY=VALUE, not '" + pair + "'");
+            changed = changed.with(parts[0], parts[1]);
+        }
+        changed.validate();
+        return changed;
+    }
+
     <T> T get(Setting<T> setting) {
         return settings.get(setting);
     }
@@ -169,8 +209,18 @@ public final class Workload {
     void validate() {
         require(get(PUBLISHERS) + get(READERS) > 0, "there is nothing to do with no publishers and no readers");
         require(get(READ_TOPICS) <= get(TOPICS), "read-topics is more than topics");
-        require(get(LATE_READERS) <= get(READERS), "late-readers is more than readers");
-
+        require(get(TOPICS) % tags() == 0, "above 64, topics must be a multiple of 64");
+        require(get(READ_TOPICS) % (get(TOPICS) / tags()) == 0, "read-topics must be whole 64ths of so many topics");
+        require(laggards() <= get(READERS), "late-readers and crashing-readers are more than readers");
+        require(
+                get(READ).commits() || (get(CRASHING_READERS) == 0 && get(GROUP).isEmpty()),
+                "crashing-readers and group need read to be group or shared");
+        require(
+                get(GAP) == 0
+                        || (get(API) == Api.BATCH
+                                && get(COMPRESSION).equals("none")
+                                && smallestBytes() >= Payloads.LABEL_BYTES),
+                "gap needs api batch, no compression, and values of 32 bytes or more");
         require(get(BURST_LENGTH) <= get(BURST_EVERY), "burst-length is longer than burst-every");
         require(
                 get(MEMBERS).equals(List.of(1)) || get(READ) != Read.PLAIN,
@@ -181,6 +231,16 @@ public final class Workload {
     /** How many messages fall due together for a publisher. The heaviest has rank 0. */
     int batchOf(int rank) {
         return get(BATCHING) == 0 || rank < get(BATCHING) ? get(BATCH) : 1;
+    }
+
+    /** The checker tells up to 64 topics apart. A topic's tag is its index modulo that. */
+    int tags() {
+        return Math.min(Long.SIZE, get(TOPICS));
+    }
+
+    /** So many readers, the first, are late or crash. Their waits are timed apart from the others'. */
+    int laggards() {
+        return get(LATE_READERS) + get(CRASHING_READERS);
     }
 
     int membersOf(int reader) {

@@ -95,6 +95,58 @@ class BenchTest {
     }
 
     @Test
+    void readersShareManyTopicsOfCompressibleValues() {
+        Workload halves = SMALL.with("topics", 2048)
+                .with("read-topics", 1024)
+                .with("readers", 2)
+                .with("compressible", 50);
+
+        Result result = run(Flaw.NONE, halves);
+
+        assertThat(result.violationExamples()).isEmpty();
+        assertThat(result.messages().acknowledgedAndRead()).isEqualTo(4000);
+        assertThat(result.messages().delivered()).isEqualTo(4000);
+        assertThat(run(Flaw.FLIPS_A_BIT, halves).violationExamples())
+                .anyMatch(text -> text.startsWith("bytes-unchanged"));
+    }
+
+    @Test
+    void membersCrashInTurnAndOnlyTheOtherGroupsAreTimed() {
+        MemoryDriver driver = new MemoryDriver(Flaw.NONE);
+
+        Result result = new Bench(unused -> driver)
+                .run(SMALL.withAll("readers=3 read=shared members=2 crashing-readers=2 seconds=3"));
+
+        assertThat(driver.crashed).containsExactlyInAnyOrder("0.0", "1.0", "0.1");
+        assertThat(result.violationExamples()).isEmpty();
+        assertThat(result.histogram("delivery_us").getTotalCount()).isEqualTo(12_000);
+    }
+
+    @Test
+    void aLateReaderThatGetsNothingIsSeenToFallBehind() {
+        Result result = run(Flaw.STOPS_DELIVERING, SMALL.withAll("late-readers=1 warmup=1 drain=1"));
+
+        assertThat(result.timeline().stream()
+                        .mapToDouble(Result.Second::lateBehindMs)
+                        .max()
+                        .orElseThrow())
+                .isGreaterThanOrEqualTo(2000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true, true", "true, false, false", "false, true, false"})
+    void anotherProcessIsTimedOnlyIfBothHaveOneClock(boolean publisher, boolean reader, boolean timed) {
+        MemoryDriver log = new MemoryDriver(Flaw.NONE);
+        new Bench(unused -> log).run(SMALL.with("readers", 0).with("one-clock", publisher));
+
+        Result result = new Bench(unused -> log).run(SMALL.with("publishers", 0).with("one-clock", reader));
+
+        assertThat(result.messages().delivered()).isEqualTo(4000);
+        assertThat(result.timeline().stream().anyMatch(second -> second.deliveryP99Ms() > 0))
+                .isEqualTo(timed);
+    }
+
+    @Test
     void wrongAnswersAreViolations() {
         assertThat(run(Flaw.FLIPS_A_BIT, SMALL).violationExamples())
                 .anyMatch(text -> text.startsWith("bytes-unchanged"));

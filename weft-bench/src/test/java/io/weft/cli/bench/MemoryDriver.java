@@ -11,6 +11,7 @@ import java.util.OptionalDouble;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 
 /** A log in a list, which can be made to misbehave from its tenth batch on. */
@@ -36,6 +37,7 @@ final class MemoryDriver implements Driver {
     private final List<Entry> log = new ArrayList<>();
     private int batches;
     int opened;
+    final List<String> crashed = new CopyOnWriteArrayList<>();
 
     MemoryDriver(Flaw flaw) {
         this.flaw = flaw;
@@ -116,7 +118,7 @@ final class MemoryDriver implements Driver {
                         }
                         continue;
                     }
-                    if ((subscription.tags() >>> entry.tag & 1) != 0
+                    if ((subscription.tags() >>> entry.tag % Long.SIZE & 1) != 0
                             && next % subscription.members() == member
                             && !(flaw == Flaw.HIDES_A_MESSAGE && next == FLAWED_BATCH)) {
                         ByteBuffer key = entry.key == null ? null : ByteBuffer.wrap(entry.key);
@@ -140,6 +142,11 @@ final class MemoryDriver implements Driver {
             @Override
             public long end() {
                 return MemoryDriver.this.end().getAsLong();
+            }
+
+            @Override
+            public void crash() {
+                crashed.add(subscription.index() + "." + member);
             }
 
             @Override
