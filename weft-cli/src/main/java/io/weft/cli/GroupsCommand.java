@@ -71,10 +71,7 @@ final class GroupsCommand {
                         }
                     }
                 }
-                Map<String, Lag> lags = weft.groups().lagsAsync(described, json).join();
-                groups = described.stream()
-                        .map(group -> Summary.of(group, lags.get(group.name())))
-                        .toList();
+                groups = Summary.of(weft, described, json);
             }
             if (json) {
                 Output.json(groups);
@@ -101,10 +98,8 @@ final class GroupsCommand {
             String name = group.checked();
             Summary summary;
             try (Weft weft = server.connect()) {
-                GroupInfo described = weft.groups().describe(name);
-                summary = Summary.of(
-                        described,
-                        weft.groups().lagsAsync(List.of(described), true).join().get(name));
+                summary = Summary.of(weft, List.of(weft.groups().describe(name)), true)
+                        .get(0);
             }
             if (json) {
                 Output.json(summary);
@@ -228,6 +223,12 @@ final class GroupsCommand {
             List<Member> members,
             Map<String, GroupInfo.Offset> offsets,
             Map<String, Long> offsetLags) {
+        static List<Summary> of(Weft weft, List<GroupInfo> groups, boolean withShares) {
+            return weft.groups().withLagsAsync(groups, withShares, Long.MAX_VALUE).join().stream()
+                    .map(counted -> of(counted.group(), counted.lag().orElse(null)))
+                    .toList();
+        }
+
         static Summary of(GroupInfo group, @Nullable Lag lag) {
             Map<String, Long> shares = new TreeMap<>(lag == null ? Map.of() : lag.shares());
             List<Member> members = group.members().stream()

@@ -15,7 +15,6 @@ import io.weft.protocol.wire.Failure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
@@ -141,9 +140,10 @@ final class TrimCommand implements Runnable {
                     .stream()
                     .flatMap(group -> Stream.ofNullable(unlessDeleted(group)))
                     .toList();
-            Map<String, Lag> lags =
-                    weft.groups().lagsAsync(groups, false, position).join();
-            groups.forEach(group -> name(group, start, lags.get(group.name())));
+            weft.groups()
+                    .withLagsAsync(groups, false, position)
+                    .join()
+                    .forEach(counted -> counted.lag().ifPresent(lag -> name(counted.group(), start, lag)));
         }
     }
 
@@ -158,10 +158,10 @@ final class TrimCommand implements Runnable {
         }
     }
 
-    private void name(GroupInfo group, long start, @Nullable Lag lag) {
+    private void name(GroupInfo group, long start, Lag lag) {
         long lowest = group.end() - group.lag().orElse(0);
-        long lost = lag == null ? 0 : Math.min(lag.messages(), position - Math.max(start, lowest));
-        if (lag != null && lost > 0) {
+        long lost = Math.min(lag.messages(), position - Math.max(start, lowest));
+        if (lost > 0) {
             String place = group.position().isPresent() ? " is at " + lowest + ", and" : "";
             System.err.printf(
                     "Group %s%s %s %s%d unread messages%n",

@@ -15,8 +15,6 @@ import io.weft.protocol.group.GroupMessages.Offset;
 import io.weft.protocol.group.GroupMessages.ReadFence;
 import io.weft.protocol.group.GroupMessages.ResetGroup;
 import io.weft.protocol.group.PassedFloors;
-import io.weft.protocol.lag.LagMessages;
-import io.weft.protocol.lag.LagMessages.AskLags;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Names;
@@ -102,43 +100,22 @@ public final class Groups {
 
     /** The same, but only messages below a position count: those that a trim there would cost. */
     public CompletableFuture<Map<String, Lag>> lagsAsync(List<GroupInfo> groups, boolean withShares, long below) {
-        if (groups.isEmpty()) {
-            return CompletableFuture.completedFuture(new TreeMap<>());
-        }
-        List<GroupInfo> first =
-                groups.subList(0, Math.min(groups.size(), withShares ? 32 : LagMessages.MAX_GROUPS_ASKED));
-        AskLags question = new AskLags(first.stream().map(GroupInfo::name).toList(), withShares, below);
-        return log.askIfUpgraded(question)
-                .thenCompose(answer -> answer.map(Lag::counted)
-                        .map(CompletableFuture::completedFuture)
-                        .orElseGet(() -> bounded(first)))
-                .exceptionallyCompose(thrown ->
-                        thrown.getCause() instanceof WeftException refusal && refusal.code() == Failure.Code.FULL
-                                ? lagsInParts(first, withShares, below)
-                                : CompletableFuture.failedFuture(thrown))
-                .thenCompose(lags -> lagsAsync(groups.subList(first.size(), groups.size()), withShares, below)
-                        .thenApply(rest -> {
-                            rest.putAll(lags);
-                            return rest;
-                        }));
+        return new LagQuestions(log, below, false).ask(groups, withShares).thenApply(counted -> {
+            Map<String, Lag> lags = new TreeMap<>();
+            counted.forEach(
+                    one -> one.lag().ifPresent(lag -> lags.put(one.group().name(), lag)));
+            return lags;
+        });
     }
 
-    /** For more than a node has the memory to count at once. One group that is too wide costs no other its lag. */
-    private CompletableFuture<Map<String, Lag>> lagsInParts(List<GroupInfo> groups, boolean withShares, long below) {
-        if (groups.size() == 1) {
-            return withShares ? lagsAsync(groups, false, below) : bounded(groups);
-        }
-        int half = groups.size() / 2;
-        return lagsAsync(groups.subList(0, half), withShares, below)
-                .thenCompose(lags -> lagsAsync(groups.subList(half, groups.size()), withShares, below)
-                        .thenApply(rest -> {
-                            rest.putAll(lags);
-                            return rest;
-                        }));
-    }
-
-    private CompletableFuture<Map<String, Lag>> bounded(List<GroupInfo> groups) {
-        return log.boundsAsync().thenApply(bounds -> Lag.bounded(groups, bounds.start()));
+    /**
+     * Like {@link #lagsAsync}, but each lag comes with a new description, of the very state that was counted. Use it to show the two
+     * side by side, since members and commits change between calls.
+     *
+     * @param below {@code Long.MAX_VALUE} to count all messages
+     */
+    public CompletableFuture<List<GroupLag>> withLagsAsync(List<GroupInfo> groups, boolean withShares, long below) {
+        return new LagQuestions(log, below, true).ask(groups, withShares);
     }
 
     /** Makes a group resume at a position, and creates it if need be. It must have no members. */
@@ -336,7 +313,7 @@ public final class Groups {
         });
     }
 
-    private static GroupInfo info(String name, GroupState state, long end) {
+    static GroupInfo info(String name, GroupState state, long end) {
         List<GroupInfo.Member> members = Arrays.stream(state.members())
                 .mapToObj(id -> {
                     Slots owned = Slots.where(slot -> state.owners()[slot] == id);

@@ -24,6 +24,10 @@ public record Lag(long messages, boolean exact, Map<String, Long> shares, long l
         this(messages, exact, shares, 0, true);
     }
 
+    Lag withoutShares() {
+        return new Lag(messages, exact, Map.of(), lost, lostIsExact);
+    }
+
     static Map<String, Lag> counted(Lags answer) {
         Map<String, Loss> losses = new TreeMap<>();
         answer.losses().forEach(loss -> losses.put(loss.group(), loss));

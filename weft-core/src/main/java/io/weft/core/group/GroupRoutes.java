@@ -153,7 +153,7 @@ public final class GroupRoutes {
     }
 
     /** Leaves out the topics whose lag the user may not see, with their marks, Kafka's offsets and its members' subscriptions. */
-    private static GroupState seenBy(Principal user, String group, GroupState state) {
+    public static GroupState seenBy(Principal user, String group, GroupState state) {
         if (user.mayAll(Right.READ)) {
             return state;
         }

@@ -65,6 +65,10 @@ final class GroupBacklog {
         }
     }
 
+    String name() {
+        return name;
+    }
+
     boolean hasLagFor(Principal asker) {
         return hasCommitted && asker.maySeeLag(name, topics);
     }

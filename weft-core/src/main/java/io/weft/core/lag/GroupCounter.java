@@ -4,10 +4,12 @@ import io.weft.core.access.ReadableTopics;
 import io.weft.core.group.Coordinator.DescribeReading;
 import io.weft.core.group.Coordinator.Reading;
 import io.weft.protocol.front.Buckets;
+import io.weft.protocol.group.GroupMessages.GroupState;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,7 @@ final class GroupCounter {
     private final Consumer<List<GroupBacklog>> onCounted;
     private final Consumer<Failure> onFailure;
     private final List<GroupBacklog> groups = new ArrayList<>();
+    private BiConsumer<String, GroupState> onState = (name, state) -> {};
     private int describing;
     private boolean failed;
 
@@ -39,6 +42,12 @@ final class GroupCounter {
         this.withShares = withShares;
         this.onCounted = onCounted;
         this.onFailure = onFailure;
+    }
+
+    /** The same, and passes on each state that it counts. */
+    void start(BiConsumer<String, GroupState> listener) {
+        onState = listener;
+        start();
     }
 
     void start() {
@@ -77,6 +86,7 @@ final class GroupCounter {
     }
 
     private void add(String name, Reading reading, ReadableTopics.@Nullable Found readable) {
+        onState.accept(name, reading.state());
         groups.add(new GroupBacklog(name, reading.state(), readable, withShares, counter));
         onDescribed();
     }

@@ -7,6 +7,7 @@ import io.weft.core.cluster.Cluster;
 import io.weft.core.cluster.ShardRouter;
 import io.weft.core.front.FrontRoutes;
 import io.weft.core.front.RequestLimiter;
+import io.weft.core.group.GroupRoutes;
 import io.weft.core.host.Host;
 import io.weft.core.legacy.OldQuestions;
 import io.weft.core.legacy.SummaryMessages.AskSummaries;
@@ -15,13 +16,14 @@ import io.weft.core.legacy.SummaryMessages.Summaries;
 import io.weft.core.topicindex.Indexers;
 import io.weft.core.view.Upgrade;
 import io.weft.protocol.group.GroupMessages;
-import io.weft.protocol.lag.LagMessages;
+import io.weft.protocol.group.GroupMessages.GroupState;
 import io.weft.protocol.lag.LagMessages.AskGivenUp;
 import io.weft.protocol.lag.LagMessages.AskLags;
 import io.weft.protocol.lag.LagMessages.AskResume;
 import io.weft.protocol.lag.LagMessages.AskTopicCounts;
 import io.weft.protocol.lag.LagMessages.GivenUpTopics;
 import io.weft.protocol.lag.LagMessages.Lags;
+import io.weft.protocol.lag.LagMessages.NamedState;
 import io.weft.protocol.lag.LagMessages.Resume;
 import io.weft.protocol.lag.LagMessages.TopicCounts;
 import io.weft.protocol.memory.MemoryUse;
@@ -37,12 +39,15 @@ import io.weft.protocol.topicindex.AskIndexers;
 import io.weft.protocol.topicindex.AskPlaces;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The {@code LAG} service, which every node runs on a loop of its own. It checks clients' questions, and takes a few at a time. */
@@ -107,8 +112,8 @@ public final class LagService {
     }
 
     private void countLags(Cluster cluster, AskLags request, Reply<Lags> reply) {
-        if (request.groups().size() > LagMessages.MAX_GROUPS_ASKED) {
-            reply.fail(Failure.Code.FULL, "ask for " + LagMessages.MAX_GROUPS_ASKED + " groups at most");
+        if (request.groups().size() > request.mostGroups()) {
+            reply.fail(Failure.Code.FULL, "ask for " + request.mostGroups() + " groups at most");
             return;
         }
         Principal asker = sender(reply);
@@ -116,6 +121,7 @@ public final class LagService {
                 .filter(group -> GroupMessages.isValidName(group) && asker.may(Right.WATCH, group))
                 .distinct()
                 .toList();
+        Map<String, GroupState> states = new HashMap<>();
         Consumer<List<GroupBacklog>> answer = all -> {
             List<GroupBacklog> shown =
                     all.stream().filter(group -> group.hasLagFor(asker)).toList();
@@ -124,12 +130,18 @@ public final class LagService {
                     shown.stream()
                             .map(GroupBacklog::loss)
                             .filter(loss -> loss.messages() > 0)
+                            .toList(),
+                    shown.stream()
+                            .flatMap(group -> Stream.ofNullable(states.get(group.name()))
+                                    .map(state -> new NamedState(
+                                            group.name(), GroupRoutes.seenBy(asker, group.name(), state))))
                             .toList()));
         };
         BacklogCounter counter = request.below() == Long.MAX_VALUE
                 ? new BacklogCounter(sources(), Long.MAX_VALUE).impatient()
                 : BacklogCounter.ofTrim(sources(), request.below()).impatient();
-        new GroupCounter(sources(), counter, names, request.byMember(), answer, reply::fail).start();
+        new GroupCounter(sources(), counter, names, request.byMember(), answer, reply::fail)
+                .start(request.withStates() ? states::put : (name, state) -> {});
     }
 
     private void findResume(Cluster cluster, AskResume request, Reply<Resume> reply) {

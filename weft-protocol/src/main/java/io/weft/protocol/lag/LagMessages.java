@@ -2,6 +2,7 @@ package io.weft.protocol.lag;
 
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.feed.Slots;
+import io.weft.protocol.group.GroupMessages.GroupState;
 import io.weft.protocol.group.GroupMessages.Offset;
 import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Request;
@@ -14,14 +15,27 @@ import java.util.List;
 public final class LagMessages {
     public static final int MAX_GROUPS_ASKED = 1024;
 
+    /** A state can take a MiB. */
+    public static final int MAX_STATES_ASKED = 32;
+
     private LagMessages() {}
 
     /**
      * Groups that do not exist, have committed nothing, or that the sender may not watch are left out of the answer. Unless {@code below}
      * is the largest long, only what a trim there would delete counts as unread.
+     *
+     * @param withStates whether to send the states that were counted too. A node of release 0.5 sends none
      */
     @Tag(0x38BA331A)
-    public record AskLags(List<String> groups, boolean byMember, long below) implements Request<Lags> {
+    public record AskLags(
+            List<String> groups,
+            boolean byMember,
+            long below,
+            @Added boolean withStates) implements Request<Lags> {
+        public int mostGroups() {
+            return withStates ? MAX_STATES_ASKED : MAX_GROUPS_ASKED;
+        }
+
         /** A node of release 0.3 would leave the losses out. */
         @Override
         public int release() {
@@ -30,7 +44,13 @@ public final class LagMessages {
     }
 
     /** Only the groups that have lost something are among the {@code losses}. */
-    public record Lags(List<Lag> groups, @Added List<Loss> losses) {}
+    public record Lags(
+            List<Lag> groups,
+            @Added List<Loss> losses,
+            @Added List<NamedState> states) {}
+
+    @Sized
+    public record NamedState(String group, GroupState state) {}
 
     /**
      * How many of a group's own messages are kept after what it has committed.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.client.GroupInfo;
+import io.weft.client.GroupLag;
 import io.weft.client.KafkaGroups;
 import io.weft.client.Lag;
 import io.weft.client.Publisher;
@@ -15,6 +16,7 @@ import io.weft.protocol.topic.TopicChange;
 import io.weft.testing.read.App;
 import io.weft.testing.read.Scene;
 import io.weft.testing.sim.SimMachine;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -331,6 +333,44 @@ class LagTest {
     }
 
     @Test
+    void aLagComesWithTheMembersThatWereCounted() {
+        App first = scene.app("first", reader -> reader.group("g").sharedByKey().topics(TOPICS));
+        scene.publish(1_500);
+        GroupInfo before = scene.cluster.await(weft.groups().describeAsync("g"));
+        scene.cluster.await(first.close());
+        scene.app("second", reader -> reader.group("g").sharedByKey().topics(TOPICS));
+        scene.run(1_000);
+
+        GroupLag counted = withLags(List.of(before)).get(0);
+
+        assertThat(counted.group().members()).hasSize(1).doesNotContainAnyElementsOf(before.members());
+        assertThat(counted.lag().orElseThrow().shares())
+                .isEqualTo(
+                        Map.of(Long.toHexString(counted.group().members().get(0).id()), unread(0, sent -> true)));
+    }
+
+    @Test
+    void andWithTheOffsetsThatWereCountedForAnyNumberOfGroups() {
+        scene.cluster.await(weft.admin().topics().create("orders", 3, Map.of()));
+        publishOrders(300, 3);
+        List<GroupInfo> before = new ArrayList<>();
+        for (long group = 0; group < 70; group++) {
+            commitOffsets("g" + group, Map.of("orders/0", 0L));
+            before.add(scene.cluster.await(weft.groups().describeAsync("g" + group)));
+            commitOffsets("g" + group, Map.of("orders/0", group));
+        }
+
+        List<GroupLag> counted = withLags(before);
+
+        assertThat(counted).hasSize(70);
+        for (long group = 0; group < 70; group++) {
+            GroupLag one = counted.get((int) group);
+            assertThat(one.group().partitionOffsets()).isEqualTo(Map.of("orders/0", group));
+            assertThat(one.lag().orElseThrow().shares()).isEqualTo(Map.of("orders/0", 100 - group));
+        }
+    }
+
+    @Test
     void eachTopicsTotalCountsWhatHasBeenTrimmed() {
         scene.publish(3_000);
         scene.cluster.await(weft.admin().trim(2_000));
@@ -386,6 +426,10 @@ class LagTest {
     private void assertLag(long kept, long lost) {
         Lag lag = lag();
         assertThat(lag).isEqualTo(new Lag(kept, true, lag.shares(), lost, true));
+    }
+
+    private List<GroupLag> withLags(List<GroupInfo> groups) {
+        return scene.cluster.await(weft.groups().withLagsAsync(groups, true, Long.MAX_VALUE));
     }
 
     private Lag lag() {
