@@ -30,7 +30,7 @@ A later recovery reads the tables, and counts a lost substitute like any lost ba
 
 The epochs of a lost block are shown as one, and an index server needs all tables of an epoch at once. Its cache is sure to hold 64 records, and a table lists 8,192 batches. That bounds their number, and the memory for them.
 
-Each substitute is compressed alone, so short ones [can outgrow the lost batch](bugs/third-substitutes-make-retention-trim-log.md).
+Each substitute is compressed alone, so short ones can outgrow the lost batch. That is why [retention leaves them out](bugs/third-substitutes-make-retention-trim-log.md).
 
 A message that compaction has dropped is given up, though only a later one of its key matters. Its name then goes back, and the files are copied again.
 

@@ -51,6 +51,11 @@ final class PlanText {
                         + ". Other files or the log have their messages"
                         + (archive.ranges().isEmpty() ? "." : ", but for those below."));
             }
+            if (archive.putBackBytes() > 0) {
+                lines.add("It puts lost messages back from their topics' files, in " + archive.putBackBytes()
+                        + " bytes for each copy. Leave room for them: a full disk trims the log, and so does retention.bytes"
+                        + " while any node runs release 0.5.");
+            }
             if (archive.localStart() > 0) {
                 lines.add("The brokers' disks will begin at position " + archive.localStart()
                         + ", and Kafka's offsets jump.");

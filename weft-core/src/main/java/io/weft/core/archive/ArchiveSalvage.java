@@ -166,7 +166,7 @@ public final class ArchiveSalvage {
                         lostPages().map(ManifestTree.Link::stored))
                 .filter(file -> isChecked && file.runs().isEmpty())
                 .count();
-        return new ArchivePlan((int) objects, localStart > root.view.start() ? localStart : 0, ranges);
+        return new ArchivePlan((int) objects, localStart > root.view.start() ? localStart : 0, ranges, 0);
     }
 
     public Mending.Mend mend() {

@@ -52,7 +52,11 @@ import org.jspecify.annotations.Nullable;
  * catalog lets no message be ordered.
  */
 public final class Catalog implements RootPart {
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
+
+    /** Until format 6. It has no segments of substitutes. */
+    private static final int FIRST_VERSION = 1;
+
     private static final int MAX_GUESSED_HOLDERS = 64;
 
     private static final String MEMORY_ADVICE =
@@ -84,7 +88,7 @@ public final class Catalog implements RootPart {
         this.copies = new Copies(root, closed, unclosed, retention, uncounted);
         this.freeSpace = new FreeSpace(root, closed, copies, retention);
         this.excess = new ExcessWatch(root, closed, retention, freeSpace);
-        this.losses = new Losses(root, closed, unclosed, copies);
+        this.losses = new Losses(root, closed, unclosed, copies, uncounted);
     }
 
     public Retention retention() {
@@ -105,6 +109,14 @@ public final class Catalog implements RootPart {
      */
     public boolean reference(RecordRef record, long mark) {
         return unclosed.reference(record.segment(), record.end(), mark);
+    }
+
+    /** The same for a recovery's batch in an open segment, which {@code retention.bytes} leaves out from format 6 on. */
+    public void referenceSubstitute(RecordRef record, long mark) {
+        reference(record, mark);
+        if (root.view().hasFormat(6)) {
+            uncounted.addSubstitutes(record.segment());
+        }
     }
 
     /** Gives up, now or when they close, the segments of a kind that have no mark as high as this. It cannot be undone. */
@@ -294,18 +306,27 @@ public final class Catalog implements RootPart {
 
     @Override
     public void save(ByteBuf out) {
-        out.writeByte(VERSION);
+        int version = root.view().hasFormat(6) ? VERSION : FIRST_VERSION;
+        out.writeByte(version);
         unclosed.save(out);
         retention.save(out);
         copies.save(out);
+        if (version == VERSION) {
+            uncounted.save(out);
+        }
     }
 
     @Override
     public void load(ByteBuf in) {
-        MalformedException.require(in.readByte() == VERSION, "unknown version of the catalog");
+        int version = in.readByte();
+        MalformedException.require(version == VERSION || version == FIRST_VERSION, "unknown version of the catalog");
         unclosed.load(in);
         retention.load(in);
         copies.load(in);
+        uncounted.clear();
+        if (version == VERSION) {
+            uncounted.load(in);
+        }
     }
 
     @Override
@@ -323,6 +344,7 @@ public final class Catalog implements RootPart {
             IntList nodes = nodes(info);
             nodes.removeIf((int node) -> !root.view().members().containsKey(node));
             closed.add(segment, nodes);
+            uncounted.onListed(segment.id());
             nodes.forEach((int node) -> freeSpace.onClosed(node, segment.length()));
             nodes.forEach(retention.legacy()::fit);
         }

@@ -201,10 +201,11 @@ final class Copies {
         if (lacks(segment, from)
                 || worth(member(to)) < worth(member(from))
                 || !ReplicaPlacement.mayReplace(members(holders), member(from), member(to))
-                || uncounted.found(segment, to).uncounted()) {
+                || !uncounted.mayMove(segment, to)) {
             return false;
         }
-        holders.replaceAll(holder -> holder.node() == from ? new Holder(to, holder.standIn(), false) : holder);
+        holders.replaceAll(holder ->
+                holder.node() == from ? new Holder(to, holder.standIn(), uncounted.hasSubstitutes(segment)) : holder);
         closed.setHolders(segment, holders);
         onReplaced.accept(member(from), segment);
         return true;

@@ -21,15 +21,17 @@ public final class Losses {
     private final ClosedSegments closed;
     private final UnclosedSegments unclosed;
     private final Copies copies;
+    private final UncountedCopies uncounted;
 
     /** A segment as far as it is referred to, and its holders. It is lost if it is closed and none of them is up as a broker. */
     public record Listed(Closed segment, int[] nodes, boolean lost) {}
 
-    Losses(RootState root, ClosedSegments closed, UnclosedSegments unclosed, Copies copies) {
+    Losses(RootState root, ClosedSegments closed, UnclosedSegments unclosed, Copies copies, UncountedCopies uncounted) {
         this.root = root;
         this.closed = closed;
         this.unclosed = unclosed;
         this.copies = copies;
+        this.uncounted = uncounted;
     }
 
     /** Says why the catalog may not know yet what is lost, or is empty. */
@@ -103,6 +105,7 @@ public final class Losses {
                 gone.add(cut.segment());
             } else {
                 closed.shorten(cut.segment(), cut.keptBytes(), holdersOf(cut));
+                uncounted.onListed(cut.segment());
             }
         }
         closed.remove(gone);

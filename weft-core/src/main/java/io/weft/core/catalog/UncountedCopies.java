@@ -1,5 +1,6 @@
 package io.weft.core.catalog;
 
+import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.CatalogMessages.Closed;
 import io.weft.core.catalog.CatalogMessages.CountCopies;
 import io.weft.core.host.NodeSettings.Role;
@@ -8,10 +9,13 @@ import io.weft.core.root.Requests;
 import io.weft.core.root.RootState;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.protocol.wire.Done;
+import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.List;
 
 /**
- * Keeps repair from trimming the log: {@code retention.bytes} leaves out each copy that would bring the next trim nearer.
+ * Lets only publishers' bytes trim the log. {@code retention.bytes} leaves out what a recovery has put back, and each repaired copy that
+ * would bring the next trim nearer.
  *
  * <p>So a broker may hold more than its limit, but only for as long as publishers do not need the room. Once they have nearly
  * filled its disk, such copies are counted after all, a few at a time, and retention makes room.
@@ -24,6 +28,9 @@ final class UncountedCopies {
     private final ClosedSegments closed;
     private final Retention retention;
 
+    /** The segments that recoveries have written, open or closed. Those that have gone stay until the next is added. */
+    private final LongSortedSet substitutes = new LongRBTreeSet();
+
     UncountedCopies(RootState root, ClosedSegments closed, Retention retention) {
         this.root = root;
         this.closed = closed;
@@ -34,6 +41,46 @@ final class UncountedCopies {
         requests.command(CountCopies.class, this::count);
     }
 
+    void addSubstitutes(long openSegment) {
+        if (substitutes.add(openSegment)) {
+            substitutes.removeIf((long segment) -> closed.holders(segment) == null
+                    && !root.view().unclosedSegments().containsKey(segment));
+        }
+    }
+
+    boolean hasSubstitutes(long segment) {
+        return substitutes.contains(segment);
+    }
+
+    /** For a closed segment whose holders have been listed anew. */
+    void onListed(long segment) {
+        if (hasSubstitutes(segment)) {
+            List<Holder> holders = closed.holdersInFull(segment);
+            holders.replaceAll(holder -> new Holder(holder.node(), holder.standIn(), true));
+            closed.setHolders(segment, holders);
+        }
+    }
+
+    /** Whether a copy can go to a broker without a trim. */
+    boolean mayMove(long segment, int node) {
+        return hasSubstitutes(segment) || leaves(segment, node, 0);
+    }
+
+    void save(ByteBuf out) {
+        out.writeInt(substitutes.size());
+        substitutes.forEach((long segment) -> out.writeLong(segment));
+    }
+
+    void clear() {
+        substitutes.clear();
+    }
+
+    void load(ByteBuf in) {
+        for (int left = in.readInt(); left > 0; left--) {
+            substitutes.add(in.readLong());
+        }
+    }
+
     /** A copy that repair has made counts if it leaves its broker as far from its limit as the nearest broker is. */
     Holder made(long segment, int node) {
         long leastRoom = root.view().members().values().stream()
@@ -41,12 +88,12 @@ final class UncountedCopies {
                 .mapToLong(member -> room(member.id()))
                 .min()
                 .orElse(0);
-        return new Holder(node, true, !leaves(segment, node, Math.max(0, leastRoom)));
+        return new Holder(node, true, hasSubstitutes(segment) || !leaves(segment, node, Math.max(0, leastRoom)));
     }
 
     /** A copy that a broker had already counts as it did before, if it still fits. */
     Holder found(long segment, int node) {
-        return new Holder(node, false, !leaves(segment, node, 0));
+        return new Holder(node, false, hasSubstitutes(segment) || !leaves(segment, node, 0));
     }
 
     private Done count(CountCopies command) {

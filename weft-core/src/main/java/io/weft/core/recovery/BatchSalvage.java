@@ -47,6 +47,7 @@ final class BatchSalvage {
     private final PositionSet found = new PositionSet();
 
     private final List<Section> sections = new ArrayList<>();
+    private long foundBytes;
 
     private record Section(ArchiveFile file, Footer footer, List<Footer.Block> blocks) {}
 
@@ -82,6 +83,11 @@ final class BatchSalvage {
     /** After {@link #findIn}: whether any of that is given up. */
     boolean givesUpAny(PositionRange range, boolean news) {
         return lostOf(range, news).flatMap(this::withoutFound).findAny().isPresent();
+    }
+
+    /** After {@link #findIn}: the size of the new batches. */
+    long foundBytes() {
+        return foundBytes;
     }
 
     Stream<PositionRange> withoutFound(PositionRange range) {
@@ -145,19 +151,18 @@ final class BatchSalvage {
             return completedFuture(null);
         }
         List<PositionRange> runs = new ArrayList<>();
-        return show(section, (rows, row) -> {
-                    long position = rows.position(row);
-                    int last = runs.size() - 1;
-                    if (last >= 0 && SubstituteWriter.follows(runs.get(last).end(), rows, row)) {
-                        runs.set(last, new PositionRange(runs.get(last).first(), position + 1));
-                    } else {
-                        runs.add(new PositionRange(position, position + 1));
-                    }
-                })
+        long[] bytes = {0};
+        SubstituteBuilder builder = new SubstituteBuilder(loop.allocator(), (range, batch) -> {
+            runs.add(range);
+            bytes[0] += batch.readableBytes();
+        });
+        return show(section, builder::add)
+                .whenComplete((shown, thrown) -> builder.endRun())
                 .thenRun(() -> {
                     if (!runs.isEmpty() && left.ranges() + found.ranges() + runs.size() <= Substitutes.MOST) {
                         runs.forEach(found::add);
                         sections.add(section);
+                        foundBytes += bytes[0];
                     }
                 });
     }

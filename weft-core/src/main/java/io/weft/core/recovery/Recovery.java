@@ -173,7 +173,7 @@ public final class Recovery implements RootPart {
         });
         requests.command(SubstituteWriter.KeepSubstitutes.class, keep -> {
             refuseUnless(keep.records().stream().allMatch(record -> catalog.isOpen(record.segment())));
-            keep.records().forEach(record -> catalog.reference(record, keep.end() - 1));
+            keep.records().forEach(record -> catalog.referenceSubstitute(record, keep.end() - 1));
             return new Done();
         });
         requests.command(ForgetLostCounts.class, forget -> {

@@ -209,7 +209,8 @@ final class RecoveryPlanner {
                         : new ArchivePlan(
                                 archivePlan.lostObjects(),
                                 archivePlan.localStart(),
-                                archivePlan.ranges().stream().limit(MOST_NAMES).toList()));
+                                archivePlan.ranges().stream().limit(MOST_NAMES).toList(),
+                                batches.foundBytes()));
     }
 
     /** After {@link #plan}, for any thread. */

@@ -13,10 +13,7 @@ import io.weft.core.segment.SegmentInfo;
 import io.weft.core.view.Upgrade;
 import io.weft.core.writer.SegmentWriter;
 import io.weft.protocol.admin.RecoveryMessages.PositionRange;
-import io.weft.protocol.batch.BatchBuilder;
 import io.weft.protocol.batch.BatchReader;
-import io.weft.protocol.batch.Batches;
-import io.weft.protocol.batch.Compression;
 import io.weft.protocol.index.DigestHeader;
 import io.weft.protocol.index.DigestWriter;
 import io.weft.protocol.index.Tags;
@@ -32,56 +29,36 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Stores files' messages as batches again, as a broker would. Each is a run of one old batch, with its publisher and its sequence numbers.
- * They are compressed, since the old one may have been, and the log is trimmed to make room for what they add.
- */
+/** Stores files' messages as batches again, as a broker would. */
 final class SubstituteWriter implements SegmentWriter.Listener {
     private final Cluster cluster;
     private final SegmentWriter writer;
     private final BatchReader reader = new BatchReader();
     private final DigestWriter digests = new DigestWriter();
-    private final ByteBuf body = Unpooled.buffer();
+    private final SubstituteBuilder builder;
     private final Map<Long, CompletableFuture<RecordRef>> unstored = new HashMap<>();
     private final List<CompletableFuture<Substitutes.Batch>> unflushed = new ArrayList<>();
-    private @Nullable Run run;
     private long nextToken;
 
     /** Refers to records before their segments close. If the recovery does not come about, they go with the positions below {@code end}. */
     @Tag(0x1BFC682C)
     record KeepSubstitutes(List<RecordRef> records, long end) implements Request<Done>, Upgrade.Format5 {}
 
-    private record Run(long position, long publisher, long sequence, BatchBuilder batch) {}
-
     SubstituteWriter(Host host, Cluster cluster) {
         this.cluster = cluster;
         this.writer = new SegmentWriter(host, cluster, SegmentInfo.Kind.BATCHES, 0, this);
-    }
-
-    /** Whether a message goes into the batch of the one before it, which ends at a position. */
-    static boolean follows(long end, Rows rows, int row) {
-        return rows.position(row) == end && rows.place(row) > 0;
+        this.builder = new SubstituteBuilder(cluster.loop().allocator(), this::store);
     }
 
     /** Between two flushes, they must be of one topic, and in order. */
     void add(Rows rows, int row) {
-        if (run == null || !follows(run.position + run.batch.messages(), rows, row)) {
-            endRun();
-            run = new Run(
-                    rows.position(row),
-                    rows.publisher(row),
-                    rows.firstSequence(row) + rows.place(row),
-                    new BatchBuilder(cluster.loop().allocator(), 0));
-        }
-        rows.copyBody(row, body.clear());
-        run.batch.addBody(rows.topic(), rows.routing(row), body);
+        builder.add(rows, row);
     }
 
     /** Gives the batches since the last call, once the root keeps them. There must be some. */
     CompletableFuture<List<Substitutes.Batch>> flush() {
-        endRun();
+        builder.endRun();
         CompletableFuture<List<Substitutes.Batch>> stored = Steps.all(List.copyOf(unflushed));
         unflushed.clear();
         return stored.thenCompose(
@@ -119,26 +96,14 @@ final class SubstituteWriter implements SegmentWriter.Listener {
         return true;
     }
 
-    private void endRun() {
-        Run ended = run;
-        if (ended == null) {
-            return;
-        }
-        run = null;
-        ByteBuf bytes = ended.batch.finish(Compression.ZSTD);
-        try {
-            Batches.stamp(bytes, 0, ended.publisher, ended.sequence);
-            digests.digest(reader.wrap(bytes, 0, bytes.writerIndex()));
-            int messages = reader.messages();
-            int tag = Tags.of(reader);
-            long[] digest = new long[DigestHeader.WORDS];
-            digests.header().write(digest, 0);
-            writer.prepend(digests.rows(), bytes.writerIndex());
-            unflushed.add(
-                    append(bytes).thenApply(ref -> new Substitutes.Batch(ended.position, messages, ref, tag, digest)));
-        } finally {
-            bytes.release();
-        }
+    private void store(PositionRange range, ByteBuf bytes) {
+        digests.digest(reader.wrap(bytes, 0, bytes.writerIndex()));
+        int messages = reader.messages();
+        int tag = Tags.of(reader);
+        long[] digest = new long[DigestHeader.WORDS];
+        digests.header().write(digest, 0);
+        writer.prepend(digests.rows(), bytes.writerIndex());
+        unflushed.add(append(bytes).thenApply(ref -> new Substitutes.Batch(range.first(), messages, ref, tag, digest)));
     }
 
     private CompletableFuture<RecordRef> append(ByteBuf payload) {

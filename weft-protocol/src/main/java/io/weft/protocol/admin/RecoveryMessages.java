@@ -86,13 +86,18 @@ public final class RecoveryMessages {
     }
 
     /**
-     * What a recovery does about the archive. The plan's id covers it.
+     * What a recovery does about the archive. The plan's id covers what is given up.
      *
      * @param lostObjects how many of the plan's lost segments are objects that the store no longer has
      * @param localStart where the brokers' disks will begin, or 0 if that stays
+     * @param putBackBytes the size of the batches that go back from files into the log, for each copy
      */
     @Sized
-    public record ArchivePlan(int lostObjects, long localStart, List<TopicRange> ranges) {}
+    public record ArchivePlan(
+            int lostObjects,
+            long localStart,
+            List<TopicRange> ranges,
+            @Added long putBackBytes) {}
 
     /** What becomes of a topic's messages from {@code first} up to, and without, {@code end}. The topic is empty for the log itself. */
     @Sized

@@ -1,8 +1,10 @@
 package io.weft.testing.recovery;
 
 import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.client.PlannedRecovery;
 import io.weft.client.Publisher;
 import io.weft.protocol.batch.Compression;
 import io.weft.testing.archive.KeptLog;
@@ -12,7 +14,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a recovery puts back into the log must not make retention trim other messages. */
 class SubstituteSizeTest {
@@ -25,11 +26,30 @@ class SubstituteSizeTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/third-substitutes-make-retention-trim-log.md",
-            withExceptions = AssertionError.class)
     void soDoThoseWhoseTopicsAlternate() throws IOException {
         recoverCompressedBatchesOf(List.of("audit", "orders"));
+    }
+
+    @Test
+    void norDoTheirCopiesCountAfterARestartARepairOrAMove() throws IOException {
+        recoverCompressedBatchesOf(List.of("audit", "orders"));
+        Site site = new Site(log.cluster);
+        site.backUp("backup");
+        site.wipeAll();
+        site.restore("backup", 1, 2, 3);
+        site.restartAll();
+        log.cluster.set("retention.bytes", "64MiB");
+        int roomy = log.cluster.addNode("broker");
+        log.cluster.start(roomy);
+        log.cluster.awaitHealthy();
+        log.reconnect();
+
+        log.cluster.await(log.weft.admin().drain(1));
+        log.cluster.awaitStatus(
+                "node 1 is empty", report -> report.nodes().get(0).segments() == 0);
+        log.cluster.await(log.weft.admin().changeSettings(Map.of("retention.bytes", "1MiB")));
+
+        assertNothingIsTrimmed();
     }
 
     private void recoverCompressedBatchesOf(List<String> topics) throws IOException {
@@ -48,8 +68,17 @@ class SubstituteSizeTest {
         log.world.run(ofSeconds(20));
         damaged.lose(damaged.compressedBatches());
 
-        assertThat(damaged.recover().plan().lostMessages()).isZero();
+        PlannedRecovery recovery = damaged.recover();
 
+        assertThat(recovery.plan().lostMessages()).isZero();
+        // The value is stored once for each batch, or for each message if topics alternate.
+        long values = topics.size() == 1 ? 10 : 600;
+        assertThat(requireNonNull(recovery.archive()).putBackBytes())
+                .isBetween(values * value.length, 5 * values * value.length);
+        assertNothingIsTrimmed();
+    }
+
+    private void assertNothingIsTrimmed() {
         log.world.run(ofSeconds(30));
         assertThat(log.cluster.status().start()).as("the log's start").isZero();
         assertThat(log.read().size()).isEqualTo(601);
