@@ -11,6 +11,7 @@ tests:
       - {series: 'weft_cluster_slow_stage_seconds{job="weft",node="2",stage="disk"}', values: _x30 0.2x40}
       - {series: 'weft_cluster_late_indexers{job="weft"}', values: 0x29 1x40}
       - {series: 'weft_archive_stuck{job="weft"}', values: 0x29 1x40}
+      - {series: 'weft_archive_awaits_release{job="weft"}', values: 0x29 1x40}
       - {series: 'weft_disk_free_bytes{job="weft",instance="a"}', values: 50x29 5x40}
       - {series: 'weft_disk_size_bytes{job="weft",instance="a"}', values: 100x70}
       - {series: 'weft_store_damaged_total{job="weft",instance="a"}', values: 0x29 1x40}
@@ -36,6 +37,7 @@ tests:
           - {labels: '{alertname="WeftCopiesMissing"}', value: 1}
           - {labels: '{alertname="WeftTopicIndexBehind"}', value: 1}
           - {labels: '{alertname="WeftArchiveStuck"}', value: 1}
+          - {labels: '{alertname="WeftArchiveAwaitsRelease"}', value: 1}
           - {labels: '{alertname="WeftDiskFilling"}', value: 1}
           - {labels: '{alertname="WeftDamagedCopy"}', value: 1}
           - {labels: '{alertname="WeftBatchesLost"}', value: 1}

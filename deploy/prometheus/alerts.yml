@@ -53,6 +53,13 @@ groups:
         annotations:
           summary: The archive is stuck, so trims may wait and the disks fill. See weft status.
 
+      - alert: WeftArchiveAwaitsRelease
+        expr: max by (job) (weft_archive_awaits_release) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: The cluster may be a copy, so it frees no older objects. If no other copy is needed, run the weft admin release that weft status shows.
+
       - alert: WeftDiskFilling
         expr: weft_disk_free_bytes / weft_disk_size_bytes < 0.1
         for: 5m

@@ -1,19 +1,19 @@
-# A clone of an idle cluster's whole machines, at the same addresses, can delete that cluster's objects
+# A clone of an idle cluster's whole machines, at the same addresses, deleted that cluster's objects
 
-**Open.** It is noticed only if the original has begun to store a file since the snapshots were taken.
+It was what remained of [an unnoticed copy](bucket-unnoticed-copy-deletes-objects.md). The clone deleted the shared objects as it trimmed or compacted.
 
-It is what remains of [an unnoticed copy](bucket-unnoticed-copy-deletes-objects.md). The clone deletes the shared objects as it trims or compacts.
+**Cause.** Weft deleted unless it noticed a copy. A clone's disks, inodes, addresses and bucket are exactly those of a cluster that has crashed, so no further detector could end this.
 
-**Cause.** Its disks, inodes, addresses and bucket are exactly those of a cluster that has crashed, which must delete these objects.
+**What was tried.** In [idle-pulses.patch](../alternatives/idle-pulses.patch), an idle cluster stores a small object every 20 s, which the clone's first survey finds. It needs no operator, and its tests passed.
+But it misses an original that is stopped, and a clone that starts within 20 s of its snapshot.
 
-**What a fix needs.** None is possible if the original has not run since the snapshots. A running one has to write to the bucket even while idle.
+**Fix.** A start from disks proves no ownership. A leader whose process the root does not know holds all that is listed, as after a move, and the files of jobs that were running. The comparison of addresses and inodes is gone.
+A restore is exempt, since it never deletes the original's objects. A first sketch without that failed three of 101 tests of the archive, backups and recovery, which expect no hold after a restore or a restart.
 
-**What was tried.** In [idle-pulses.patch](../alternatives/idle-pulses.patch), a cluster that lists objects leases a job after 20 s without a copy, which stores a small object and frees the last one.
-The clone's first survey finds that, and takes its hold. Nothing waits, so a clone that starts within 20 s of its snapshot is still missed. An idle cluster pays about three requests in 20 s.
+The hold of interrupted jobs was to go too. It stays, because the root's old logs must replay as they did.
 
-With it the test below passes, and so do `SharedBucketTest`, `BackupHoldsTest`, `AdoptionTest`, `ArchiveTest`, `ArchiveLossTest` and `StoreFaultsTest`. So the attempt has not failed.
-It is not in the product, because it changes the timing of every cluster with a store, and the simulations, the tests of rollbacks and a real store have not run with it.
+**Cost.** After a power cut, older objects stay until `weft admin release`. The status and the alert `WeftArchiveAwaitsRelease` name that. A voter that is elected in the moment after its restart, before it has reported its process, causes the same hold.
 
-**What to do.** Give a clone no access to the bucket
+**What remains.** A clone that includes the processes' memory makes no start, and is not noticed.
 
-**Test.** `SharedBucketTest.aCloneOfAnIdleClustersMachinesDeletesNothingThatItLists`, which is expected to fail.
+**Test.** In `SharedBucketTest`: `aCloneOfAnIdleClustersMachinesDeletesNothingThatItLists`, `aCloneThatWasTakenDuringTheFirstUploadLeavesItsObjects` and `afterAFullStopOlderObjectsWaitForAReleaseAndNewerOnesDoNot`.

@@ -194,10 +194,15 @@ final class StatusCommand implements Callable<Integer> {
         System.out.printf(
                 "Archived up to %d, in %,d bytes, by nodes %s. The brokers' log begins at %d%n",
                 archive.end(), archive.bytes(), archive.archivers(), archive.localStart());
-        archive.holds()
-                .forEach(hold -> System.out.printf(
-                        "Hold %s keeps the files of %s for %s%n",
-                        hold.id(), Instant.ofEpochSecond(hold.sinceMs() / 1000), hold.purpose()));
+        for (Status.Hold hold : archive.holds()) {
+            System.out.printf(
+                    "Hold %s keeps the files of %s for %s%n",
+                    hold.id(), Instant.ofEpochSecond(hold.sinceMs() / 1000), hold.purpose());
+            if (hold.awaitsRelease()) {
+                System.out.println("Trims free none of those. If no such copy is needed, run `weft admin release "
+                        + hold.id() + "`");
+            }
+        }
         if (archive.adopting()) {
             System.out.println("It is still copying the files of the cluster that it was restored from");
         }

@@ -8,7 +8,6 @@ import io.weft.core.host.Settings;
 import io.weft.node.DataFolder.Calls;
 import io.weft.node.watch.Metrics;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,7 +27,6 @@ final class DataFolders implements AutoCloseable {
     private final List<DataDisk> disks = new ArrayList<>();
     private final Disk home;
     private final Disk root;
-    private final String rootId;
 
     DataFolders(Configuration configuration, MeterRegistry metrics) throws IOException {
         this(configuration, metrics, DataDisk.CALL_LIMIT);
@@ -65,8 +63,6 @@ final class DataFolders implements AutoCloseable {
         }
         Path rootPath = path.resolve(ROOT);
         root = new FileDisk(rootPath);
-        // A mounted snapshot has the same inodes, and a device's number may change with each boot.
-        rootId = Files.getAttribute(rootPath, "unix:ino") + " " + rootPath.toRealPath();
     }
 
     List<DataDisk> disks() {
@@ -80,10 +76,6 @@ final class DataFolders implements AutoCloseable {
 
     Disk root() {
         return root;
-    }
-
-    String rootId() {
-        return rootId;
     }
 
     /** See {@link DataFolder#shutOutEarlierReleases}. */

@@ -144,11 +144,6 @@ public final class ProcessHost implements Host, AutoCloseable {
     }
 
     @Override
-    public String rootFolderId() {
-        return folders.rootId();
-    }
-
-    @Override
     public void serve(Service service, List<Lane> lanes) {
         Objects.requireNonNull(listener, "not listening")
                 .serve(

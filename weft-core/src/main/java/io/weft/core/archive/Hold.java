@@ -21,7 +21,7 @@ record Hold(long id, long number, Kind kind, long lastGeneration, SegmentHold se
         COPYING("a backup that is being made"),
         BACKUP("a backup"),
         ENDING("that and earlier backups, for up to eight more days"),
-        SHARED("a copy of this cluster, or its state before a move, a rollback or a recovery"),
+        SHARED("any copy of this cluster, which a full stop, a rollback or a recovery may have left"),
         /** It has only the few files of the jobs that were running when all voters stopped, and operators are not shown it. */
         INTERRUPTED(""),
         REFUSED("another attempt within an hour, since the store has refused to delete them");
@@ -43,6 +43,6 @@ record Hold(long id, long number, Kind kind, long lastGeneration, SegmentHold se
     }
 
     Status.Hold describe() {
-        return new Status.Hold(HexFormat.of().toHexDigits(id), kind.purpose, wallMs);
+        return new Status.Hold(HexFormat.of().toHexDigits(id), kind.purpose, wallMs, kind == Kind.SHARED);
     }
 }

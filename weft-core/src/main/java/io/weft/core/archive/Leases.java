@@ -63,6 +63,10 @@ final class Leases {
             return assignment.generation();
         }
 
+        boolean storesObjects() {
+            return usesObjectStore && task.kind().stores();
+        }
+
         boolean isRunning() {
             return copied == null;
         }
@@ -208,6 +212,10 @@ final class Leases {
         fence(doomed, manifest::freeAll);
     }
 
+    boolean isAnyStoringObjects() {
+        return leases.values().stream().anyMatch(Lease::storesObjects);
+    }
+
     /** Fences the jobs that another root with this past may have gone on to commit. */
     void interruptAll() {
         fence(lease -> true, manifest::keepInterrupted);
@@ -216,7 +224,7 @@ final class Leases {
     private void fence(Predicate<Lease> doomed, Consumer<String> onPrefix) {
         for (Lease lease : leases.values().stream().filter(doomed).toList()) {
             Arrays.stream(lease.segments).forEach(catalog::delete);
-            if (lease.usesObjectStore && lease.task.kind().stores()) {
+            if (lease.storesObjects()) {
                 onPrefix.accept(lease.prefix);
             }
             remove(lease);

@@ -16,7 +16,7 @@ import java.util.TreeSet;
  * <ul>
  *   <li>This one was restored from its backup. Its objects are never deleted, and {@link Adoption} copies them.
  *   <li>This one has been recovered. It may be a copy of one that goes on, or have forgotten backups.
- *   <li>This one's voters are a copy, or were rolled back. {@link VoterPlaces} notices that, or a survey finds objects of jobs that this root has not leased.
+ *   <li>This one's voters may be a copy, or were rolled back. {@link VoterPlaces} notices a start from disks, or a survey finds objects of jobs that this root has not leased.
  * </ul>
  *
  * In the last two, all that is listed by then gets a {@link Hold}, which only an operator ends. The cluster then leaves a <em>mark</em> in the store. Every

@@ -8,8 +8,6 @@ import io.weft.core.root.Refusal;
 import io.weft.core.root.Requests;
 import io.weft.core.root.RootPart;
 import io.weft.core.timeline.Origin;
-import io.weft.core.view.ClusterView;
-import io.weft.core.view.Member;
 import io.weft.core.view.Upgrade;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.time.Times;
@@ -25,13 +23,9 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Notices that this root may be a copy, even if the original has left no sign in the object store. Each voter tells a running root
- * where it runs. So only a root that starts from disks can get a leader whose process it does not know:
- *
- * <ul>
- *   <li>If that has another folder or address, the original may still have the old ones, and the {@link Ownership} is shared.
- *   <li>Even if not, the disks may be snapshots, and the original may have gone on to list the files of the jobs that were running.
- * </ul>
+ * Notices a start from disks, which proves no ownership: they may be a copy or a snapshot, and the original may list the same objects.
+ * Each voter tells a running root of its process. So only a root that starts from disks can get a leader whose process it does not know,
+ * and the {@link Ownership} is then shared.
  */
 public final class VoterPlaces implements RootPart {
     private final ArchiveRegistry archive;
@@ -41,22 +35,18 @@ public final class VoterPlaces implements RootPart {
     /** On the leader, until it has been applied. Meanwhile nothing is swept, and no report replaces what it is judged by. */
     private @Nullable ResumeArchive unapplied;
 
-    /** {@code startedMs} only tells a voter's processes apart. */
+    /** {@code startedMs} only tells a voter's processes apart. Only release 0.5 fills in the address and the folder. */
     @Sized
     public record VoterPlace(int node, String address, String folder, long startedMs) {
         public static VoterPlace of(Host host, Loop loop) {
-            return new VoterPlace(
-                    host.settings().get(NodeSettings.NODE_ID),
-                    NodeSettings.address(host.settings()),
-                    host.rootFolderId(),
-                    loop.wallMs());
+            return new VoterPlace(host.settings().get(NodeSettings.NODE_ID), "", "", loop.wallMs());
         }
     }
 
     @Tag(0xBAC4B030)
     record ReportPlace(VoterPlace place, long incarnation) implements Request<Done>, Upgrade.Format5 {}
 
-    /** The first command of a leader that has not reported to an earlier one. */
+    /** The first command of a leader that has not reported to an earlier one. It counts as having moved unless it begins a restore. */
     @Tag(0xBAC4B031)
     record ResumeArchive(VoterPlace leader, boolean hasMoved) implements Request<Done>, Upgrade.Format5 {}
 
@@ -85,8 +75,11 @@ public final class VoterPlaces implements RootPart {
         });
         requests.command(ResumeArchive.class, command -> {
             places.put(command.leader.node, command.leader);
+            // The original may have gone on to list the very first files.
+            boolean hasFiles =
+                    archive.hasObjects() || (archive.root.view().hasFormat(6) && archive.leases.isAnyStoringObjects());
             archive.leases.interruptAll();
-            if (command.hasMoved && archive.hasObjects()) {
+            if (command.hasMoved && hasFiles) {
                 archive.ownership.shareAndMark(archive.leases.nextGeneration());
             }
             return new Done();
@@ -96,14 +89,15 @@ public final class VoterPlaces implements RootPart {
     @Override
     public @Nullable Failure admit(Request<?> command) {
         return unapplied != null && command instanceof ReportPlace
-                ? new Failure(Failure.Code.UNAVAILABLE, "the root's leader has yet to say where it runs")
+                ? new Failure(Failure.Code.UNAVAILABLE, "the root's leader has yet to say that it has started")
                 : null;
     }
 
     @Override
     public void lead(Leadership leadership) {
-        boolean isUnknown = archive.root.view().hasFormat(5) ? !own.equals(places.get(own.node)) : hasMoved();
-        unapplied = archive.hasWholeLog() && isUnknown ? new ResumeArchive(own, hasMoved()) : null;
+        unapplied = archive.hasWholeLog() && !own.equals(places.get(own.node))
+                ? new ResumeArchive(own, !isRestore())
+                : null;
         if (unapplied != null) {
             archive.tellPlanner(planner -> planner.allowSweeps(false));
             submit(leadership, unapplied);
@@ -122,16 +116,10 @@ public final class VoterPlaces implements RootPart {
         }
     }
 
-    /** Release 0.4 recorded only addresses. Those in a backup are the original's, whose objects a restored cluster never deletes. */
-    private boolean hasMoved() {
-        VoterPlace known = places.get(own.node);
-        if (known != null) {
-            return !known.address.equals(own.address) || !known.folder.equals(own.folder);
-        }
-        ClusterView view = archive.root.view();
-        Origin origin = Origin.of(view);
-        Member member = view.members().get(own.node);
-        return member != null && !member.address().equals(own.address) && (origin == null || !origin.isPending());
+    /** A restored cluster never deletes the original's objects, and has none of its own yet. */
+    private boolean isRestore() {
+        Origin origin = Origin.of(archive.root.view());
+        return origin != null && origin.isPending();
     }
 
     @Override

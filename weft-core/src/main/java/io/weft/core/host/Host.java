@@ -38,9 +38,6 @@ public interface Host {
     /** The root's folder, which may be on a disk of its own. */
     Disk rootDisk();
 
-    /** Tells the root's folder from a copy of its files. It does not block. */
-    String rootFolderId();
-
     /** The store that {@code archive.url} names, for one loop, or null if there is none. */
     default @Nullable FileStore objectStore(Loop loop) {
         return null;

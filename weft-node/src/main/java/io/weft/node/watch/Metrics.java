@@ -112,6 +112,11 @@ public final class Metrics {
                     "weft.archive.stuck",
                     Tags.empty(),
                     archive.problem().isEmpty() ? 0 : 1);
+            constant(
+                    registry,
+                    "weft.archive.awaits.release",
+                    Tags.empty(),
+                    archive.holds().stream().anyMatch(Status.Hold::awaitsRelease) ? 1 : 0);
             constant(registry, "weft.log.end", Tags.empty(), report.end());
             constant(
                     registry, "weft.cluster.under.replicated.segments", Tags.empty(), report.underReplicatedSegments());

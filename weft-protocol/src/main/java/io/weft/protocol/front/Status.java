@@ -110,9 +110,10 @@ public record Status() implements Request<Status.Report> {
             @Added boolean adopting,
             @Added List<String> nodeSettings) {}
 
-    /** A reason to keep the files that the object store had at a time of day. {@code purpose} is for people. */
+    /** A reason to keep the files that the object store had at a time of day. {@code purpose} is for people. It {@code awaitsRelease} if nobody has asked for it, and only an operator can end it. */
     @Sized
-    public record Hold(String id, String purpose, long sinceMs) {}
+    public record Hold(
+            String id, String purpose, long sinceMs, @Added boolean awaitsRelease) {}
 
     /**
      * A stage in which a node has been far slower than its peers for some seconds.

@@ -41,7 +41,6 @@ public final class SimDisk {
     private boolean completesFailedCalls;
     private BiPredicate<Operation, String> fails = (operation, path) -> false;
     long deleteNs;
-    int foldersId;
 
     /** What can fail for a file. */
     public enum Operation {
@@ -207,13 +206,12 @@ public final class SimDisk {
     public Backup backUp() {
         SortedMap<String, SimFile> copies = files();
         copies.replaceAll((path, file) -> file.copy());
-        return new Backup(copies, foldersId);
+        return new Backup(copies);
     }
 
     /** Puts an old copy back. The process must have ended. */
     public void restore(Backup backup) {
         wipe();
-        foldersId = backup.foldersId;
         backup.files.forEach((path, file) -> {
             int slash = path.lastIndexOf('/');
             simFolder(path.substring(0, slash)).plant(path.substring(slash + 1), file.copy());
@@ -367,16 +365,9 @@ public final class SimDisk {
     /** A copy of a whole disk. */
     public static final class Backup {
         private final SortedMap<String, SimFile> files;
-        private final int foldersId;
 
-        private Backup(SortedMap<String, SimFile> files, int foldersId) {
+        private Backup(SortedMap<String, SimFile> files) {
             this.files = files;
-            this.foldersId = foldersId;
-        }
-
-        /** As if the files had been copied, and not the device. */
-        public Backup inOtherFolders() {
-            return new Backup(files, foldersId + 1);
         }
 
         /** This copy, but with one folder as another copy has it. */
@@ -386,7 +377,7 @@ public final class SimDisk {
             SortedMap<String, SimFile> mixed = new TreeMap<>(files);
             mixed.subMap(from, to).clear();
             mixed.putAll(other.files.subMap(from, to));
-            return new Backup(mixed, foldersId);
+            return new Backup(mixed);
         }
     }
 }

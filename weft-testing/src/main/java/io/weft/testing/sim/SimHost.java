@@ -121,11 +121,6 @@ public final class SimHost implements Host {
     }
 
     @Override
-    public String rootFolderId() {
-        return Integer.toString(machine.disk().foldersId);
-    }
-
-    @Override
     public void serve(Service service, List<Lane> lanes) {
         if (services.put(service, List.copyOf(lanes)) != null) {
             throw new IllegalStateException(service + " is served already");

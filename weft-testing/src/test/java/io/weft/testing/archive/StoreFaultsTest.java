@@ -10,6 +10,7 @@ import io.weft.client.Reader;
 import io.weft.client.ReaderBuilder;
 import io.weft.core.archive.HoldClock;
 import io.weft.core.host.FileStore;
+import io.weft.protocol.front.Status;
 import io.weft.protocol.wire.Failure;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimMachine;
@@ -287,6 +288,9 @@ class StoreFaultsTest {
         cluster.ids().forEach(cluster::start);
         cluster.awaitHealthy();
         log.trimAll();
+        log.archive().holds().stream()
+                .filter(Status.Hold::awaitsRelease)
+                .forEach(hold -> cluster.await(log.weft.admin().releaseHold(hold.id())));
         log.world.run(ofSeconds(130));
 
         assertThat(log.world.objectStore().files()).isEmpty();

@@ -61,7 +61,9 @@ class StoredArchiveTest {
     void theHoldOfAnEarlierReleaseStaysWithTheOriginal() throws IOException {
         StoredArchive stored = new StoredArchive("e084fb6b", Kind.BUCKET);
 
-        assertThat(holdsOf(stored.load())).hasSize(1);
+        assertThat(holdsOf(stored.load()))
+                .extracting(Status.Hold::awaitsRelease)
+                .containsExactly(false, true);
         assertThat(holdsOf(stored.restore())).isEmpty();
     }
 

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.protocol.front.Status;
 import io.weft.protocol.wire.Failure;
 import io.weft.testing.archive.KeptLog;
 import io.weft.testing.cluster.SimCluster;
@@ -15,7 +16,6 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two roots with one past use the same bucket: old copies of the disks run for a while, and then the latest come back. */
 class SharedBucketTest {
@@ -106,7 +106,7 @@ class SharedBucketTest {
         Set<String> listed = objects();
         List<SimDisk.Backup> original = copyVoters();
 
-        switchTo(log, copyFolders());
+        switchTo(log, copyVoters());
         if (!copyTrims) {
             switchTo(log, original);
         }
@@ -117,7 +117,6 @@ class SharedBucketTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/bucket-device-clone-deletes-objects.md")
     void aCloneOfAnIdleClustersMachinesDeletesNothingThatItLists() {
         KeptLog log = new KeptLog(cluster);
         publishAndArchive(log, "plain", 100);
@@ -141,7 +140,7 @@ class SharedBucketTest {
         log.trimAll();
         log.world.run(ofSeconds(5));
 
-        switchTo(log, copyFolders());
+        switchTo(log, copyVoters());
         cluster.await(log.weft.admin().releaseHold(HexFormat.of().toHexDigits(run)));
         log.world.run(ofSeconds(10));
 
@@ -149,22 +148,58 @@ class SharedBucketTest {
     }
 
     @Test
-    void votersThatMoveOneAtATimeAreNoCopy() {
+    void votersThatRestartOneAtATimeAreNoCopy() {
         KeptLog log = new KeptLog(cluster);
         publishAndArchive(log, "plain", 100);
         for (int node : VOTERS) {
             cluster.stop(node);
-            site.disk(node).restore(site.disk(node).backUp().inOtherFolders());
             cluster.start(node);
             cluster.awaitHealthy();
             log.world.run(ofSeconds(1));
         }
 
-        site.restartAll();
         log.trimAll();
         log.world.run(ofSeconds(10));
 
         assertThat(objects()).isEmpty();
+    }
+
+    @Test
+    void afterAFullStopOlderObjectsWaitForAReleaseAndNewerOnesDoNot() {
+        KeptLog log = new KeptLog(cluster);
+        publishAndArchive(log, "plain", 100);
+        Set<String> older = objects();
+
+        site.restartAll();
+        log.world.run(ofSeconds(5));
+        publishAndArchive(log, "plain", 100);
+        log.trimAll();
+        log.world.run(ofSeconds(10));
+
+        assertThat(objects()).filteredOn(name -> !name.startsWith("shared/")).hasSameElementsAs(older);
+        List<Status.Hold> holds =
+                log.awaitArchive("it is there", archive -> true).holds();
+        assertThat(holds).singleElement().matches(Status.Hold::awaitsRelease);
+        cluster.await(log.weft.admin().releaseHold(holds.get(0).id()));
+        log.world.run(ofSeconds(10));
+        assertThat(objects()).isEmpty();
+    }
+
+    @Test
+    void aCloneThatWasTakenDuringTheFirstUploadLeavesItsObjects() {
+        KeptLog log = new KeptLog(cluster);
+        log.world.objectStore().setUploadTime(ofSeconds(2));
+        log.publish("plain", 10);
+        log.world.runUntil("it uploads", ofSeconds(30), () -> cluster.metric("weft.archive.written.bytes") > 0);
+        List<SimDisk.Backup> clone = copyVoters();
+        log.awaitArchive("all is archived", archive -> archive.end() == 10);
+        Set<String> listed = objects();
+
+        switchTo(log, clone);
+        log.trimAll();
+        log.world.run(ofSeconds(130));
+
+        assertThat(objects()).containsAll(listed);
     }
 
     @Test
@@ -244,10 +279,6 @@ class SharedBucketTest {
 
     private Set<String> objects() {
         return Set.copyOf(cluster.world().objectStore().files().keySet());
-    }
-
-    private List<SimDisk.Backup> copyFolders() {
-        return copyVoters().stream().map(SimDisk.Backup::inOtherFolders).toList();
     }
 
     private List<SimDisk.Backup> copyVoters() {
