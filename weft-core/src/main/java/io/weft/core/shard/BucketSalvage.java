@@ -91,10 +91,9 @@ public final class BucketSalvage {
                 damaged.set(run.firstBucket(), run.endBucket());
             } else {
                 Arrays.fill(bases, run.firstBucket(), run.endBucket(), run.checkpoint());
-                if (!surviving.cuts().isEmpty()) {
-                    // Shards that still run will soon have these replaced and deleted.
-                    read(run.checkpoint().ref());
-                }
+                // Shards that still run will soon have these replaced and deleted, and a loss in the archive shows only
+                // later.
+                read(run.checkpoint().ref());
             }
         }
     }
