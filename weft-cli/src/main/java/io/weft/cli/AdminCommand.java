@@ -5,6 +5,7 @@ import io.weft.cli.common.ServerOptions;
 import io.weft.cli.common.UsageException;
 import io.weft.client.Admin;
 import io.weft.client.Weft;
+import io.weft.client.WeftException;
 import io.weft.protocol.admin.AccessMessages.KeyId;
 import io.weft.protocol.admin.AccessMessages.RevokeKey;
 import io.weft.protocol.front.AskPin;
@@ -12,13 +13,16 @@ import io.weft.protocol.front.Buckets;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.front.Survival;
 import io.weft.protocol.net.netty.Addresses;
+import io.weft.protocol.wire.Failure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -265,10 +269,25 @@ final class AdminCommand {
 
     /** Polls until nothing is left, and tells the user each time that what is left changes. */
     static void await(Admin admin, Function<Status.Report, String> left) throws InterruptedException {
+        await(() -> {
+            Status.Report report = admin.status().join();
+            return report.rootLeader() == 0 ? report.waitingFor() : left.apply(report);
+        });
+    }
+
+    /** The change goes on while no node answers, so that is no failure of it. */
+    static void await(Supplier<String> left) throws InterruptedException {
         String told = "";
         while (true) {
-            Status.Report report = admin.status().join();
-            String now = report.rootLeader() == 0 ? report.waitingFor() : left.apply(report);
+            String now;
+            try {
+                now = left.get();
+            } catch (CompletionException e) {
+                if (!(e.getCause() instanceof WeftException cause && new Failure(cause.code(), "").isPassing())) {
+                    throw e;
+                }
+                now = "a node to answer";
+            }
             if (now.isEmpty()) {
                 return;
             }

@@ -30,7 +30,7 @@ import picocli.CommandLine.Option;
             "Bring back the missing nodes or disks instead if you can."
         })
 final class RecoverCommand implements Callable<Integer> {
-    private static final int MOST_PLANS = 30;
+    private static final int MOST_TRIES = 30;
 
     @Mixin
     private ServerOptions server = new ServerOptions();
@@ -50,7 +50,7 @@ final class RecoverCommand implements Callable<Integer> {
     private boolean json;
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         try (Weft weft = server.builder().connectLazily()) {
             Status.Report report = weft.admin().status().join();
             if (report.rootLeader() == 0 && acceptsRepeats) {
@@ -59,15 +59,47 @@ final class RecoverCommand implements Callable<Integer> {
                                 + " recover them without that flag, and then run this again. Nothing has been changed");
             } else if (report.rootLeader() == 0) {
                 recoverRoot(weft, report);
-            } else if (!recoverSegments(weft, this::decide, PlannedRecovery::accept) && !acceptsRepeats) {
+            } else if (recoverSegments(weft, this::decide, PlannedRecovery::accept)) {
+                if (acceptsRepeats) {
+                    acceptRepeatsInNewHistory();
+                }
+            } else if (acceptsRepeats) {
+                acceptRepeats(weft);
+            } else {
                 throw new IllegalStateException("node " + report.rootLeader()
                         + " leads the root, and every segment has a copy, so there is nothing to recover");
-            } else if (acceptsRepeats) {
-                weft.admin().acceptRepeats().join();
-                System.err.println("Every name can be opened again.");
             }
         }
         return 0;
+    }
+
+    /** The recovery has ended its own client, and the history of {@code --history-id}. A new client may still meet a node that lags. */
+    private void acceptRepeatsInNewHistory() throws InterruptedException {
+        for (int tries = 1; ; tries++) {
+            try (Weft weft = Weft.builder(server.servers())
+                    .credentials(server.credentials())
+                    .connectLazily()) {
+                acceptRepeats(weft);
+                return;
+            } catch (CompletionException e) {
+                if (tries == MOST_TRIES || !hasCode(e, Failure.Code.OTHER_HISTORY)) {
+                    throw new IllegalStateException(
+                            "the recovery has been made, but names may still be refused."
+                                    + " Run `weft admin recover --accept-repeats`: " + Output.describe(e),
+                            e);
+                }
+                Thread.sleep(AdminCommand.POLL_MS);
+            }
+        }
+    }
+
+    private static void acceptRepeats(Weft weft) {
+        weft.admin().acceptRepeats().join();
+        System.err.println("Every name can be opened again.");
+    }
+
+    private static boolean hasCode(CompletionException thrown, Failure.Code code) {
+        return thrown.getCause() instanceof WeftException cause && cause.code() == code;
     }
 
     /** Says whether to go on with a plan. */
@@ -94,8 +126,7 @@ final class RecoverCommand implements Callable<Integer> {
                                 : "The log goes on in a new history. Restart its clients, and see `weft status`.");
                 return true;
             } catch (CompletionException e) {
-                if (plans == MOST_PLANS
-                        || !(e.getCause() instanceof WeftException cause && cause.code() == Failure.Code.FENCED)) {
+                if (plans == MOST_TRIES || !hasCode(e, Failure.Code.FENCED)) {
                     throw e;
                 }
                 System.err.println("Planning again: " + Output.describe(e));

@@ -91,7 +91,12 @@ final class TrimCommand implements Runnable {
             System.out.println(
                     (force ? weft.admin().forceTrim(position) : weft.admin().trim(position)).join());
             if (position == status.end() && status.rootLeader() != 0 && !status.ready()) {
-                goOnAfterLoss(weft);
+                try {
+                    goOnAfterLoss(weft);
+                } catch (CompletionException e) {
+                    System.err.println("weft: the log is trimmed, but may stay stopped, so see `weft status`: "
+                            + Output.describe(e));
+                }
             }
         }
     }

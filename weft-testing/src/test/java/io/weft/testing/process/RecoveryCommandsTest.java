@@ -129,6 +129,26 @@ class RecoveryCommandsTest {
     }
 
     @Test
+    void oneCommandGivesBothConsents() throws Exception {
+        Layout layout = new Layout().nodes(5).faults(1);
+        IntStream.rangeClosed(1, 5).forEach(node -> layout.set(node, "roles", node <= 3 ? "root,sequencer" : "broker"));
+        try (LocalCluster cluster = LocalCluster.temporary(folder, layout)) {
+            Cli weft = Cli.at(cluster.node(1).address());
+            weft.feed("a\nb\n", "publish --name n").expect(0);
+            String history;
+            try (Weft before = cluster.connect()) {
+                history = before.history();
+            }
+            loseDisks(cluster);
+
+            Cli.Ran recovery = weft.run("admin recover --accept-data-loss --accept-repeats --history-id", history);
+
+            assertThat(recovery.expect(0).err()).contains("in a new history", "Every name can be opened");
+            weft.feed("c\n", "publish --name n").expect(0);
+        }
+    }
+
+    @Test
     void aTokenThatCannotBeCheckedIsToldWhatWorks() throws Exception {
         try (LocalCluster cluster =
                 LocalCluster.temporary(folder, new Layout().nodes(3).faults(1).secure(true))) {
