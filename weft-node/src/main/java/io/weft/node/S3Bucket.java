@@ -29,14 +29,17 @@ import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
 
 /**
  * The files under a prefix of an S3 bucket. Its threads and its client are made when first needed. Requests wait for a thread, and
  * are bounded by the memory that their senders have taken for them.
  *
- * <p>Every failure but a missing file counts as passing, since an operator can mend wrong keys or a full bucket. It repeats no request.
+ * <p>Every failure but a missing file counts as passing, since an operator can mend wrong keys or a full bucket. So does an answer that is
+ * not what was asked for, as from a proxy: it must not pass for a damaged file or an empty folder. It repeats no request.
  */
 final class S3Bucket implements AutoCloseable {
     private static final int THREADS = 64;
@@ -44,6 +47,7 @@ final class S3Bucket implements AutoCloseable {
     /** Buffers of this size are pooled, where one for a whole section would be fresh memory each time. */
     private static final int PIECE_BYTES = 256 << 10;
 
+    private static final int PARTIAL_CONTENT = 206;
     private static final int BEYOND_THE_END = 416;
 
     private final String url;
@@ -100,6 +104,38 @@ final class S3Bucket implements AutoCloseable {
         return client;
     }
 
+    /** A store may give empty pages before the end. The library takes any body for a listing, even none. */
+    private List<String> firstPage(S3Client s3, String prefix, String after) throws IOException {
+        for (ListObjectsV2Response page : s3.listObjectsV2Paginator(list -> list.bucket(bucket)
+                .prefix(keyPrefix + prefix)
+                .startAfter(after.isEmpty() ? null : keyPrefix + after))) {
+            List<String> keys = page.contents().stream().map(S3Object::key).toList();
+            if (page.isTruncated() == null
+                    || !keys.stream()
+                            .allMatch(key -> key != null
+                                    && key.startsWith(keyPrefix + prefix)
+                                    && key.compareTo(keyPrefix + after) > 0)) {
+                break;
+            }
+            if (!keys.isEmpty() || !page.isTruncated()) {
+                return keys.stream()
+                        .map(key -> key.substring(keyPrefix.length()))
+                        .toList();
+            }
+        }
+        throw new IOException("the answer is not a listing of " + keyPrefix + prefix);
+    }
+
+    /** A store may answer with the whole file if that is just the range. */
+    private static boolean isRange(GetObjectResponse answer, long offset, int length) {
+        Long bytes = answer.contentLength();
+        return answer.sdkHttpResponse().statusCode() == PARTIAL_CONTENT
+                ? (bytes == null || (bytes > 0 && bytes <= length))
+                        && (answer.contentRange() == null
+                                || answer.contentRange().startsWith("bytes " + offset + "-"))
+                : offset == 0 && bytes != null && bytes == length;
+    }
+
     private final class OnLoop implements FileStore {
         private final Loop loop;
 
@@ -119,19 +155,25 @@ final class S3Bucket implements AutoCloseable {
         @Override
         public CompletableFuture<ByteBuf> get(String name, long offset, int length) {
             CompositeByteBuf bytes = loop.allocator().compositeDirectBuffer(Integer.MAX_VALUE);
-            String range = "bytes=" + offset + "-" + (offset + length - 1);
-            return run(s3 -> fill(bytes, s3, name, range, new byte[Math.min(length, PIECE_BYTES)]))
-                    .whenComplete((filled, thrown) -> {
-                        if (thrown != null) {
-                            bytes.release();
-                        }
-                    });
+            return run(s3 -> fill(bytes, s3, name, offset, length)).whenComplete((filled, thrown) -> {
+                if (thrown != null) {
+                    bytes.release();
+                }
+            });
         }
 
-        private ByteBuf fill(CompositeByteBuf bytes, S3Client s3, String name, String range, byte[] step)
+        private ByteBuf fill(CompositeByteBuf bytes, S3Client s3, String name, long offset, int length)
                 throws IOException {
+            String range = "bytes=" + offset + "-" + (offset + length - 1);
+            byte[] step = new byte[Math.min(length, PIECE_BYTES)];
             try (ResponseInputStream<GetObjectResponse> in =
                     s3.getObject(get -> get.bucket(bucket).key(keyPrefix + name).range(range))) {
+                if (!isRange(in.response(), offset, length)) {
+                    in.abort();
+                    throw new IOException(
+                            "the answer to a get of " + name
+                                    + " is not the range that was asked for. The store, and any proxy before it, must honour Range");
+                }
                 for (int read; (read = in.readNBytes(step, 0, step.length)) > 0; ) {
                     bytes.addComponent(true, loop.allocator().directBuffer(read).writeBytes(step, 0, read));
                 }
@@ -151,19 +193,9 @@ final class S3Bucket implements AutoCloseable {
                             Steps.cause(thrown).isPassing() ? failedFuture(thrown) : completedFuture(new Done()));
         }
 
-        /** A store may give empty pages before the end. */
         @Override
         public CompletableFuture<List<String>> list(String prefix, String after) {
-            return run(s3 -> s3
-                    .listObjectsV2Paginator(list -> list.bucket(bucket)
-                            .prefix(keyPrefix + prefix)
-                            .startAfter(after.isEmpty() ? null : keyPrefix + after))
-                    .stream()
-                    .filter(page -> !page.contents().isEmpty())
-                    .limit(1)
-                    .flatMap(page -> page.contents().stream())
-                    .map(file -> file.key().substring(keyPrefix.length()))
-                    .toList());
+            return run(s3 -> firstPage(s3, prefix, after));
         }
 
         private <T> CompletableFuture<T> run(Call<T> call) {

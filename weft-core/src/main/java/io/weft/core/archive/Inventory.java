@@ -8,6 +8,8 @@ import io.weft.core.catalog.GivenUp;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.host.Steps;
 import io.weft.protocol.admin.RecoveryMessages.PositionRange;
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Failure;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.charset.StandardCharsets;
@@ -26,8 +28,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Goes through a version of the manifest, and finds out which of its files and pages are still there. Only a store's own word makes an
- * object lost. Any other failure ends the inventory.
+ * Goes through a version of the manifest, and finds out which of its files and pages are still there. An object is lost only if the
+ * store neither lists nor gives it. Any other failure ends the inventory.
  */
 final class Inventory {
     /** In order, and without their filters. The whole log's that the brokers have trimmed are joined where they meet, since they may be millions. */
@@ -161,7 +163,25 @@ final class Inventory {
         }
         String folder = FileNames.folderOf(file.name());
         return (listedFolders.add(folder) ? list(folder, name -> unmet.add(hashOf(name))) : completedFuture(true))
-                .thenApply(listed -> unmet.remove(hashOf(file.name())));
+                .thenCompose(listed -> unmet.remove(hashOf(file.name()))
+                        ? completedFuture(true)
+                        : requireMissing(file.name()).thenApply(done -> false));
+    }
+
+    /** A listing that lacks an object which is there may also lack those that could stand in for lost ones. */
+    private CompletableFuture<Done> requireMissing(String name) {
+        return manifest.objectStore()
+                .thenCompose(store -> store.get(name, 0, 1))
+                .handle((bytes, thrown) -> {
+                    if (thrown == null) {
+                        bytes.release();
+                        throw new Steps.Stopped(new Failure(
+                                Failure.Code.UNAVAILABLE, "the store has " + name + ", but did not list it"));
+                    } else if (Steps.cause(thrown).code() != Failure.Code.NOT_FOUND) {
+                        throw new Steps.Stopped(Steps.cause(thrown));
+                    }
+                    return new Done();
+                });
     }
 
     private CompletableFuture<Void> list(String folder, Consumer<String> onName) {

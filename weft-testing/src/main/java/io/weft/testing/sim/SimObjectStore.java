@@ -31,6 +31,7 @@ public final class SimObjectStore {
     private double faultShare;
     private @Nullable Failure refusal;
     private final Set<String> locked = new HashSet<>();
+    private final Set<String> unlisted = new HashSet<>();
     private long requests;
     private long bytesRead;
 
@@ -65,6 +66,12 @@ public final class SimObjectStore {
 
     public void unlockAll() {
         locked.clear();
+    }
+
+    /** From now on listings lack just these files. */
+    public void leaveOutOfListings(Set<String> names) {
+        unlisted.clear();
+        unlisted.addAll(names);
     }
 
     /** The files themselves, for a test to lose, damage or put back. */
@@ -130,7 +137,7 @@ public final class SimObjectStore {
         @Override
         public CompletableFuture<List<String>> list(String prefix, String after) {
             return request(() -> files.tailMap(after, false).keySet().stream()
-                    .filter(name -> name.startsWith(prefix))
+                    .filter(name -> name.startsWith(prefix) && !unlisted.contains(name))
                     .limit(PAGE_NAMES)
                     .toList());
         }

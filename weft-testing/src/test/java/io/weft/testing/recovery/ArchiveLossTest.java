@@ -10,6 +10,7 @@ import io.weft.protocol.admin.RecoveryMessages.PositionRange;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.wire.Failure;
 import io.weft.testing.archive.KeptLog;
+import io.weft.testing.sim.SimObjectStore;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -306,6 +308,20 @@ class ArchiveLossTest {
         Publisher resumed = log.cluster.await(
                 log.weft.publisher().name("loader").acceptRepeats(isTrimmed).openAsync());
         assertThat(resumed.orderedBefore()).isEqualTo(isTrimmed ? 0 : 1);
+    }
+
+    @Test
+    void nothingIsGivenUpBecauseAListingLacksIt() {
+        start(true);
+        log.publish("filler", 8000);
+        log.awaitArchive("the disks are trimmed", archive -> archive.localStart() > 0 && archive.end() == 8000);
+        SimObjectStore store = log.world.objectStore();
+
+        store.leaveOutOfListings(Set.of(store.files().firstKey()));
+        assertThatThrownBy(damaged::plan).hasStackTraceContaining("did not list it");
+
+        store.leaveOutOfListings(Set.of());
+        assertThat(damaged.plan().plan().givesUpNothing()).isTrue();
     }
 
     @Test
