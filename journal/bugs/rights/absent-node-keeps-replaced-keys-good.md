@@ -11,10 +11,10 @@ still pass their keys round in any order. Any other replaced key, and a removed 
 
 **Test.** `NodeKeysTableTest.aNodeThatStaysAwayAfterARestoreKeepsNoOtherKeyGood` and `restoredNodesMayPassTheirKeysRoundInAnyOrder`.
 
-**Cost.** If one restored node got a new key and another got its old one, the second had to join first. That [locked voters out](restore-on-new-host-revokes-voters-key.md), so such keys now last until every voter has joined.
+**Cost.** If one restored node got a new key and another got its old one, the second had to join first. That [locked voters out](restore-on-new-host-revokes-voters-key.md), so such keys now last until every node has joined.
 
-**Open.** An absent voter or spare still keeps those keys good: the root cannot tell it from somebody who has stolen one. `weft admin revoke` ends one at once.
-`RestoredKeysTest.theOldKeyEndsWhileAVoterStaysAway` is expected to fail.
+**No rule of the root's can do better.** The state in which one test wanted a key revoked is one in which a late node may still bring it, and a revocation is for good.
+So the operator is asked: `weft status` names the nodes that are away and counts the keys, and `weft admin keys --revoke --keep CERTIFICATE` ends all but those that stay.
+`RestoredKeysTest.theOperatorIsAskedAboutTheOldKeyWhileAVoterStaysAway` replaces that test, and `NodeKeysTest.theOperatorSaysWhichKeysStayForARestoredNodeThatIsAway` runs the commands.
 
-**What a fix needs.** No rule of the root's will do: the state in which that test wants the key revoked is one in which a late voter may still bring it, and a revocation is for good.
-`weft restore` could refuse another node's key, but the manual of 0.4 lets nodes swap hosts. Or the handshake could admit such a key only with a secret from the restored folder. Neither has been built.
+**Not chosen.** `weft restore` could ask, but it runs once for each node, and the voters' logs must come out alike. It could refuse another node's key, but the manual lets nodes swap hosts.

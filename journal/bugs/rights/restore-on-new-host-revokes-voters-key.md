@@ -7,12 +7,12 @@ for good. Once the root then had no leader for 100 s.
 
 **Cause.** A node's first join with a new key revoked its old one at once, though a node that had not joined yet could have it.
 
-**Fix.** A key of the backup that its node does not come back with, or whose node is removed first, stays good until every member with the `root` role has joined or been removed.
+**Fix.** A key of the backup that its node does not come back with, or whose node is removed first, stays good until every member has joined or been removed.
 A key that a node has joined with since the restore ends as before.
 
 **Test.** `RestoredKeysTest.aLateVoterMayTakeTheOldHost`, `NodeKeysTest.aRestoredVoterMayBringTheKeyOfOneThatJoinedWithANewOne` and three in `NodeKeysTableTest`.
 
-**Cost.** While a voter or spare stays away after a restore, those keys stay good. The root's snapshot has them, in format 3 only.
+**Cost.** While a node stays away after a restore, those keys stay good, and [the operator is asked](absent-node-keeps-replaced-keys-good.md).
 
-**Open.** A node without the `root` role that brings such a key after all voters have joined is refused, and needs a new certificate, as in release 0.2. The root cannot tell
-it from somebody who has stolen the key. To wait for all nodes would let any absent one keep the keys good. `RestoredKeysTest.aLateBrokerMayTakeTheOldHost` is expected to fail.
+**The first fix** waited only for nodes with the `root` role, so any other that came later with such a key was refused. That was a guess, and ended with format 6.
+`RestoredKeysTest.aLateBrokerMayTakeTheOldHost` shows it.

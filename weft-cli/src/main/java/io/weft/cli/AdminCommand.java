@@ -38,7 +38,8 @@ import picocli.CommandLine.Parameters;
             TrimCommand.class,
             StartWithoutCommand.class,
             RecoverCommand.class,
-            BackupCommand.class
+            BackupCommand.class,
+            KeysCommand.class
         })
 final class AdminCommand {
     static final long POLL_MS = 200;

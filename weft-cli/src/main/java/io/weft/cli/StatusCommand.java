@@ -57,12 +57,14 @@ final class StatusCommand implements Callable<Integer> {
         List<ClusterSetting> settings;
         Optional<UnfitBrokers> disks;
         Optional<Boolean> behind;
+        String keys;
         try (NodeCaller caller = server.caller()) {
             report = caller.askAny(server.servers(), new Status(), TIMEOUT).corrected();
             history = caller.history().isKnown() ? caller.history().toString() : "";
             settings = report.rootLeader() == 0 ? List.of() : settings(caller);
             disks = report.rootLeader() == 0 ? Optional.empty() : BrokerDisks.findUnfit(caller, server.servers());
             behind = report.rootLeader() == 0 ? Optional.empty() : isRetentionBehind(caller);
+            keys = report.rootLeader() == 0 || json ? "" : KeysCommand.question(server, caller, TIMEOUT);
         }
         Optional<Survival> survival = disks.map(known -> Survival.of(report, known));
         if (json) {
@@ -86,6 +88,7 @@ final class StatusCommand implements Callable<Integer> {
                     settings,
                     disks.orElse(UnfitBrokers.NONE),
                     behind.orElse(false));
+            keys.lines().forEach(System.out::println);
         }
         if (report.rootLeader() == 0) {
             throw new IOException("the root has no leader, so this is only what node " + report.answeredBy()

@@ -3,6 +3,8 @@ package io.weft.client;
 import io.weft.client.context.Call;
 import io.weft.client.context.ClientContext;
 import io.weft.client.context.GuardedChange;
+import io.weft.protocol.admin.AccessMessages.LeftKeys;
+import io.weft.protocol.admin.AccessMessages.ListLeftKeys;
 import io.weft.protocol.admin.AccessMessages.ListUsers;
 import io.weft.protocol.admin.AdminChange;
 import io.weft.protocol.admin.AdminMessages.AcceptRepeats;
@@ -123,6 +125,11 @@ public final class Admin {
     }
 
     /** The root makes a long trim in steps, so that it never holds up the log. */
+    /** After a restore: the backup's keys that no node has taken, and that stay good while some node is away. */
+    public CompletableFuture<LeftKeys> leftKeys() {
+        return ask(new ListLeftKeys(), Times.REQUEST_NS);
+    }
+
     private CompletableFuture<Long> trim(Trim trim) {
         return change(trim)
                 .thenApply(Trimmed::start)

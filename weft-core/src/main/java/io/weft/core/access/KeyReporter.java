@@ -6,6 +6,7 @@ import io.weft.core.front.FrontRoutes;
 import io.weft.core.host.Host;
 import io.weft.core.view.Member;
 import io.weft.protocol.admin.AccessMessages.KeyId;
+import io.weft.protocol.admin.AccessMessages.ListLeftKeys;
 import io.weft.protocol.admin.AccessMessages.RevokeKey;
 import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
@@ -31,6 +32,7 @@ public final class KeyReporter {
 
     public static void addFrontRoutes(FrontRoutes front) {
         front.forwardAdmin(RevokeKey.class, request -> new NodeKeys.Revoke(request.key()));
+        front.onRequest(ListLeftKeys.class, FrontRoutes.asAdmin(request -> request));
     }
 
     /** {@code onRevoked} gets all the revoked keys, on the front's loop, whenever there may be more. */

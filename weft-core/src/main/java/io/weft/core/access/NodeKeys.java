@@ -11,6 +11,8 @@ import io.weft.core.view.Member;
 import io.weft.core.view.Upgrade;
 import io.weft.core.view.ViewChange;
 import io.weft.protocol.admin.AccessMessages.KeyId;
+import io.weft.protocol.admin.AccessMessages.LeftKeys;
+import io.weft.protocol.admin.AccessMessages.ListLeftKeys;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
@@ -20,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  * been removed or has joined with another. The revoked keys are a fact of the view, so every node hears of them.
  *
  * <p>A restore may put each node on another's host, with that host's key. A node that first joins with the key of one that is
- * still away leaves its own to that one. A key that a node gives up otherwise stays good until every voter has
- * joined, since one of those may have it, and the root may need that voter to elect a leader.
+ * still away leaves its own to that one. A key that a node gives up otherwise stays good until every node has
+ * joined, since one of those may have it. Only the operator can tell sooner that none has.
  */
 public final class NodeKeys implements RootPart {
     /** An operator's revocations are refused beyond this. Those of removed and replaced keys never are. */
@@ -76,6 +79,15 @@ public final class NodeKeys implements RootPart {
     public void register(Requests requests) {
         requests.command(UseKey.class, this::use);
         requests.command(Revoke.class, this::revoke);
+        requests.query(ListLeftKeys.class, query -> leftKeys());
+    }
+
+    /** A restored cluster soon has format 6, even while nodes are away. Until then a join could revoke a key that one of them needs. */
+    @Override
+    public @Nullable Failure admit(Request<?> command) {
+        return command instanceof UseKey && !restored.isEmpty() && !state.view().hasFormat(6)
+                ? Upgrade.UNFINISHED
+                : null;
     }
 
     @Override
@@ -117,9 +129,24 @@ public final class NodeKeys implements RootPart {
         return new Done();
     }
 
+    LeftKeys leftKeys() {
+        return new LeftKeys(
+                unclaimed.stream()
+                        .filter(key -> !keys.containsValue(key)
+                                && !restored.containsValue(key)
+                                && !revoked(state.view()).contains(key))
+                        .distinct()
+                        .toList(),
+                away().map(Member::id).toList());
+    }
+
+    private Stream<Member> away() {
+        return state.view().members().values().stream().filter(member -> !keys.containsKey(member.id()));
+    }
+
+    /** Before format 6, only voters were waited for. */
     private void retireUnclaimed() {
-        if (state.view().members().values().stream()
-                .allMatch(member -> !member.has(Role.ROOT) || keys.containsKey(member.id()))) {
+        if (away().noneMatch(member -> state.view().hasFormat(6) || member.has(Role.ROOT))) {
             while (!unclaimed.isEmpty()) {
                 retire(unclaimed.remove(0));
             }

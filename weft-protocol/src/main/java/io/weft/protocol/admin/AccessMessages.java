@@ -107,6 +107,18 @@ public final class AccessMessages {
     @Tag(0x9F5E61D9)
     public record RevokeKey(KeyId key) implements AdminChange<Done> {}
 
+    /** Asks which keys of a backup no restored node has taken. They stay good while a node that could bring one is away. */
+    @Tag(0x9F5E61DA)
+    public record ListLeftKeys() implements Request<LeftKeys> {
+        @Override
+        public int release() {
+            return 6;
+        }
+    }
+
+    /** {@code awayNodes} have neither joined since the restore nor been removed. */
+    public record LeftKeys(List<KeyId> keys, List<Integer> awayNodes) {}
+
     /** SHA-256, in hex. Tokens are 256 random bits, so they need no salt and no slow hash. */
     public static String hash(String token) {
         return sha256(token.getBytes(UTF_8));

@@ -11,6 +11,7 @@ import io.weft.client.Publisher;
 import io.weft.client.Reader;
 import io.weft.client.Weft;
 import io.weft.core.host.NodeSettings;
+import io.weft.protocol.admin.AccessMessages.KeyId;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
@@ -123,6 +124,41 @@ class NodeKeysTest {
         await(() -> isRevoked("node-3"));
         assertThat(cluster.nodes()).allMatch(LocalNode::isRunning);
         assertThat(admin.run("read").expect(0).lines()).containsExactly("a", "b");
+    }
+
+    @Test
+    void theOperatorSaysWhichKeysStayForARestoredNodeThatIsAway() throws Exception {
+        start(new Layout().nodes(4).set(4, "roles", "broker"));
+        Path backup = folder.resolve("backup");
+        admin.run("admin backup", backup).expect(0);
+        for (LocalNode node : cluster.nodes()) {
+            node.kill();
+            node.wipe();
+            admin.run("restore --config", node.settingsFile(), backup).expect(0);
+        }
+        for (int node : List.of(1, 2)) {
+            Authority.open(cluster.folder()).issueNode("new-" + node, List.of("127.0.0.1"));
+            cluster.node(node).set(Map.of("tls.cert", "new-" + node + ".pem", "tls.key", "new-" + node + ".key"));
+        }
+        for (int node : List.of(1, 2, 3)) {
+            cluster.node(node).start();
+        }
+        await(() -> admin.run("status")
+                .out()
+                .contains("left 2 keys that no node uses. They stay good while nodes [4] are away"));
+
+        assertThat(admin.run("admin keys --revoke --keep", file("node-1.pem"))
+                        .expect(0)
+                        .lines())
+                .containsExactlyInAnyOrder(
+                        KeyId.of(file("node-1.pem")).hex() + " stays good",
+                        KeyId.of(file("node-2.pem")).hex() + " is revoked");
+
+        await(() -> isRevoked("node-2"));
+        cluster.node(4).set(Map.of("tls.cert", "node-1.pem", "tls.key", "node-1.key"));
+        cluster.node(4).start();
+        await(() -> isRevoked("node-4"));
+        assertThat(isRevoked("node-1")).isFalse();
     }
 
     /** The steps of docs/security.md. */

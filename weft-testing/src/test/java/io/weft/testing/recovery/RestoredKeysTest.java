@@ -4,13 +4,16 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.client.Admin;
 import io.weft.protocol.admin.AccessMessages.KeyId;
+import io.weft.protocol.admin.AccessMessages.LeftKeys;
+import io.weft.protocol.admin.AccessMessages.RevokeKey;
 import io.weft.testing.cluster.SimCluster;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores in which node 1 moves to a new host, and so to a new key. In the backup, each node's key is its number. */
 class RestoredKeysTest {
@@ -46,7 +49,6 @@ class RestoredKeysTest {
     }
 
     @Test
-    @ExpectedToFail("rights/restore-on-new-host-revokes-voters-key")
     void aLateBrokerMayTakeTheOldHost() {
         start(2, 2);
         start(broker, 1);
@@ -56,11 +58,16 @@ class RestoredKeysTest {
     }
 
     @Test
-    @ExpectedToFail("rights/absent-node-keeps-replaced-keys-good")
-    void theOldKeyEndsWhileAVoterStaysAway() {
+    void theOperatorIsAskedAboutTheOldKeyWhileAVoterStaysAway() {
         start(broker, broker);
+        Admin admin = site.client().admin();
+
+        assertThat(cluster.await(admin.leftKeys())).isEqualTo(new LeftKeys(List.of(key(1)), List.of(2)));
+        cluster.await(admin.change(new RevokeKey(key(1))));
+        cluster.world().run(ofSeconds(1));
 
         assertThat(revoked).containsExactly(key(1));
+        assertThat(cluster.await(admin.leftKeys()).keys()).isEmpty();
     }
 
     private void start(int node, int key) {

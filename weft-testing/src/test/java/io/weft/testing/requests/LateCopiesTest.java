@@ -89,6 +89,7 @@ class LateCopiesTest {
             "Interest",
             "KeepMember",
             "ListGroups",
+            "ListLeftKeys",
             "ListSettings",
             "ListUnfitBrokers",
             "ListTopics",
