@@ -13,6 +13,7 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,9 @@ import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.regions.providers.AwsProfileRegionProvider;
+import software.amazon.awssdk.regions.providers.AwsRegionProviderChain;
+import software.amazon.awssdk.regions.providers.SystemSettingsRegionProvider;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
@@ -33,6 +37,7 @@ import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /**
  * The files under a prefix of an S3 bucket. Its threads and its client are made when first needed. Requests wait for a thread, and
@@ -48,6 +53,7 @@ final class S3Bucket implements AutoCloseable {
     private static final int PIECE_BYTES = 256 << 10;
 
     private static final int PARTIAL_CONTENT = 206;
+    private static final int FORBIDDEN = 403;
     private static final int BEYOND_THE_END = 416;
 
     private final String url;
@@ -97,7 +103,11 @@ final class S3Bucket implements AutoCloseable {
             if (!endpoint.isEmpty()) {
                 builder.endpointOverride(URI.create(endpoint))
                         .forcePathStyle(true)
-                        .region(Region.of(System.getenv().getOrDefault("AWS_REGION", "us-east-1")));
+                        .region(new AwsRegionProviderChain(
+                                        new SystemSettingsRegionProvider(),
+                                        new AwsProfileRegionProvider(),
+                                        () -> Region.US_EAST_1)
+                                .getRegion());
             }
             client = builder.build();
         }
@@ -126,6 +136,15 @@ final class S3Bucket implements AutoCloseable {
         throw new IOException("the answer is not a listing of " + keyPrefix + prefix);
     }
 
+    /** A bucket with Object Lock takes no file without a checksum, and this is the one that all stores know. */
+    private static String md5Of(ByteBuf bytes) {
+        try {
+            return Md5Utils.md5AsBase64(new ByteBufInputStream(bytes.duplicate()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     /** A store may answer with the whole file if that is just the range. */
     private static boolean isRange(GetObjectResponse answer, long offset, int length) {
         Long bytes = answer.contentLength();
@@ -147,7 +166,8 @@ final class S3Bucket implements AutoCloseable {
         public CompletableFuture<Done> put(String name, ByteBuf bytes) {
             RequestBody body = RequestBody.fromContentProvider(
                     () -> new ByteBufInputStream(bytes.duplicate()), bytes.readableBytes(), "application/octet-stream");
-            return run(s3 -> s3.putObject(put -> put.bucket(bucket).key(keyPrefix + name), body))
+            return run(s3 -> s3.putObject(
+                            put -> put.bucket(bucket).key(keyPrefix + name).contentMD5(md5Of(bytes)), body))
                     .whenComplete((stored, thrown) -> bytes.release())
                     .thenApply(stored -> new Done());
         }
@@ -178,7 +198,13 @@ final class S3Bucket implements AutoCloseable {
                     bytes.addComponent(true, loop.allocator().directBuffer(read).writeBytes(step, 0, read));
                 }
             } catch (S3Exception e) {
-                if (e.statusCode() != BEYOND_THE_END) {
+                // Some stores refuse a missing file to those who may list only a prefix.
+                if (e.statusCode() == FORBIDDEN && !firstPage(s3, name, "").contains(name)) {
+                    throw NoSuchKeyException.builder()
+                            .message("there is no " + name)
+                            .cause(e)
+                            .build();
+                } else if (e.statusCode() != BEYOND_THE_END) {
                     throw e;
                 }
             }

@@ -3,10 +3,12 @@ package io.weft.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpServer;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.weft.core.host.FileStore;
 import io.weft.core.host.Steps;
 import io.weft.protocol.net.netty.Credentials;
@@ -14,6 +16,8 @@ import io.weft.protocol.net.netty.Transport;
 import io.weft.protocol.wire.Failure;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -21,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -60,6 +65,7 @@ class S3BucketTest {
         server.stop(0);
         transport.close();
         KEYS.keySet().forEach(System::clearProperty);
+        System.clearProperty("aws.configFile");
     }
 
     @Test
@@ -112,6 +118,47 @@ class S3BucketTest {
         assertThat(failureOf(store.get("a/1", 0, 4)))
                 .matches(Failure::isPassing)
                 .matches(failure -> failure.message().contains("Range"));
+    }
+
+    @Test
+    void aRefusedFileIsMissingOnlyIfAListingLacksItToo() {
+        List<Answer> listings = List.of(
+                new Answer(200, listing("weft/a/12")),
+                new Answer(200, listing("weft/a/1")),
+                new Answer(200, ""),
+                new Answer(403, error("AccessDenied")));
+
+        assertThat(listings.stream().map(listing -> {
+                    answer(403, error("AccessDenied"));
+                    answers.add(listing);
+                    return failureOf(store.get("a/1", 0, 4)).code();
+                }))
+                .containsExactly(
+                        Failure.Code.NOT_FOUND,
+                        Failure.Code.UNAVAILABLE,
+                        Failure.Code.UNAVAILABLE,
+                        Failure.Code.UNAVAILABLE);
+    }
+
+    @Test
+    void aPutHasTheChecksumThatObjectLockNeeds() {
+        answer(200, "");
+
+        store.put("a/1", Unpooled.copiedBuffer("abc", UTF_8)).join();
+
+        assertThat(requests.remove().getFirst("Content-MD5")).isEqualTo("kAFQmDzST7DWlj99KOF/cg==");
+    }
+
+    @Test
+    void aProfilesRegionSignsRequestsToAnEndpoint(@TempDir Path folder) throws IOException {
+        assumeThat(System.getenv()).doesNotContainKeys("AWS_REGION", "AWS_PROFILE");
+        Path profile = Files.writeString(folder.resolve("config"), "[default]\nregion = eu-north-1\n");
+        System.setProperty("aws.configFile", profile.toString());
+        answer(200, listing());
+
+        store.list("a/", "").join();
+
+        assertThat(requests.remove().getFirst("Authorization")).contains("/eu-north-1/");
     }
 
     private String read(long offset, int length) {
