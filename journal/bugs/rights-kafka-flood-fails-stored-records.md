@@ -1,6 +1,6 @@
 # Under a lasting flood over its quota, Kafka's producer reports many stored records as failed
 
-**Open.** Found by an independent test of rights and quotas.
+**Fixed,** but for what no server can know. Found by an independent test of rights and quotas.
 
 **How it showed.** Ten Java producers offered five times their quota. Of 14,154 stored records, 6,512 were reported as failed.
 
@@ -13,11 +13,26 @@ But it [made producers fail that kept within their quota](changes-prepayment-fai
 **Tried, and not kept.** Nothing was paid ahead, but each answer's pause reached to the end of its user's queue and of all earlier pauses. In one run on a busy machine, 480 of 6,340 stored records were reported as failed.
 That is under half of the quota, so more records expired than before. A raised quota would also wait for the pauses.
 
-| Option, on paper | Why not |
-| --- | --- |
-| Read at once and pause afterwards, as Kafka does | A user would be ahead of its quota by five requests for each connection |
-| Refuse a request that has waited, so that only live batches come again | A producer with few retries would lose records to a quota |
+**Fix.** Read, answer, then pause, and carry the excess as debt: see `Bursts`. A connection's turn is for the five requests that its client can have under way. They are read at once, and each leaves a debt
+in its user's line, where the request would have waited. The answer says how long the node needs for that line. A client that sits the pause out gets its next turn at once.
+Only bytes that have come are charged, which is where paying ahead went wrong. The debts take turns with the user's other clients, which a debt in the bucket itself would have shut out.
 
-**Test.** `KafkaQuotaTest.recordsThatExpireInAFloodHaveNotBeenStored` is expected to fail.
+| The same flood, one run each | Stored | Of those, reported as failed |
+| --- | --- | --- |
+| c8f3c50e | 14,154 | 6,512 |
+| With turns that lasted | 16,718 | 80 |
+| With turns as they are now | 16,845 | 0 |
 
-**What is left to try.** Pay ahead only on proof of a backlog, and give back what is not used. A batch can still expire between its send and its answer, since no request says when that will be.
+**Wrong guesses.**
+
+- At first a turn lasted for five requests whenever they came. Then 200 connections with one request under way each ran far ahead of their quota, and `UserGateTest` failed. A turn now ends when its requests are answered.
+- On paper, a pause of the whole backlog holds up a user who is within its quota, since a node's share is small until the root has heard of the demand. So no pause is longer than the connection has been short.
+  Such a client comes back early, which is why it may owe two turns.
+
+**Cost.** A user can be ahead of its quota by ten requests for each Kafka connection, once, and pays that back. A raised quota takes hold when the pauses end.
+
+**Tests.** `KafkaQuotaTest.recordsThatExpireInAFloodHaveNotBeenStored` fails without the fix. `UserGateTest` has 1, 3 and 30 producers that get their quota with nothing left unread.
+
+**What remains, and why no fix exists.** Java's producer fails a batch when `delivery.timeout.ms` has passed since its creation, even while the batch is under way. The request does not say when that is:
+a record's timestamp is the program's to choose, and the setting is not sent. So take two runs with the same bytes at the same times, in one of which the batch expires a moment after it was sent. The listener must
+treat both alike, and it must store the other one. Kafka has the same limit. The window is now one round trip and one commit, where it was the wait in line.

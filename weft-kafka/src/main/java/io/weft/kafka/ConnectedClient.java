@@ -386,13 +386,12 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
             }
             CompletableFuture<ByteBuf> answered = producer.produce(peer.caller(exchange.header, principal), produce)
                     .thenApply(response ->
-                            produce.acks() == 0 ? silence(response) : exchange.encodeProduce(response, lane, user()));
+                            produce.acks() == 0 ? silence(response) : exchange.encodeProduce(response, lane));
             if (produce.acks() != 0 && produce.timeoutMs() > 0) {
                 Loop.Timer timer = lane.loop()
                         .schedule(
                                 MILLISECONDS.toNanos(produce.timeoutMs()),
-                                () -> respond(
-                                        exchange, exchange.encodeProduce(Refusals.ofLateSend(request), lane, user())));
+                                () -> respond(exchange, exchange.encodeProduce(Refusals.ofLateSend(request), lane)));
                 answered.whenComplete((response, thrown) -> timer.cancel());
             }
             holding = null;

@@ -24,10 +24,11 @@ final class Exchange {
         this.frame = frame;
     }
 
-    ByteBuf encodeProduce(ProduceResponseData body, Lane lane, String user) {
-        long waitedNs = frame.waitedNs();
-        body.setThrottleTimeMs(
-                Math.max(lane.requests().throttleMs(waitedNs), lane.users().throttleMs(user, waitedNs)));
+    ByteBuf encodeProduce(ProduceResponseData body, Lane lane) {
+        UserGate.Pass pass = frame.pass();
+        body.setThrottleTimeMs(Math.max(
+                lane.requests().throttleMs(frame.waitedNs()),
+                pass == null ? 0 : lane.users().throttleMs(pass)));
         return encode(Refusals.forVersion(body, header.apiVersion()));
     }
 

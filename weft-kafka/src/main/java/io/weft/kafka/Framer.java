@@ -57,6 +57,7 @@ final class Framer {
     private final RequestQueue.Place place;
     private final Pace pace = new Pace();
     private final SendDeadline deadline = new SendDeadline();
+    private final Bursts bursts = new Bursts();
     private long head;
     private int headBytes;
     private int size;
@@ -269,7 +270,7 @@ final class Framer {
         waitedNs = 0;
         if (isProduce() && !client.user().isEmpty()) {
             queuedNs = lane.loop().nowNs();
-            pass = lane.users().enter(client.user(), size - toSkip, () -> {
+            pass = lane.users().enter(client.user(), size - toSkip, bursts, () -> {
                 endWait();
                 resume();
             });

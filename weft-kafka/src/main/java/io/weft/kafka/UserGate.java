@@ -9,13 +9,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one lane's users apart, before their produce requests join the {@link RequestQueue}. A request is not read while its user's quota is
- * spent. Nor is it while several users have filled the {@link UserWindow} and its own has an even part of that, since the brokers see all of a listener's
+ * spent, unless it is part of a {@link Bursts burst}, whose debt then waits in its place. Nor is it while several users have filled the {@link UserWindow} and its own has an even part of that, since the brokers see all of a listener's
  * batches as one client's, and would serve them by partition.
  *
- * <p>It has one entry for each connection that waits, and one for each user with requests under way.
+ * <p>It has one entry for each connection that waits and for each debt, and one for each user with requests under way.
  */
 final class UserGate {
     /** A request that takes so many windows is held up by something else, such as its own link, and no longer counts. */
@@ -37,12 +38,17 @@ final class UserGate {
     static final class Pass {
         private final User user;
         private final int bytes;
-        private final Runnable onAdmitted;
+        private final Bursts bursts;
+
+        /** Null for a debt: a request that has been read, and only waits to be paid for. */
+        private final @Nullable Runnable onAdmitted;
+
         private BooleanSupplier givesUp = () -> false;
         private long admittedNs;
         private boolean admitted;
 
-        private Pass(User user, int bytes, Runnable onAdmitted) {
+        private Pass(User user, int bytes, Bursts bursts, @Nullable Runnable onAdmitted) {
+            this.bursts = bursts;
             this.user = user;
             this.bytes = bytes;
             this.onAdmitted = onAdmitted;
@@ -66,17 +72,23 @@ final class UserGate {
     }
 
     /** {@code onAdmitted} runs only if the pass is not admitted at once. */
-    Pass enter(String name, int bytes, Runnable onAdmitted) {
+    Pass enter(String name, int bytes, Bursts bursts, Runnable onAdmitted) {
         if (!name.equals(lastUser)) {
             sharedUntilNs = lastUser.isEmpty() ? sharedUntilNs : loop.nowNs() + SHARED_NS;
             lastUser = name;
         }
         User user = users.computeIfAbsent(name, User::new);
-        Pass pass = new Pass(user, bytes, onAdmitted);
+        Pass pass = new Pass(user, bytes, bursts, onAdmitted);
+        bursts.onRequest(loop.nowNs(), quotas.isAmple(name));
         if (user.waiting.isEmpty() && user.hasRoom()) {
+            quotas.spend(name, bytes);
+            user.admit(pass);
+        } else if (bursts.mayBorrow() && quotas.isLimited(name) && user.fitsWindow()) {
+            bursts.borrow();
+            user.enqueue(new Pass(user, bytes, bursts, null));
             user.admit(pass);
         } else {
-            user.waiting.add(pass);
+            user.enqueue(pass);
         }
         return pass;
     }
@@ -95,19 +107,18 @@ final class UserGate {
 
     void leave(Pass pass) {
         User user = pass.user;
-        user.waiting.remove(pass);
+        pass.bursts.onEnded();
+        user.dequeue(pass);
         user.discount(pass);
         if (!user.waiting.isEmpty()) {
             loop.afterTurn(user::onTurn);
-        } else if (user.admittedBytes == 0) {
-            users.remove(user.name, user);
-            quotas.leave(user.name, user);
         }
+        user.leaveIfIdle();
     }
 
-    /** How long a client should send nothing because of its quota, whose request waited so long to be read. */
-    int throttleMs(String user, long waitedNs) {
-        return (int) (Math.min(waitedNs, quotas.waitNs(user)) / 1_000_000);
+    /** How long a client should send nothing because of its quota, from the answer to this request on. */
+    int throttleMs(Pass pass) {
+        return pass.bursts.pauseMs(loop.nowNs(), quotas.backlogNs(pass.user.name));
     }
 
     private final class User implements Throttle.Waiter {
@@ -125,19 +136,46 @@ final class UserGate {
         public void onTurn() {
             while (!waiting.isEmpty() && hasRoom()) {
                 Pass first = waiting.iterator().next();
-                waiting.remove(first);
-                if (!first.givesUp.getAsBoolean()) {
+                dequeue(first);
+                if (first.onAdmitted == null) {
+                    quotas.spend(name, first.bytes);
+                    first.bursts.onPaid();
+                } else if (!first.givesUp.getAsBoolean()) {
+                    quotas.spend(name, first.bytes);
+                    first.bursts.onTurn();
                     admit(first);
                     first.onAdmitted.run();
                 }
             }
+            leaveIfIdle();
+        }
+
+        void enqueue(Pass pass) {
+            waiting.add(pass);
+            quotas.addQueued(name, pass.bytes);
+        }
+
+        void dequeue(Pass pass) {
+            if (waiting.remove(pass)) {
+                quotas.addQueued(name, -pass.bytes);
+            }
+        }
+
+        void leaveIfIdle() {
+            if (waiting.isEmpty() && admittedBytes == 0) {
+                users.remove(name, this);
+                quotas.leave(name, this);
+            }
         }
 
         boolean hasRoom() {
-            return (loop.nowNs() >= sharedUntilNs || fitsWindow()) && quotas.admits(name, this);
+            return fitsWindow() && quotas.admits(name, this);
         }
 
-        private boolean fitsWindow() {
+        boolean fitsWindow() {
+            if (loop.nowNs() >= sharedUntilNs) {
+                return true;
+            }
             double windowBytes = bytesPerS.getAsDouble() * window.currentNs() / 1e9;
             while (allAdmittedBytes >= windowBytes && admittedBytes >= windowBytes / users.size()) {
                 Pass oldest = counted.iterator().next();
@@ -174,7 +212,6 @@ final class UserGate {
             counted.add(pass);
             admittedBytes += pass.bytes;
             allAdmittedBytes += pass.bytes;
-            quotas.spend(name, pass.bytes);
         }
     }
 }

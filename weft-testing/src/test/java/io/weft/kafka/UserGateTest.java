@@ -10,11 +10,17 @@ import io.weft.protocol.quota.Accounts;
 import io.weft.protocol.quota.Direction;
 import io.weft.protocol.quota.Throttle;
 import io.weft.testing.sim.SimWorld;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Users' connections that always have another request, in front of a cluster that stores ten megabytes a second. */
 class UserGateTest {
@@ -56,7 +62,8 @@ class UserGateTest {
 
     @Test
     void aRequestThatStandsStillDoesNotHoldUpItsUsersOthers() {
-        loop.execute(() -> List.of("logs", "shop").forEach(user -> gate.enter(user, BYTES_PER_S, () -> {})));
+        loop.execute(
+                () -> List.of("logs", "shop").forEach(user -> gate.enter(user, BYTES_PER_S, new Bursts(), () -> {})));
         connect("shop", 8);
 
         world.run(ofSeconds(2));
@@ -77,12 +84,85 @@ class UserGateTest {
                 .allSatisfy(bytes -> assertThat(bytes).isCloseTo(300_000_000, withinPercentage(10)));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 30})
+    void producersThatPauseWhenToldGetTheirQuotaAndLeaveNothingUnread(int connections) {
+        accounts.of("logs").publish().setRate(1e6, Pace.TICK_NS, loop.nowNs());
+        List<Producer> producers =
+                Stream.generate(Producer::new).limit(connections).toList();
+        producers.forEach(producer -> loop.execute(producer::send));
+        world.run(ofSeconds(60));
+        long beforeBytes = storedBytes.get("logs");
+        producers.forEach(producer -> producer.longestUnreadNs = 0);
+
+        world.run(ofSeconds(300));
+
+        assertThat(storedBytes.get("logs") - beforeBytes).isCloseTo(300_000_000, withinPercentage(3));
+        assertThat(producers).allMatch(producer -> producer.longestUnreadNs == 0);
+        assertThat(storedBytes.get("logs")).isLessThan(360_000_000L + (10L * connections + 6) * BYTES);
+    }
+
+    @Test
+    void theirUsersOtherClientsStillGetTurns() {
+        accounts.of("logs").publish().setRate(1e6, Pace.TICK_NS, loop.nowNs());
+        Stream.generate(Producer::new).limit(10).forEach(producer -> loop.execute(producer::send));
+        world.run(ofSeconds(60));
+        Throttle broker = new Throttle(loop, accounts, Direction.PUBLISH);
+        AtomicBoolean served = new AtomicBoolean();
+
+        loop.execute(() -> broker.inTurn("logs", () -> served.set(true)));
+
+        world.runUntil("a broker may call that user", ofSeconds(1), served::get);
+    }
+
+    /** As Java's client: five requests are under way, and none is sent during a pause. */
+    private final class Producer {
+        private final Bursts bursts = new Bursts();
+        private final Queue<Long> unreadSinceNs = new ArrayDeque<>();
+        private UserGate.Pass reading;
+        private int underWay;
+        private long pausedUntilNs = Long.MIN_VALUE;
+        private long longestUnreadNs;
+
+        void send() {
+            for (; underWay < 5 && loop.nowNs() >= pausedUntilNs; underWay++) {
+                unreadSinceNs.add(loop.nowNs());
+            }
+            read();
+        }
+
+        private void read() {
+            if (reading == null && !unreadSinceNs.isEmpty()) {
+                reading = gate.enter("logs", BYTES, bursts, this::store);
+                if (reading.isAdmitted()) {
+                    store();
+                }
+            }
+        }
+
+        private void store() {
+            UserGate.Pass pass = reading;
+            reading = null;
+            longestUnreadNs = Math.max(longestUnreadNs, loop.nowNs() - unreadSinceNs.remove());
+            loop.schedule(5_000_000, () -> {
+                storedBytes.merge("logs", (long) BYTES, Long::sum);
+                long pauseNs = gate.throttleMs(pass) * 1_000_000L;
+                gate.onAnswered(pass);
+                underWay--;
+                pausedUntilNs = Math.max(pausedUntilNs, loop.nowNs() + pauseNs);
+                loop.schedule(pauseNs, this::send);
+            });
+            read();
+        }
+    }
+
     private void connect(String user, int connections) {
         IntStream.range(0, connections).forEach(i -> loop.execute(new Sender(user)::send));
     }
 
     private final class Sender {
         private final String user;
+        private final Bursts bursts = new Bursts();
         private UserGate.Pass pass;
 
         Sender(String user) {
@@ -90,7 +170,7 @@ class UserGateTest {
         }
 
         void send() {
-            pass = gate.enter(user, BYTES, this::store);
+            pass = gate.enter(user, BYTES, bursts, this::store);
             if (pass.isAdmitted()) {
                 store();
             }

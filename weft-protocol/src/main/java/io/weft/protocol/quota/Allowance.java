@@ -16,6 +16,7 @@ public final class Allowance {
     private long movedBytes;
     private double paidBytes;
     private long emptyNs;
+    private long queuedBytes;
     private @Nullable Runnable onEmpty;
 
     /**
@@ -62,6 +63,16 @@ public final class Allowance {
     /** When the debt will be paid, at the present rate. */
     public long waitNs(long nowNs) {
         return (long) (Math.max(0, 1 - spareBytes(nowNs)) * 1e9 / bytesPerS);
+    }
+
+    /** Counts bytes that wait in some loop's line to be spent, or with a negative number have left it. */
+    public synchronized void addQueued(long bytes) {
+        queuedBytes = Math.max(0, queuedBytes + bytes);
+    }
+
+    /** When those will be paid too. */
+    public synchronized long backlogNs(long nowNs) {
+        return waitNs(nowNs) + (long) (queuedBytes * 1e9 / bytesPerS);
     }
 
     /** Counts bytes that have been published or read. */

@@ -53,6 +53,10 @@ public final class Throttle {
         };
     }
 
+    public boolean isLimited(String user) {
+        return !user.isEmpty() && allowance(user).isLimited();
+    }
+
     /** Whether a user is well within its quota, so that bytes which it may not use are worth sending. */
     public boolean isAmple(String user) {
         return user.isEmpty() || spareBytes(user) > allowance(user).depthBytes() / 2;
@@ -117,6 +121,17 @@ public final class Throttle {
 
     public long waitNs(String user) {
         return user.isEmpty() ? 0 : allowance(user).waitNs(loop.nowNs());
+    }
+
+    /** See {@link Allowance#addQueued}. */
+    public void addQueued(String user, long bytes) {
+        if (!user.isEmpty()) {
+            allowance(user).addQueued(bytes);
+        }
+    }
+
+    public long backlogNs(String user) {
+        return user.isEmpty() ? 0 : allowance(user).backlogNs(loop.nowNs());
     }
 
     public void spend(String user, long bytes) {

@@ -35,7 +35,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Kafka's clients under their user's quota. */
 @Timeout(180)
@@ -151,7 +150,6 @@ class KafkaQuotaTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/rights-kafka-flood-fails-stored-records.md")
     void recordsThatExpireInAFloodHaveNotBeenStored() throws Exception {
         Set<String> failed = ConcurrentHashMap.newKeySet();
         try (KafkaProducer<String, String> producer = cluster.producer(SecureLines.login(
