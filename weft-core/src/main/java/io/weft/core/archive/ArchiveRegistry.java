@@ -369,7 +369,9 @@ public final class ArchiveRegistry implements RootPart {
             end(lease, replaced.added().stream().map(FileEntry::stored).toList());
             remove(replaced.removed(), manifest::freeReplaced);
             replaced.added().forEach(manifest::add);
-            kept.put(requireNonNull(kept.find(lease.task().series())).with(replaced.tidied()));
+            KeptTopic tidied = requireNonNull(kept.find(lease.task().series())).with(replaced.tidied());
+            kept.put(tidied);
+            topics.onCleaned(tidied.name());
         } else if (result instanceof Expired expired) {
             end(lease, List.of());
             onExpired(lease.task(), expired);

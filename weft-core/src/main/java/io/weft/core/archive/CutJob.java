@@ -58,7 +58,7 @@ record CutJob(Job job, JobInput input, JobFiles files) {
             return Merge.run(
                     job.loop,
                     List.of(file),
-                    new Merge.Rules(plain, Long.MAX_VALUE, 0, 0, 0),
+                    Merge.Rules.joining(plain, 0, 0),
                     written -> files.store(input.task().series(), written).thenAccept(added::add));
         });
     }

@@ -395,7 +395,11 @@ final class JobPlanner {
         for (KeptTopic kept : next) {
             tidiedSeries = kept.series();
             Task task = new Task(Task.Kind.TIDY, kept.series(), 0, 0);
-            if (new TidyRules(requireNonNull(archive.topics.find(kept.name())), kept, archive.tidyClock.nowMs())
+            if (new TidyRules(
+                                    requireNonNull(archive.topics.find(kept.name())),
+                                    kept,
+                                    archive.tidyClock.nowMs(),
+                                    archive.root.view())
                             .isDue(archive.catalog.isCrowded())
                     && mayBegin(task)) {
                 return Optional.of(task);

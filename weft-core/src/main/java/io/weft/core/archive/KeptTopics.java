@@ -103,8 +103,8 @@ final class KeptTopics {
         }
     }
 
-    long cleanTo(String name) {
-        KeptTopic topic = find(name);
-        return topic == null ? 0 : topic.tidied().cleaned().cleanTo();
+    long cleanTo(Topic topic) {
+        KeptTopic kept = find(topic.name());
+        return kept == null ? 0 : kept.cleanTo(topic);
     }
 }

@@ -47,7 +47,8 @@ final class TidyJob {
         this.files = files;
         this.kept = input.topics().get(0);
         this.topic = requireNonNull(topics.topic(kept.name()));
-        this.rules = new TidyRules(topic, kept, input.wallMs());
+        this.rules =
+                new TidyRules(topic, kept, input.wallMs(), job.worker.cluster().view());
         this.cleaned = kept.tidied().cleaned();
         this.smallFrom = kept.tidied().smallFrom();
         this.seenFiles = kept.tidied().seenFiles();
@@ -79,38 +80,46 @@ final class TidyJob {
 
     private CompletableFuture<?> clean(List<FileEntry> first) {
         boolean compact = topic.settings().compact();
-        List<FileEntry> inputs = first.stream()
-                .filter(file -> compact || file.info().from() < topic.highestFloor())
-                .filter(file -> !rules.lags() || file.info().to() <= cleaned.seenEnd())
-                .toList();
+        List<FileEntry> inputs = first.stream().filter(rules::cleans).toList();
+        long from = rules.flags() ? kept.cleanTo(topic) : cleaned.cleanTo();
         if (compact
                 && first.size() == MOST_FILES
-                && cleaned.cleanTo() >= endOf(first)
+                && from >= endOf(first)
                 && FileEntry.bytesOf(first) > MOST_FILES * job.worker.fileBytes() / 4) {
             throw new Steps.Stopped(new Failure(
                     Failure.Code.INVALID,
                     "the topic " + topic.name() + " is too large to compact. Give the archivers more memory"));
         }
-        long tombstonesBelow = rules.tombstonesBelow();
+        Merge.Rules keeping = new Merge.Rules(
+                Map.of(topic.name(), topic),
+                from,
+                kept.cleanTo(topic),
+                rules.flags(),
+                rules.tombstonesBelow(),
+                job.worker.fileBytes(),
+                job.worker.host().memory().share(MemoryUse.COMPACTION_KEYS).limitBytes());
         long begunNs = job.loop.nowNs();
-        return merge(inputs, cleaned.cleanTo(), tombstonesBelow).thenAccept(result -> {
+        return merge(inputs, keeping).thenAccept(result -> {
             long nowMs = input.wallMs() + TimeUnit.NANOSECONDS.toMillis(job.loop.nowNs() - begunNs);
             boolean isThrough = first.size() < MOST_FILES && result.cleanTo() >= endOf(first);
-            long cleanTo = !compact ? cleaned.cleanTo() : isThrough ? kept.end() : result.cleanTo();
-            boolean isUnfinished = (cleanTo > cleaned.cleanTo() || rules.lags()) && !isThrough;
-            boolean isAging = tombstonesBelow == 0 && cleaned.agingTo() > 0;
+            boolean hasCaughtUp = inputs.size() < MOST_FILES && result.cleanTo() >= endOf(inputs);
+            long to = !compact
+                    ? from
+                    : isThrough ? kept.end() : Math.max(result.cleanTo(), hasCaughtUp ? cleaned.cleanTo() : from);
+            boolean isUnfinished = (to > from || rules.lags()) && !isThrough;
+            boolean isAging = rules.tombstonesBelow() == 0 && rules.agingTo() > 0;
             cleaned = new KeptTopic.Cleaned(
                     nowMs,
                     kept.end(),
                     isUnfinished ? cleaned.seenBytes() : kept.copiedBytes(),
                     rules.floorsHash(),
-                    cleanTo,
+                    Math.max(cleaned.cleanTo(), to),
                     Math.max(cleaned.tombstonesFrom(), result.tombstoneEnds().getOrDefault(topic.name(), 0L)),
-                    isAging ? cleaned.agingTo() : result.keptTombstones() > 0 ? cleanTo : 0,
+                    isAging ? cleaned.agingTo() : result.keptTombstones() > 0 ? to : 0,
                     isAging
                             ? cleaned.agingSinceMs()
                             : job.worker.cluster().view().hasFormat(5) ? TidyClock.NOT_YET : nowMs,
-                    cleaned.flaggedTo());
+                    rules.flags() ? to : cleaned.flaggedTo());
             seenFiles = compact && !isUnfinished ? kept.copiedFiles() : seenFiles;
         });
     }
@@ -127,7 +136,9 @@ final class TidyJob {
             first++;
         }
         List<FileEntry> staying = last.subList(0, first);
-        return merge(last.subList(first, last.size()), Long.MAX_VALUE, 0).thenRun(() -> {
+        Merge.Rules joining =
+                Merge.Rules.joining(Map.of(topic.name(), topic), kept.cleanTo(topic), job.worker.fileBytes());
+        return merge(last.subList(first, last.size()), joining).thenRun(() -> {
             Stream.concat(staying.stream(), added.stream())
                     .filter(file -> !isSmall(file))
                     .forEach(file -> smallFrom = file.info().to());
@@ -139,18 +150,15 @@ final class TidyJob {
         return file.info().bytes() < job.worker.fileBytes() / 8;
     }
 
-    private CompletableFuture<Merge.Result> merge(List<FileEntry> inputs, long cleanTo, long tombstonesBelow) {
+    private CompletableFuture<Merge.Result> merge(List<FileEntry> inputs, Merge.Rules keeping) {
         if (inputs.isEmpty()) {
-            return completedFuture(new Merge.Result(cleanTo, Map.of(), 0));
+            return completedFuture(new Merge.Result(keeping.cleanTo(), Map.of(), 0));
         }
         removed.addAll(inputs);
-        long tableBytes =
-                job.worker.host().memory().share(MemoryUse.COMPACTION_KEYS).limitBytes();
         return Merge.run(
                 job.loop,
                 inputs.stream().map(job::open).toList(),
-                new Merge.Rules(
-                        Map.of(topic.name(), topic), cleanTo, tombstonesBelow, job.worker.fileBytes(), tableBytes),
+                keeping,
                 file -> files.store(kept.series(), file).thenAccept(added::add));
     }
 

@@ -1,10 +1,11 @@
 package io.weft.core.archive;
 
+import io.weft.core.view.ClusterView;
 import io.weft.protocol.topic.Topic;
 import java.util.Arrays;
 
 /** What is due for a kept topic's files at a time of the {@link TidyClock}. The leader asks this to plan a job, and the job to know its work. */
-record TidyRules(Topic topic, KeptTopic kept, long nowMs) {
+record TidyRules(Topic topic, KeptTopic kept, long nowMs, ClusterView view) {
     /** Small files are joined after so many new ones. */
     private static final int NEW_FILES = 8;
 
@@ -15,9 +16,9 @@ record TidyRules(Topic topic, KeptTopic kept, long nowMs) {
 
     /** Each file on the brokers takes room in the catalog, so while that is crowded any two new ones are joined. */
     boolean isDue(boolean isCrowded) {
-        return kept.bytes() > 0
+        return (kept.bytes() > 0 || isAwaited())
                 && !kept.awaitsClock()
-                && (kept.tidied().firstEnd() <= topic.lowestFloor()
+                && ((kept.bytes() > 0 && kept.tidied().firstEnd() <= topic.lowestFloor())
                         || kept.copiedFiles() - kept.tidied().seenFiles() >= (isCrowded ? 2 : NEW_FILES)
                         || isCleaningDue());
     }
@@ -28,10 +29,46 @@ record TidyRules(Topic topic, KeptTopic kept, long nowMs) {
         long newBytes = kept.copiedBytes() - last.seenBytes();
         boolean mayRepeatKeys = newBytes > 0 || last.cleanTo() < last.seenEnd();
         boolean mayGain = (topic.settings().compact() && mayRepeatKeys) || floorsHash() != last.floorsHash();
-        long restedMs = last.seenEnd() == 0 ? Long.MAX_VALUE : nowMs - last.wallMs();
-        boolean hasRested = restedMs >= LEAST_REST_MS + kept.bytes() / BYTES_FOR_A_REST_MS;
-        return (!lags() || restedMs >= topic.settings().compactionLagMs())
-                && (tombstonesBelow() > 0 || (mayGain && (3 * newBytes >= kept.bytes() || hasRested)));
+        boolean hasRested = restedMs() >= LEAST_REST_MS + kept.bytes() / BYTES_FOR_A_REST_MS;
+        boolean lacksFlags = flags() && kept.cleanTo(topic) < last.cleanTo();
+        return lacksFlags
+                || (hasLagged()
+                        && (isAwaited()
+                                || tombstonesBelow() > 0
+                                || (mayGain && (3 * newBytes >= kept.bytes() || hasRested))));
+    }
+
+    /** Whether a cleaning takes a file. */
+    boolean cleans(FileEntry file) {
+        KeptTopic.Cleaned last = kept.tidied().cleaned();
+        if (!topic.settings().compact()) {
+            return file.info().from() < topic.highestFloor();
+        }
+        return !lags()
+                || file.info().from() < last.cleanTo()
+                || (hasLagged() && file.info().to() <= last.seenEnd());
+    }
+
+    /** Whether a cleaning flags the messages that others replace in another partition. */
+    boolean flags() {
+        return topic.settings().compact() && view.hasFormat(6);
+    }
+
+    /** Whether readers wait for a cleaning, or a floor that a user has asked for does. One that a size has raised can take its time. */
+    private boolean isAwaited() {
+        long askedTo = topic.reach() == null ? 0 : topic.reach().askedTo();
+        return flags()
+                && (Math.min(askedTo, kept.end()) > kept.cleanTo(topic)
+                        || (kept.awaitsCleaning(topic) && kept.end() > kept.cleanTo(topic)));
+    }
+
+    private long restedMs() {
+        KeptTopic.Cleaned last = kept.tidied().cleaned();
+        return last.seenEnd() == 0 ? Long.MAX_VALUE : nowMs - last.wallMs();
+    }
+
+    private boolean hasLagged() {
+        return !lags() || restedMs() >= topic.settings().compactionLagMs();
     }
 
     /** Whether recent messages must stay. Cleanings are then that far apart, and each takes only the files that the last one saw. */
@@ -47,8 +84,14 @@ record TidyRules(Topic topic, KeptTopic kept, long nowMs) {
         KeptTopic.Cleaned last = kept.tidied().cleaned();
         return topic.settings().compact()
                         && nowMs - last.agingSinceMs() >= topic.settings().deleteRetentionMs()
-                ? last.agingTo()
+                ? agingTo()
                 : 0;
+    }
+
+    /** Tombstones age only where no partition shows an older value of their keys. Any other time begins again. */
+    long agingTo() {
+        long to = kept.tidied().cleaned().agingTo();
+        return to <= kept.cleanTo(topic) ? to : 0;
     }
 
     /** Of single partitions' floors, which may never pass a whole file. They only rise, so their sum will do. */

@@ -2,7 +2,6 @@ package io.weft.core.topic;
 
 import static io.weft.protocol.topic.TopicMessages.TOPICS_AT_ONCE;
 import static io.weft.protocol.topic.TopicSettings.UNLIMITED;
-import static java.util.Objects.requireNonNullElse;
 
 import io.weft.client.Weft;
 import io.weft.core.root.Leadership;
@@ -91,6 +90,10 @@ final class SizeWatch {
         if (round.isEmpty()) {
             topics.withRetention().stream()
                     .filter(topic -> topic.settings().retentionBytes() != UNLIMITED)
+                    // Before format 6, a floor could hide the later message of a key that has moved.
+                    .filter(topic -> root.view().hasFormat(6)
+                            || !topic.settings().compact()
+                            || topic.spans().size() == 1)
                     .forEach(round::add);
         }
         List<Topic> next = new ArrayList<>();
@@ -119,25 +122,13 @@ final class SizeWatch {
         return end.bytes() - begin.bytes() >= topic.settings().retentionBytes() ? begin.lastEnd() : 0;
     }
 
-    /**
-     * Where partitions were added, a key's older value may lie in another one. A floor that hid the newer message before compaction
-     * had seen it would bring that value back.
-     */
-    private long highestFloor(Topic topic) {
-        long lastAdded = topic.spans().get(topic.spans().size() - 1).from();
-        return topic.settings().compact() && topic.lowestFloor() < lastAdded
-                ? topics.cleanTo(topic.name())
-                : Long.MAX_VALUE;
-    }
-
     private void shrink(List<Topic> asked, List<Answer> answers) {
         List<Shrink> shrinks = new ArrayList<>();
         for (int i = 0; i < asked.size(); i++) {
             Topic topic = asked.get(i);
             Answer answer = answers.get(i);
-            long highestFloor = highestFloor(requireNonNullElse(topics.find(topic.name()), topic));
             long[] floors = IntStream.range(0, topic.partitions())
-                    .mapToLong(partition -> Math.min(highestFloor, provenFloor(topic, answer, partition)))
+                    .mapToLong(partition -> provenFloor(topic, answer, partition))
                     .toArray();
             if (IntStream.range(0, floors.length).anyMatch(partition -> floors[partition] > topic.floor(partition))) {
                 shrinks.add(new Shrink(

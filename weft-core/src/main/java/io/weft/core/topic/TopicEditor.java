@@ -25,7 +25,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries out one command of the root on the table of topics. Every change takes effect at the log's end, so it moves no message.
@@ -45,9 +47,11 @@ final class TopicEditor {
     private final OwnerLimit owners;
     private final Settings settings;
     private final TableRoom room;
+    private final ToLongFunction<Topic> cleanTo;
     private final boolean checkOnly;
 
-    TopicEditor(RootState root, TopicStore store, OwnerLimit owners, boolean checkOnly) {
+    TopicEditor(RootState root, TopicStore store, OwnerLimit owners, ToLongFunction<Topic> cleanTo, boolean checkOnly) {
+        this.cleanTo = cleanTo;
         this.checkOnly = checkOnly;
         this.room = new TableRoom(root.view(), store, checkOnly);
         this.owners = owners;
@@ -163,13 +167,25 @@ final class TopicEditor {
 
     void put(Topic topic) {
         Topic before = store.find(topic.name());
-        store.put(topic);
+        store.put(topic.withReach(before == null ? null : reachOf(before, topic)));
         if (before == null
                 || before.base() != topic.base()
                 || before.partitions() != topic.partitions()
                 || before.deleted() != topic.deleted()) {
             root.markEpoch();
         }
+    }
+
+    /** Floors that Weft's readers have been given stay, even where the topic is not clean. */
+    private Topic.@Nullable Reach reachOf(Topic before, Topic topic) {
+        if (!root.view().hasFormat(6) || !topic.settings().compact()) {
+            return null;
+        }
+        long position = Math.max(before.forReaders().highestFloor(), cleanTo.applyAsLong(topic));
+        return topic.highestFloor() <= Math.max(position, topic.lowestFloor())
+                ? null
+                : new Topic.Reach(
+                        position, topic.reach() == null ? 0 : topic.reach().askedTo());
     }
 
     private Topic changed(TopicChange change) {
@@ -291,7 +307,11 @@ final class TopicEditor {
     private Topic raiseFloors(Topic topic, TopicChange.RaiseFloors raise) {
         unless(raise.created() == topic.created(), Reason.NOT_FOUND, "the topic was deleted meanwhile");
         unless(raise.floors().length <= topic.partitions(), Reason.PARTITIONS, "the topic has fewer partitions");
-        return raised(topic, raise.floor(), raise.floors());
+        Topic raised = raised(topic, raise.floor(), raise.floors());
+        long askedTo = Math.min(root.end(), Arrays.stream(raise.floors()).max().orElse(0));
+        // How far they reach is worked out when the record is stored.
+        return raised.withReach(new Topic.Reach(
+                0, Math.max(askedTo, topic.reach() == null ? 0 : topic.reach().askedTo())));
     }
 
     /** No floor falls, or passes the log's end. */

@@ -81,7 +81,7 @@ public final class TopicRegistry implements RootPart {
     private BiFunction<String, Integer, long[]> earlierLosses = (topic, partitions) -> new long[0];
     private BiConsumer<@Nullable Topic, Topic> observer = (before, after) -> {};
     private ToLongFunction<String> keptFrom = topic -> 0;
-    private ToLongFunction<String> cleanTo = topic -> 0;
+    private ToLongFunction<Topic> cleanTo = topic -> 0;
     private OwnerLimit owners = OwnerLimit.NONE;
     private @Nullable TopicStore store;
 
@@ -151,12 +151,18 @@ public final class TopicRegistry implements RootPart {
     }
 
     /** {@code position} gives the one below which compaction has left no key of a topic twice. */
-    public void locateClean(ToLongFunction<String> position) {
+    public void locateClean(ToLongFunction<Topic> position) {
         cleanTo = position;
     }
 
-    long cleanTo(String name) {
-        return cleanTo.applyAsLong(name);
+    /** From the command that lists a topic's tidied files, which may lack what the floors hide as far as it is clean now. */
+    public void onCleaned(String name) {
+        Topic topic = find(name);
+        if (topic != null
+                && topic.reach() != null
+                && cleanTo.applyAsLong(topic) > topic.reach().position()) {
+            editor().put(topic);
+        }
     }
 
     /** The names of the topics whose deletion is not settled. */
@@ -195,7 +201,8 @@ public final class TopicRegistry implements RootPart {
         requests.command(UnlistTopics.class, old::delete);
         requests.command(AdoptTopics.class, this::adopt);
         requests.command(
-                EditTopics.class, edit -> new TopicEditor(root, store(), owners, edit.checkOnly).change(edit.changes));
+                EditTopics.class,
+                edit -> new TopicEditor(root, store(), owners, cleanTo, edit.checkOnly).change(edit.changes));
         requests.command(DeleteEmptyTopics.class, this::deleteEmpty);
         requests.command(ReviveTopic.class, this::revive);
         requests.command(SettleDeletions.class, this::settle);
@@ -397,7 +404,7 @@ public final class TopicRegistry implements RootPart {
     }
 
     TopicEditor editor() {
-        return new TopicEditor(root, store(), owners, false);
+        return new TopicEditor(root, store(), owners, cleanTo, false);
     }
 
     private TopicStore store() {

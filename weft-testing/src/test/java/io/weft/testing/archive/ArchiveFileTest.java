@@ -41,6 +41,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,6 +60,7 @@ class ArchiveFileTest {
     private final Map<String, Long> offsets = new TreeMap<>();
     private final List<Kept> log = new ArrayList<>();
     private int keys = 50;
+    private boolean scatters;
 
     private record Kept(
             long position,
@@ -67,7 +69,12 @@ class ArchiveFileTest {
             long offset,
             long sequence,
             @Nullable String key,
-            @Nullable String value) {}
+            @Nullable String value,
+            boolean isReplaced) {
+        Kept flagged() {
+            return new Kept(position, topic, partition, offset, sequence, key, value, true);
+        }
+    }
 
     ArchiveFileTest() {
         for (String name : NAMES) {
@@ -134,7 +141,7 @@ class ArchiveFileTest {
         long tombstonesBelow = log.size() - 40;
         for (long cleanTo = 0; cleanTo < log.size(); ) {
             List<ArchiveFile> outputs = new ArrayList<>();
-            Merge.Rules rules = new Merge.Rules(topics, cleanTo, tombstonesBelow, 40_000, tableBytes);
+            Merge.Rules rules = new Merge.Rules(topics, cleanTo, cleanTo, true, tombstonesBelow, 40_000, tableBytes);
             long reached = await(Merge.run(
                             loop, files, rules, written -> put(written).thenAccept(outputs::add)))
                     .cleanTo();
@@ -155,12 +162,80 @@ class ArchiveFileTest {
         assertThat(page(files.get(files.size() - 1), "table").after()).isEqualTo(counts.get("table"));
     }
 
+    /** After each pass, also one that runs out of memory, no key repeats for Weft's readers as far as it says. */
+    @ParameterizedTest
+    @ValueSource(ints = {30 * 104, 1 << 20})
+    void mergesFlagWhatAnotherPartitionReplacesAndThenDropWhatIsHidden(int tableBytes) {
+        scatters = true;
+        List<ArchiveFile> files = List.of(write(60), write(60), write(1), write(20));
+        long floor = log.size() - 100;
+        Topic table = topics.get("table").withFloors(0, new long[] {0, floor});
+        List<Kept> all = log.stream().filter(kept -> kept.topic.equals("table")).toList();
+        for (long cleanTo = 0; cleanTo < log.size(); ) {
+            long reached = cleanTo;
+            List<ArchiveFile> outputs = new ArrayList<>();
+            Merge.Rules rules = new Merge.Rules(Map.of("table", table), cleanTo, cleanTo, true, 0, 40_000, tableBytes);
+            long next = cleanTo = await(Merge.run(
+                            loop, files, rules, written -> put(written).thenAccept(outputs::add)))
+                    .cleanTo();
+            assertThat(next).isGreaterThan(reached);
+            files = outputs;
+            assertThat(read(files))
+                    .filteredOn(kept -> !kept.isReplaced && kept.key != null)
+                    .noneMatch(kept -> later(all, kept).anyMatch(other -> other.position < next));
+            assertThat(read(files))
+                    .map(Kept::position)
+                    .containsAll(all.stream()
+                            .filter(kept -> kept.partition == 1 && kept.position >= next && kept.position < floor)
+                            .map(Kept::position)
+                            .toList());
+        }
+        assertThat(read(files))
+                .anyMatch(Kept::isReplaced)
+                .isEqualTo(all.stream()
+                        .filter(kept -> kept.position >= table.floor(kept.partition))
+                        .filter(kept -> later(all, kept).noneMatch(other -> other.partition == kept.partition))
+                        .map(kept -> later(all, kept).findAny().isPresent() ? kept.flagged() : kept)
+                        .toList());
+
+        List<ArchiveFile> joined = new ArrayList<>();
+        await(Merge.run(
+                loop,
+                files,
+                Merge.Rules.joining(Map.of("table", table), floor, 1 << 20),
+                written -> put(written).thenAccept(joined::add)));
+        assertThat(read(joined)).isEqualTo(read(files));
+    }
+
+    /** Nodes of release 0.5 must be able to read the files, and the cleaning that flags must find the hidden messages. */
+    @Test
+    void aMergeThatMayNotFlagKeepsHiddenMessages() {
+        scatters = true;
+        List<ArchiveFile> files = List.of(write(60));
+        Topic table = topics.get("table").withFloors(0, new long[] {0, log.size()});
+        List<ArchiveFile> outputs = new ArrayList<>();
+        Merge.Rules rules = new Merge.Rules(Map.of("table", table), 0, 0, false, 0, 1 << 20, 1 << 20);
+        await(Merge.run(loop, files, rules, written -> put(written).thenAccept(outputs::add)));
+
+        assertThat(await(outputs.get(0).footer()).version()).isEqualTo(1);
+        assertThat(read(outputs))
+                .noneMatch(Kept::isReplaced)
+                .containsAll(log.stream()
+                        .filter(kept -> kept.topic.equals("table") && kept.partition == 1)
+                        .toList());
+    }
+
+    private static Stream<Kept> later(List<Kept> all, Kept than) {
+        return all.stream()
+                .filter(kept -> kept.position > than.position && kept.key != null && kept.key.equals(than.key));
+    }
+
     @Test
     void aMergeCountsWhatFloorsHideAsBeforeTheFile() {
         List<ArchiveFile> files = List.of(write(50), write(50));
         long floor = files.get(1).info().from();
         Merge.Rules rules = new Merge.Rules(
-                Map.of("events", topics.get("events").withFloors(floor, new long[0])), 0, 0, 1 << 20, 1 << 20);
+                Map.of("events", topics.get("events").withFloors(floor, new long[0])), 0, 0, true, 0, 1 << 20, 1 << 20);
         List<ArchiveFile> outputs = new ArrayList<>();
         await(Merge.run(loop, files, rules, written -> put(written).thenAccept(outputs::add)));
         assertThat(read(outputs))
@@ -176,7 +251,7 @@ class ArchiveFileTest {
     @Test
     void aMergeKeepsSectionsWithinHalfAFile() {
         List<ArchiveFile> outputs = new ArrayList<>();
-        Merge.Rules rules = new Merge.Rules(topics, Long.MAX_VALUE, 0, 40_000, 1 << 20);
+        Merge.Rules rules = Merge.Rules.joining(topics, 0, 40_000);
         await(Merge.run(
                 loop, List.of(write(500)), rules, written -> put(written).thenAccept(outputs::add)));
 
@@ -209,7 +284,7 @@ class ArchiveFileTest {
         String topic = NAMES.get(random.nextInt(21) / 10);
         String key = random.nextInt(20) == 0 ? null : "key" + random.nextInt(keys);
         String value = random.nextInt(5) == 0 ? null : "v".repeat(random.nextInt(80)) + log.size();
-        int routing = key == null ? random.nextInt(1000) : Routing.ofKey(key.getBytes(UTF_8));
+        int routing = key == null || scatters ? random.nextInt(1000) : Routing.ofKey(key.getBytes(UTF_8));
         builder.add(
                 topic,
                 routing,
@@ -220,7 +295,7 @@ class ArchiveFileTest {
                 0,
                 value == null ? 0 : value.length());
         long offset = offsets.merge(topic + routing % PARTITIONS, 1L, Long::sum) - 1;
-        log.add(new Kept(log.size(), topic, routing % PARTITIONS, offset, 1000 + log.size(), key, value));
+        log.add(new Kept(log.size(), topic, routing % PARTITIONS, offset, 1000 + log.size(), key, value, false));
     }
 
     private List<Kept> read(List<ArchiveFile> files) {
@@ -244,7 +319,8 @@ class ArchiveFileTest {
                     rows.offset(row),
                     rows.firstSequence(row) + rows.place(row),
                     text(body.key()),
-                    text(body.value())));
+                    text(body.value()),
+                    rows.isReplaced(row)));
         }
         return read;
     }

@@ -71,6 +71,7 @@ public final class FileWriter implements AutoCloseable {
     private final long[] added = new long[Rows.COLUMNS];
     private long end;
     private long tableBytes;
+    private boolean hasFlags;
 
     /**
      * A finished file, whose bytes are the caller's to release.
@@ -130,9 +131,10 @@ public final class FileWriter implements AutoCloseable {
     }
 
     /** Adds a message of another file, with the offset that it has. */
-    void copy(Rows rows, int row) {
+    void copy(Rows rows, int row, boolean isReplaced) {
         Arrays.setAll(added, column -> rows.get(column, row));
-        added[Rows.LAYOUT] = Rows.layout(rows.partition(row), rows.place(row));
+        added[Rows.LAYOUT] = Rows.layout(rows.partition(row), rows.place(row)) | (isReplaced ? Rows.REPLACED : 0);
+        hasFlags |= isReplaced;
         rows.copyBody(row, bodies);
         endRow(topic(rows.topic()), rows.partition(row));
     }
@@ -143,14 +145,7 @@ public final class FileWriter implements AutoCloseable {
         TopicWriter.Partition partition = topic.partitions.get(rows.partition(row));
         partition.count.add(rows, row, body);
         partition.before = partition.count.at(rows.position(row) + 1, topic.numbering);
-        hide(rows, row);
-    }
-
-    /** Notes a hidden message of another file, which leaves a gap in this one unless it is {@linkplain #trim trimmed}. */
-    void hide(Rows rows, int row) {
-        topic(rows.topic())
-                .hide(new SlotPage.Last(
-                        rows.partition(row), Slots.ofRouting(rows.routing(row)), rows.position(row) + 1));
+        topic.hide(new SlotPage.Last(rows.partition(row), Slots.ofRouting(rows.routing(row)), rows.position(row) + 1));
     }
 
     /** Whether another file's counts go on from this one's. */
@@ -195,7 +190,8 @@ public final class FileWriter implements AutoCloseable {
                             .toList()));
         });
         Part times = parts.add(new OrderTimes(timePositions.toLongArray(), timesMs.toLongArray()));
-        Part footer = parts.add(new Footer(Footer.VERSION, sectionEnds.toLongArray(), blocks, entries, times));
+        Part footer = parts.add(new Footer(
+                hasFlags ? Footer.WITH_FLAGS : Footer.VERSION, sectionEnds.toLongArray(), blocks, entries, times));
         Written written = new Written(
                 parts.take(), new FileInfo(from, to, footer.end(), footer.bytes(), footer.crc()), after, slotEnds);
         close();
@@ -280,7 +276,7 @@ public final class FileWriter implements AutoCloseable {
                 endBlock(topic, firstRun);
             }
             topic.lastRows.forEach((slot, row) -> topic.inSections.add(new SlotPage.Last(
-                    (int) (cells.getLong(row * Rows.COLUMNS + Rows.LAYOUT) >>> 48),
+                    Rows.partitionIn(cells.getLong(row * Rows.COLUMNS + Rows.LAYOUT)),
                     slot,
                     cells.getLong(row * Rows.COLUMNS + Rows.POSITION) + 1)));
             tableBytes += topic.lastRows.size() * (ENTRY_BYTES / 3L);

@@ -30,9 +30,11 @@ import org.jspecify.annotations.Nullable;
 @Sized
 public record Footer(int version, long[] sectionEnds, List<Block> blocks, List<TopicEntry> topics, Part times) {
     static final int VERSION = 1;
+    /** The same layout, for a file in which a row is {@linkplain Rows#isReplaced flagged}. */
+    static final int WITH_FLAGS = 2;
 
     public Footer {
-        require(version == VERSION, "unknown version of an archive file");
+        require(version == VERSION || version == WITH_FLAGS, "unknown version of an archive file");
     }
 
     /**
