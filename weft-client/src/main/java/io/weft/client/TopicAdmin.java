@@ -180,21 +180,41 @@ public final class TopicAdmin {
     /** The root decides what is empty. This look only spares topics in use from being deleted and brought back. */
     private CompletableFuture<List<TopicChange>> deletionsAmong(List<Topic> topics) {
         List<Question> questions = topics.stream().map(TopicAdmin::bounds).toList();
-        return weft.log().placesAsync(AskPlaces.FRESH, questions).thenApply(counted -> {
+        return weft.log().placesAsync(AskPlaces.FRESH, questions).thenCombine(keptFrom(topics), (counted, keptFrom) -> {
             List<Answer> answers = counted.orElseThrow(
                     () -> new WeftException(Failure.Code.UNAVAILABLE, AskIndexers.NOT_COUNTED.message()));
             return IntStream.range(0, topics.size())
-                    .filter(i -> isEmpty(answers.get(i).places()))
+                    .filter(i -> isEmpty(
+                            answers.get(i).places(),
+                            keptFrom.getOrDefault(topics.get(i).name(), 0L)))
                     .<TopicChange>mapToObj(i -> new TopicChange.DeleteEmpty(
                             topics.get(i).name(), answers.get(i).through()))
                     .toList();
         });
     }
 
-    private static boolean isEmpty(List<Place> bounds) {
-        return IntStream.range(0, bounds.size() / 2)
-                .allMatch(part -> bounds.get(2 * part).messages()
-                        == bounds.get(2 * part + 1).messages());
+    /** The counts include what compaction has dropped, so for the topics that have files, the root says where their messages begin. */
+    private CompletableFuture<Map<String, Long>> keptFrom(List<Topic> topics) {
+        List<String> withFiles = topics.stream()
+                .filter(topic -> topic.settings().outlivesLog())
+                .map(Topic::name)
+                .toList();
+        return inPieces(
+                        withFiles,
+                        (first, piece) -> weft.ask(new DescribeTopics(piece, false, true))
+                                .thenApply(found -> IntStream.range(0, found.keptFrom().length)
+                                        .mapToObj(i ->
+                                                Map.entry(found.topics().get(i).name(), found.keptFrom()[i]))
+                                        .toList()))
+                .thenApply(all ->
+                        all.stream().collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::min)));
+    }
+
+    private static boolean isEmpty(List<Place> bounds, long keptFrom) {
+        return IntStream.range(0, bounds.size() / 2).allMatch(part -> {
+            Place end = bounds.get(2 * part + 1);
+            return bounds.get(2 * part).messages() == end.messages() || end.lastEnd() <= keptFrom;
+        });
     }
 
     private static Question bounds(Topic topic) {

@@ -314,7 +314,9 @@ public final class ArchiveRegistry implements RootPart {
     private long keptFrom(String name) {
         KeptTopic topic = kept.find(name);
         long logStart = ArchiveBounds.logStart(root.view());
-        return topic == null || topic.bytes() == 0 ? logStart : Math.min(topic.from(), logStart);
+        return topic == null || topic.bytes() == 0
+                ? logStart
+                : Math.min(Math.max(topic.from(), topic.tidied().cleaned().emptyTo()), logStart);
     }
 
     private void onTopic(@Nullable Topic before, Topic topic) {

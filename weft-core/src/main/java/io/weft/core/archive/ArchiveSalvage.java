@@ -71,6 +71,7 @@ public final class ArchiveSalvage {
      * What it needs of the root.
      *
      * @param floors by series, the position below which a topic needs no file
+     * @param lackingLast the series that {@linkplain KeptTopic#mayLackLast may lack a key's last message}
      * @param unwanted the names and prefixes of files that are to be deleted, or whose jobs have not committed
      * @param segments the archive's, without those of such jobs
      */
@@ -82,6 +83,7 @@ public final class ArchiveSalvage {
             long logBytes,
             List<KeptTopic> topics,
             Map<Long, Long> floors,
+            Set<Long> lackingLast,
             Set<String> unwanted,
             long[] segments,
             List<String> folders,
@@ -308,7 +310,7 @@ public final class ArchiveSalvage {
         files.fill(
                 newHoles.isEmpty() ? 0 : newHoles.get(newHoles.size() - 1).end(),
                 copiedFrom(files),
-                topic.tombstonesFrom() == 0);
+                !root.lackingLast.contains(topic.series()));
         return files;
     }
 

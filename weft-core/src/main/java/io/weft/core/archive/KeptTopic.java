@@ -47,7 +47,7 @@ public record KeptTopic(
      */
     @Sized
     public record Tidied(long firstEnd, long smallFrom, long seenFiles, long freedBytes, Cleaned cleaned) {
-        static final Tidied NEVER = new Tidied(1, 0, 0, 0, new Cleaned(0, 0, 0, 0, 0, 0, 0, 0, 0));
+        static final Tidied NEVER = new Tidied(1, 0, 0, 0, new Cleaned(0, 0, 0, 0, 0, 0, 0, 0, 0, 0));
     }
 
     /**
@@ -61,6 +61,7 @@ public record KeptTopic(
      * @param tombstonesFrom below this position tombstones have been dropped
      * @param agingTo if not 0, the tombstones below this position have been their keys' only messages since {@code agingSinceMs}
      * @param flaggedTo below this position a key has only one message that is not {@linkplain Rows#isReplaced flagged}. It is 0 before format 6
+     * @param emptyTo the files have no message below this position. It is 0 before format 6 too
      */
     @Sized
     public record Cleaned(
@@ -72,7 +73,8 @@ public record KeptTopic(
             long tombstonesFrom,
             long agingTo,
             long agingSinceMs,
-            @Added @Since(6) long flaggedTo) {}
+            @Added @Since(6) long flaggedTo,
+            @Added @Since(6) long emptyTo) {}
 
     /** The size of its files. */
     public long bytes() {
@@ -96,6 +98,11 @@ public record KeptTopic(
                 .mapToLong(Topic.Span::from)
                 .reduce(tidied.cleaned.cleanTo, Math::min);
         return Math.max(inOnePartition, tidied.cleaned.flaggedTo);
+    }
+
+    /** Whether a key's last message may have gone, so that files from before a cleaning would bring its older value back. */
+    boolean mayLackLast(Topic topic) {
+        return tombstonesFrom() > 0 || (tidied.cleaned.flaggedTo > 0 && topic.highestFloor() > topic.lowestFloor());
     }
 
     /**
@@ -129,6 +136,9 @@ public record KeptTopic(
         long nextEnd = change.end();
         long nextCopiedBytes = copiedBytes + FileEntry.bytesOf(change.added());
         Cleaned last = tidied.cleaned;
+        // The files that it brings back may be older than their last cleaning.
+        long untouchedTo =
+                change.added().stream().mapToLong(file -> file.info().from()).reduce(nextEnd, Math::min);
         Cleaned cleaned = new Cleaned(
                 last.wallMs,
                 last.seenEnd,
@@ -138,10 +148,8 @@ public record KeptTopic(
                 last.tombstonesFrom,
                 Math.min(last.agingTo, nextEnd),
                 last.agingSinceMs,
-                // The files that it brings back may be older than their last cleaning.
-                change.added().stream()
-                        .mapToLong(file -> file.info().from())
-                        .reduce(Math.min(last.flaggedTo, nextEnd), Math::min));
+                Math.min(last.flaggedTo, untouchedTo),
+                Math.min(last.emptyTo, untouchedTo));
         Tidied next = new Tidied(
                 Tidied.NEVER.firstEnd,
                 Math.min(tidied.smallFrom, nextEnd),
@@ -198,7 +206,8 @@ public record KeptTopic(
                 last.tombstonesFrom,
                 last.agingTo,
                 agingSinceMs,
-                last.flaggedTo);
+                last.flaggedTo,
+                last.emptyTo);
         return with(new Tidied(tidied.firstEnd, tidied.smallFrom, tidied.seenFiles, tidied.freedBytes, next));
     }
 

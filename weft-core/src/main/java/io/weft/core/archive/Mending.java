@@ -105,6 +105,10 @@ public final class Mending implements RootPart {
                 archive.logBytes(),
                 List.copyOf(archive.kept.all()),
                 archive.kept.all().stream().collect(Collectors.toMap(KeptTopic::series, this::floorOf)),
+                archive.kept.all().stream()
+                        .filter(kept -> kept.mayLackLast(requireNonNull(archive.topics.find(kept.name()))))
+                        .map(KeptTopic::series)
+                        .collect(Collectors.toSet()),
                 unwanted.collect(Collectors.toSet()),
                 segments.stream()
                         .map(Losses.Listed::segment)

@@ -119,7 +119,8 @@ final class TidyJob {
                     isAging
                             ? cleaned.agingSinceMs()
                             : job.worker.cluster().view().hasFormat(5) ? TidyClock.NOT_YET : nowMs,
-                    rules.flags() ? to : cleaned.flaggedTo());
+                    rules.flags() ? to : cleaned.flaggedTo(),
+                    rules.flags() ? Math.min(to, result.firstKept()) : cleaned.emptyTo());
             seenFiles = compact && !isUnfinished ? kept.copiedFiles() : seenFiles;
         });
     }
@@ -152,7 +153,7 @@ final class TidyJob {
 
     private CompletableFuture<Merge.Result> merge(List<FileEntry> inputs, Merge.Rules keeping) {
         if (inputs.isEmpty()) {
-            return completedFuture(new Merge.Result(keeping.cleanTo(), Map.of(), 0));
+            return completedFuture(new Merge.Result(keeping.cleanTo(), Map.of(), 0, Long.MAX_VALUE));
         }
         removed.addAll(inputs);
         return Merge.run(

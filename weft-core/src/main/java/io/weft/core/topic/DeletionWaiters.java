@@ -3,6 +3,7 @@ package io.weft.core.topic;
 import io.weft.core.root.Leadership;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.time.Times;
+import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topic.TopicMessages.DescribeTopics;
 import io.weft.protocol.topic.TopicMessages.Described;
 import java.util.ArrayList;
@@ -52,11 +53,14 @@ final class DeletionWaiters {
     private boolean answer(Waiter waiter) {
         boolean isSettled = waiter.names.stream().noneMatch(topics.unsettled()::contains);
         if (isSettled) {
-            waiter.reply.send(new Described(waiter.names.stream()
+            List<Topic> found = waiter.names.stream()
                     .distinct()
                     .map(topics::find)
                     .filter(Objects::nonNull)
-                    .toList()));
+                    .toList();
+            waiter.reply.send(new Described(
+                    found,
+                    found.stream().map(Topic::name).mapToLong(topics::keptFrom).toArray()));
         }
         return isSettled;
     }

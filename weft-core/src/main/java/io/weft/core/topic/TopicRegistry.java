@@ -370,7 +370,7 @@ public final class TopicRegistry implements RootPart {
             if (topic == null || !unsettled().contains(found.topic)) {
                 continue;
             }
-            if (found.shownEnd > keptFrom.applyAsLong(found.topic)) {
+            if (found.shownEnd > keptFrom(found.topic)) {
                 editor.put(topic.withDeleted(Topic.NOT_DELETED));
             } else {
                 store().settle(requireNonNull(store().deletion(found.topic)), found.end);
@@ -393,6 +393,10 @@ public final class TopicRegistry implements RootPart {
 
     boolean hasConditional() {
         return store != null && store.hasConditional();
+    }
+
+    long keptFrom(String name) {
+        return keptFrom.applyAsLong(name);
     }
 
     Collection<Topic> withRetention() {

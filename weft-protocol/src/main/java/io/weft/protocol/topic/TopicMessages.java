@@ -73,7 +73,12 @@ public final class TopicMessages {
         }
     }
 
-    public record Described(List<Topic> topics) {}
+    /** {@code keptFrom} is empty, or from the root: for each topic, the position below which neither the log nor a file has a message of it. */
+    public record Described(List<Topic> topics, @Added long[] keptFrom) {
+        public Described(List<Topic> topics) {
+            this(topics, new long[0]);
+        }
+    }
 
     /** Asks which messages are so old that a request which stored one need not be recognized again. It needs the admin right. */
     @Tag(0x70C1A016)

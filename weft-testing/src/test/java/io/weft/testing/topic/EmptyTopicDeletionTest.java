@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -219,6 +220,27 @@ class EmptyTopicDeletionTest {
         change(new TopicChange.RaiseFloors("t", 0, 0, new long[] {20}));
 
         assertThat(deleteEmpty("t")).containsExactly("t");
+    }
+
+    @Test
+    void soIsOneThatCompactionHasEmptiedOnceTheLogIsTrimmed() {
+        List<String> names = List.of("t", "live");
+        names.forEach(name -> log.create(name, Map.of("compact", "true", "delete.retention.ms", "1000")));
+        names.forEach(name -> log.publish(name, 5));
+        IntStream.range(0, 5).forEach(key -> log.send("t", "key-" + key, 0));
+        IntStream.range(0, 4).forEach(key -> log.send("live", "key-" + key, 0));
+        log.world.run(ofSeconds(40));
+        long version = record("live").version();
+        assertThat(log.read("t")).isEmpty();
+        assertThat(deleteEmpty("t", "live")).isEmpty();
+
+        log.trimAll();
+
+        assertThat(deleteEmpty("t", "live")).containsExactly("t");
+        assertThat(record("live").version()).isEqualTo(version);
+        change(new TopicChange.DeleteEmpty("live", 0));
+        log.world.run(ofSeconds(2));
+        assertThat(log.read("live")).map(KeptLog.Sent::key).containsExactly("key-4");
     }
 
     @Test

@@ -42,6 +42,7 @@ public final class Merge {
     private long writtenTo;
     private long cleanTo;
     private long keptTombstones;
+    private long firstKept = Long.MAX_VALUE;
 
     /**
      * What to keep.
@@ -74,8 +75,9 @@ public final class Merge {
      * @param cleanTo below this position no key repeats in the outputs
      * @param tombstoneEnds for each topic that lost a tombstone, one past the last one's position
      * @param keptTombstones how many have yet to expire
+     * @param firstKept the position of the outputs' first message, or the largest long
      */
-    public record Result(long cleanTo, Map<String, Long> tombstoneEnds, long keptTombstones) {}
+    public record Result(long cleanTo, Map<String, Long> tombstoneEnds, long keptTombstones, long firstKept) {}
 
     private record Pages(Topic topic, TopicPage counts, SlotPage slots) {}
 
@@ -101,7 +103,7 @@ public final class Merge {
         return Steps.forEach(loop, inputs, this::findLast)
                 .thenCompose(found -> Steps.forEach(loop, inputs, this::copy))
                 .thenCompose(copied -> endOutput())
-                .thenApply(copied -> new Result(cleanTo, tombstoneEnds, keptTombstones))
+                .thenApply(copied -> new Result(cleanTo, tombstoneEnds, keptTombstones, firstKept))
                 .whenComplete((result, thrown) -> {
                     if (writer != null) {
                         writer.close();
@@ -206,6 +208,7 @@ public final class Merge {
             }
             keptTombstones++;
         }
+        firstKept = Math.min(firstKept, position);
         out.copy(rows, row, rows.isReplaced(row) || (rules.flags && fate != Fate.LAST));
     }
 
