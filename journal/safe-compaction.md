@@ -16,6 +16,8 @@ In format 4 the time of day stays in use, since an older leader would misread an
 
 ## Tombstones
 
+This was the design of 0.5. [Flags](one-history.md) have replaced it.
+
 | Option | Why it lost or won |
 | --- | --- |
 | Let a tombstone delete its key in every partition | Kafka's clients may use one key in several |

@@ -6,8 +6,8 @@
 
 **Cause.** A partition's floor rose beyond messages that compaction had not seen.
 
-**Fix.** While a compacted topic shows messages from before its last added partition, `SizeWatch` raises no floor beyond what is clean.
+**Fix.** For Weft's readers, a partition's floor [reaches only as far as the topic is clean](../one-history.md). In 0.5 `SizeWatch` held the floor itself back, and only in topics with added partitions.
 
 **Test.** `CompactionTest.aPartitionsSizeHidesNoTombstoneBeforeItHasDeletedItsKeyInAnEarlierPartition`.
 
-**Cost.** Such a topic's size applies only at each cleaning. Keys that writers put in two partitions themselves took [another fix](floor-hides-tombstone-in-other-partition.md).
+**Cost.** For Weft's readers, a size can apply as late as the next cleaning. Keys that writers put in two partitions themselves took [another fix](floor-hides-tombstone-in-other-partition.md).

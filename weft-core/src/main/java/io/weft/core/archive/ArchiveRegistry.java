@@ -101,7 +101,7 @@ public final class ArchiveRegistry implements RootPart {
         this.leases = new Leases(root, catalog, manifest);
         this.mending = new Mending(this);
         topics.observe(this::onTopic);
-        topics.locateKept(this::keptFrom);
+        topics.locateKept(name -> kept.keptFrom(name, ArchiveBounds.logStart(root.view())));
         topics.locateClean(kept::cleanTo);
     }
 
@@ -308,15 +308,6 @@ public final class ArchiveRegistry implements RootPart {
 
     boolean hasExpiredLogFiles() {
         return logBytes > 0 && logFirstEnd <= ArchiveBounds.logStart(root.view());
-    }
-
-    /** A loss does not count, since files from before it may be whole. */
-    private long keptFrom(String name) {
-        KeptTopic topic = kept.find(name);
-        long logStart = ArchiveBounds.logStart(root.view());
-        return topic == null || topic.bytes() == 0
-                ? logStart
-                : Math.min(Math.max(topic.from(), topic.tidied().cleaned().emptyTo()), logStart);
     }
 
     private void onTopic(@Nullable Topic before, Topic topic) {

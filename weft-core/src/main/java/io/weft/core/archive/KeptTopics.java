@@ -103,6 +103,14 @@ final class KeptTopics {
         }
     }
 
+    /** Below this position neither the log nor a file has a message of a topic. A loss does not count, since files from before it may be whole. */
+    long keptFrom(String name, long logStart) {
+        KeptTopic topic = find(name);
+        return topic == null || topic.bytes() == 0
+                ? logStart
+                : Math.min(Math.max(topic.from(), topic.tidied().cleaned().emptyTo()), logStart);
+    }
+
     long cleanTo(Topic topic) {
         KeptTopic kept = find(topic.name());
         return kept == null ? 0 : kept.cleanTo(topic);
