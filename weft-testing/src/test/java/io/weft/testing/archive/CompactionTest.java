@@ -91,13 +91,16 @@ class CompactionTest {
     }
 
     @Test
-    void aTombstoneStaysForAsLongAsAnotherPartitionHasAnOlderValue() {
+    void aTombstoneDeletesAValueInAnotherPartitionForGood() {
         start(4, BRIEF_TOMBSTONES);
         write(0, 10);
         write(1, TOMBSTONE);
         log.send("t", "alone", TOMBSTONE);
-        run(30);
-        assertThat(log.read("t")).isEqualTo(log.sent().subList(0, 2 * KEYS));
+        for (int seconds = 0; seconds < 30; seconds++) {
+            run(1);
+            assertThat(KeptLog.live(log.read("t"))).isEmpty();
+        }
+        assertThat(log.read("t")).isEmpty();
 
         double writtenBytes = cluster.metric("weft.archive.written.bytes");
         run(30);
@@ -147,7 +150,7 @@ class CompactionTest {
     }
 
     @Test
-    void aHiddenTombstoneIsShownOnlyForAsLongAsItsKeyHasAnOlderValue() {
+    void aHiddenTombstoneTakesItsKeysOlderValueWithIt() {
         start(2, Map.of("compact", "true"));
         log.send("t", 0, "split", 10);
         log.send("t", 1, "early", 10);
@@ -166,7 +169,7 @@ class CompactionTest {
         assertThat(KeptLog.live(log.read("t"))).containsExactly(sent.get(5));
         log.trimAll();
         run(20);
-        assertThat(log.read("t")).containsExactly(sent.get(0), sent.get(2), sent.get(5));
+        assertThat(log.read("t")).containsExactly(sent.get(5));
         Place start = cluster.await(log.weft
                         .log()
                         .placesAsync(AskPlaces.FRESH, List.of(new Question("t", List.of(Lookup.start(1))))))

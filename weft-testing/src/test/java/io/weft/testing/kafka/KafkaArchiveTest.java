@@ -83,6 +83,35 @@ class KafkaArchiveTest {
     }
 
     @Test
+    void aConsumerStillGetsTheValueThatAnotherPartitionHasReplaced() {
+        start(false, Map.of("compact", "true", "delete.retention.ms", "1000"));
+        String key = KeptLog.keyOf(PARTITION.partition(), 3);
+        log.send("t", key, 10);
+        log.send("t", 0, key, 0);
+        log.world.run(Duration.ofSeconds(30));
+        log.trimAll();
+
+        assertThat(log.read("t")).isEmpty();
+        assertThat(consume(0, 1)).extracting(Seen::position).containsExactly(0L);
+    }
+
+    @Test
+    void aFloorHoldsForAConsumerBeforeTheCleaningThatWeftsReadersWaitFor() {
+        start(false, Map.of("compact", "true", "kafka.min.compaction.lag.ms", "3600000"));
+        IntStream.range(0, 12).forEach(round -> {
+            log.publish("t", 50);
+            log.trimAll();
+        });
+        long[] floors = {0, positions().get(50), 0};
+        log.cluster.await(
+                log.weft.admin().topics().change(List.of(new TopicChange.RaiseFloors("t", 0, 0, floors)), false));
+
+        assertThat(fetch(49).error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+        assertThat(offsetAt(ListOffsetsRequest.EARLIEST_TIMESTAMP)).isEqualTo(50);
+        assertThat(log.read("t")).isEqualTo(log.sent());
+    }
+
+    @Test
     void aFloorInTheArchiveIsTheEarliestOffset() {
         start(false, KeptLog.FOR_EVER);
         log.publish("t", 600);
