@@ -1,5 +1,6 @@
 package io.weft.testing.recovery;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,6 +9,7 @@ import io.weft.client.Bookmark;
 import io.weft.client.Publisher;
 import io.weft.protocol.admin.RecoveryMessages.PositionRange;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.topic.TopicChange;
 import io.weft.protocol.wire.Failure;
 import io.weft.testing.archive.KeptLog;
 import io.weft.testing.sim.SimObjectStore;
@@ -19,6 +21,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -43,6 +46,46 @@ class ArchiveLossTest {
         assertThat(log.read("table")).hasSize(100);
         log.trimAll();
         assertThat(log.read("table")).isEqualTo(log.sent());
+    }
+
+    @Test
+    void aValueThatIsCopiedAgainIsFlaggedAgain() throws IOException {
+        start(false);
+        log.create("table", Map.of("compact", "true"));
+        log.send("table", 0, "split", 10);
+        deleteAndHideElsewhere("split");
+        damaged.lose(damaged.files());
+        damaged.recover();
+
+        assertThat(KeptLog.live(log.read("table"))).isEmpty();
+        log.trimAll();
+        assertThat(KeptLog.live(log.read("table"))).isEmpty();
+    }
+
+    @Test
+    void noOlderFileBringsBackAValueWhoseHiddenTombstoneIsGone() {
+        start(true);
+        log.create("table", Map.of("compact", "true"));
+        log.send("table", 0, "split", 10);
+        IntStream.range(0, 30).forEach(round -> {
+            IntStream.range(0, 10).forEach(key -> log.send("table", 0, round + "-" + key, 4000));
+            log.world.run(ofMillis(50));
+        });
+        log.world.run(ofSeconds(30));
+        log.trimAll();
+        Map<String, byte[]> objects = log.world.objectStore().files();
+        Map<String, byte[]> older = new TreeMap<>(objects);
+        deleteAndHideElsewhere("split");
+        log.trimAll();
+        // Its name has the history, the series and the first position.
+        assertThat(objects.keySet().removeIf(name -> name.matches("[^.]+\\.\\w+\\.1\\.0\\..*")))
+                .isTrue();
+        objects.putAll(older);
+        damaged.recover();
+
+        assertThat(KeptLog.live(log.read("table")))
+                .isNotEmpty()
+                .noneMatch(sent -> sent.key().equals("split"));
     }
 
     @Test
@@ -384,6 +427,15 @@ class ArchiveLossTest {
                 .isEqualTo(20);
         assertThatThrownBy(() -> log.cluster.await(log.weft.log().positionAtAsync(times.get(0))))
                 .hasMessageContaining(oldest);
+    }
+
+    private void deleteAndHideElsewhere(String key) {
+        log.send("table", 1, key, 0);
+        log.world.run(ofSeconds(1));
+        long[] floors = {0, log.cluster.status().end()};
+        log.cluster.await(
+                log.weft.admin().topics().change(List.of(new TopicChange.RaiseFloors("table", 0, 0, floors)), false));
+        log.world.run(ofSeconds(30));
     }
 
     private void loseFromTheLog(String topic) throws IOException {
