@@ -86,6 +86,7 @@ final class Cursor implements MessageView {
                 } else if (at >= position
                         && filter.slots().has(Slots.ofRouting(routing()))
                         && filter.wants(topic())
+                        && (current.survivors() == null || current.survivors().admit(topic(), at))
                         && (onlyKey == null
                                 || Arrays.equals(onlyKey, batch.body(message).key()))) {
                     position = at;
@@ -141,10 +142,6 @@ final class Cursor implements MessageView {
     @Override
     public @Nullable ByteBuffer key() {
         return keyView.of(body().bytes(), body().keyIndex(), body().keyLength());
-    }
-
-    byte @Nullable [] copyKey() {
-        return body().key();
     }
 
     @Override

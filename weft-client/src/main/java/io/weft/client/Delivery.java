@@ -25,7 +25,6 @@ record Delivery(
         Floors floors,
         AcceptedLosses accepted,
         FirstDeliveries first,
-        ScatteredKeys scattered,
         LongConsumer onLost) {
     /** A poll returns once it has gone through about this much of the log, or has copied as much, even if there is more. */
     static final int POLL_BYTES = 4 << 20;
@@ -98,7 +97,8 @@ record Delivery(
             return Fate.KEPT;
         }
         PassedFloors passed = accepted.of(cursor.slot());
-        return scattered.review(
-                cursor, floors.fate(cursor.topic(), position, KafkaPartitions.partitioning(cursor), passed));
+        Fate fate = floors.fate(cursor.topic(), position, KafkaPartitions.partitioning(cursor), passed);
+        boolean isTombstone = fate == Fate.PASSED && cursor.isReadable() && cursor.valueLength() < 0;
+        return isTombstone && floors.mayHaveShownValue(cursor.topic(), position, passed) ? Fate.KEPT : fate;
     }
 }

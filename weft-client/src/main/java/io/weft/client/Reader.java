@@ -75,8 +75,7 @@ public final class Reader implements AutoCloseable {
         this.announcer = new SlotAnnouncer(this, listener);
         this.membership = options.group().isEmpty() ? null : new Membership(home, options, inbox, until);
         FirstDeliveries first = new FirstDeliveries(home, owned, accepted, floors, membership);
-        this.delivery = new Delivery(
-                inbox, cursor, owned, floors, accepted, first, new ScatteredKeys(floors, accepted), this::onLost);
+        this.delivery = new Delivery(inbox, cursor, owned, floors, accepted, first, this::onLost);
         this.supply = new Supply(home, options, delivery, membership, until);
         this.seeker = new Seeker(delivery, supply);
         this.commits =

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
@@ -77,9 +78,27 @@ public final class AcceptedLosses {
         if (floors.topics().isEmpty()) {
             return passed;
         }
-        PassedFloors excused =
-                passed.isNew(position) ? passed.and(PassedFloors.NONE.withTombstonesOf(floors.gone())) : passed;
-        return excused.withHandedTo(Long.MAX_VALUE);
+        return excusedIfNew(passed, position).withHandedTo(Long.MAX_VALUE);
+    }
+
+    /** A reader without a group must keep to the borders of any bookmark that it has given. */
+    synchronized void excuseAsInBookmark(Slots slots, long position) {
+        marks.update(slots, own -> excusedIfNew(own, position));
+    }
+
+    private PassedFloors excusedIfNew(PassedFloors passed, long position) {
+        return passed.isNew(position) ? passed.and(PassedFloors.NONE.withTombstonesOf(floors.gone())) : passed;
+    }
+
+    /** By topic, the highest {@linkplain PassedFloors#border border} of some slots, if it lies above a position. */
+    synchronized Map<String, Long> borders(Slots slots, long position) {
+        Map<String, Long> borders = new TreeMap<>();
+        for (PassedFloors own : slots.stream().mapToObj(marks::of).distinct().toList()) {
+            floors.topics().stream()
+                    .filter(topic -> own.border(topic, position) > position)
+                    .forEach(topic -> borders.merge(topic, own.border(topic, position), Math::max));
+        }
+        return borders;
     }
 
     /**
@@ -164,12 +183,7 @@ public final class AcceptedLosses {
                 .mapToLong(slot -> of(slot).unseenFrom(reached.applyAsLong(slot)))
                 .reduce(0, Math::max);
         moved = moved.with(slots);
-        marks.update(
-                slots,
-                own -> (told == null
-                                ? own.and(floors.hidden())
-                                : floors.gone(told).withStrayKeysOf(own))
-                        .withHandedTo(seenTo));
+        marks.update(slots, own -> (told == null ? own.and(floors.hidden()) : floors.gone(told)).withHandedTo(seenTo));
         await(slots, ANSWERED);
         floors.refresh(inbox);
     }
@@ -190,16 +204,6 @@ public final class AcceptedLosses {
                             state -> onFound.accept(SlotMarks.in(state.offsets())),
                             onFailure));
         }
-    }
-
-    /** See {@link PassedFloors#hasStrayKeys}. */
-    public synchronized void onStrayKey(long hiddenEnd) {
-        marks.update(Slots.ALL, own -> own.withStrayKeysTo(hiddenEnd));
-    }
-
-    /** See {@link PassedFloors#hasMovedKey}. */
-    public synchronized void onMovedKey(int hash, long hiddenEnd) {
-        marks.update(Slots.ALL, own -> own.withMovedKeyTo(hash, hiddenEnd));
     }
 
     public synchronized void close() {

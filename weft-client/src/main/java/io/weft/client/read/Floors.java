@@ -7,6 +7,7 @@ import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topic.TopicMessages.DescribeTopics;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,7 @@ public final class Floors {
     private volatile Table latest = Table.NONE;
     private volatile long dueNs;
     private volatile boolean hasArchive;
+    private volatile boolean flagsReplaced;
     private volatile long compactedTo;
     private volatile LastMessage lastMessage;
     private volatile ReadBounds bounds = new ReadBounds(0, 0, 0, List.of(), false);
@@ -104,6 +106,17 @@ public final class Floors {
         return position < passed.floor(topic, topic.partitionOf(position, partitioning)) ? Fate.PASSED : Fate.LOST;
     }
 
+    /**
+     * For a hidden tombstone: whether another partition may have shown an older value of its key. Only a reader whose marks are from
+     * before format 6 meets such a one, since any other gets there only what clean files have.
+     */
+    public boolean mayHaveShownValue(String name, long position, PassedFloors passed) {
+        Topic topic = latest.topics.get(name);
+        return topic != null
+                && topic.settings().compact()
+                && position >= passed.in(topic).lowestFloor();
+    }
+
     public List<String> topics() {
         return topics;
     }
@@ -166,7 +179,10 @@ public final class Floors {
     }
 
     PassedFloors hidden() {
-        return PassedFloors.of(latest.topics.values()).above(0);
+        Collection<Topic> known = latest.topics.values();
+        return PassedFloors.of(known)
+                .and(PassedFloors.cleanUnder(flagsReplaced ? known : List.of()))
+                .above(0);
     }
 
     /** Asks for the floors, and then for the bounds. */
@@ -218,6 +234,7 @@ public final class Floors {
         home.askFront(
                 new DescribeTopics(topics, onlyWithFloors),
                 described -> {
+                    flagsReplaced = flagsReplaced || described.flagsReplaced();
                     take(described.topics());
                     onAnswered.run();
                 },
@@ -233,7 +250,8 @@ public final class Floors {
 
     /** Answers may overtake each other. */
     private void take(List<Topic> records) {
-        Map<String, Topic> newest = Stream.concat(latest.topics.values().stream(), records.stream())
+        Map<String, Topic> newest = Stream.concat(
+                        latest.topics.values().stream(), records.stream().map(Topic::forReaders))
                 .collect(Collectors.toMap(
                         Topic::name, topic -> topic, BinaryOperator.maxBy(Comparator.comparingLong(Topic::version))));
         latest = new Table(

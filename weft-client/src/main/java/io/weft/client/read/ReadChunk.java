@@ -2,6 +2,7 @@ package io.weft.client.read;
 
 import io.netty.buffer.ByteBuf;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The checked batches of a range of positions, in order, left in the buffers in which they arrived. The first and the
@@ -26,6 +27,7 @@ public final class ReadChunk {
     private long mark = UNSHARED;
 
     private Runnable onRelease = () -> {};
+    private @Nullable Survivors survivors;
 
     ReadChunk(long firstPosition, long endPosition, int batches, List<ByteBuf> owned) {
         this.firstPosition = firstPosition;
@@ -115,6 +117,15 @@ public final class ReadChunk {
             earlier.run();
             task.run();
         };
+    }
+
+    void siftBy(Survivors inFiles) {
+        survivors = inFiles;
+    }
+
+    /** Null unless the reader must leave out some of its messages. */
+    public @Nullable Survivors survivors() {
+        return survivors;
     }
 
     public long firstPosition() {

@@ -9,7 +9,9 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +56,7 @@ public final class Subscription implements ChunkSource.Listener {
     private @Nullable AcceptedLosses accepted;
 
     private @Nullable ArchiveSource archived;
+    private @Nullable SiftedSource sifted;
     private @Nullable PlannedSource source;
     private Loop.@Nullable Timer watcher;
     private Runnable forgetClose = () -> {};
@@ -146,8 +149,9 @@ public final class Subscription implements ChunkSource.Listener {
 
     @Override
     public void onFailure(Failure failure) {
-        boolean wasArchived = archived != null;
+        boolean wasArchived = archived != null || (sifted != null && sifted.hasFailedInArchive());
         archived = null;
+        sifted = null;
         source = null;
         leaveTail();
         if (failure.code() != Failure.Code.TRIMMED) {
@@ -273,6 +277,9 @@ public final class Subscription implements ChunkSource.Listener {
         if (tail != null) {
             tail.count(1);
         }
+        if (accepted != null && options.group().isEmpty()) {
+            accepted.excuseAsInBookmark(wish.filter().slots(), nextPosition);
+        }
         readAlone();
     }
 
@@ -284,8 +291,8 @@ public final class Subscription implements ChunkSource.Listener {
         return losses.common(wish.filter().slots(), this::positionOf);
     }
 
-    private void readArchive(Floors topicFloors, AcceptedLosses losses) {
-        ArchiveMessages.Wanted wanted = new ArchiveMessages.Wanted(
+    private ArchiveMessages.Wanted wanted(Floors topicFloors, AcceptedLosses losses) {
+        return new ArchiveMessages.Wanted(
                         wish.filter(),
                         wish.readScope(),
                         topicFloors.topics().isEmpty(),
@@ -293,20 +300,57 @@ public final class Subscription implements ChunkSource.Listener {
                         passed(losses).forRequest())
                 .withShare(ahead, !options.group().isEmpty())
                 .withKey(options.key());
+    }
+
+    private Map<String, Long> borders() {
+        return accepted == null ? Map.of() : accepted.borders(wish.filter().slots(), nextPosition);
+    }
+
+    private void readAlone() {
+        long border = borders().values().stream().reduce(0L, Math::max);
+        if (!closed && hidden != null && accepted != null && nextPosition < Math.max(archiveEnd, border)) {
+            readArchive(hidden, accepted, border);
+        } else {
+            readLog();
+        }
+    }
+
+    private void readArchive(Floors topicFloors, AcceptedLosses losses, long border) {
+        ArchiveMessages.Wanted wanted =
+                wanted(topicFloors, losses).withBorder(new ArchiveMessages.Border(border, false));
         Runnable onEnd = () -> {
             archived = null;
-            archiveEnd = 0;
-            readAlone();
+            readPastArchive(topicFloors, losses);
         };
         archived = new ArchiveSource(home, wanted, nextPosition, to, options.bufferBytes(), this, onEnd)
                 .onPassed(marks -> losses.onServerMarks(wish.filter().slots(), new PassedFloors(marks)))
                 .onCompacted(topicFloors::onCompacted);
     }
 
-    private void readAlone() {
-        if (!closed && hidden != null && accepted != null && nextPosition < archiveEnd) {
-            readArchive(hidden, accepted);
-        } else if (!closed) {
+    /** It sifts the log up to the nearest border, and then looks again. */
+    private void readPastArchive(Floors topicFloors, AcceptedLosses losses) {
+        Map<String, Long> borders = borders();
+        if (borders.isEmpty() || closed) {
+            archiveEnd = 0;
+            readLog();
+            return;
+        }
+        long end = Math.min(to, Collections.min(borders.values()));
+        SiftedSource.Range range = new SiftedSource.Range(List.copyOf(borders.keySet()), nextPosition, end);
+        Runnable onEnd = () -> {
+            sifted = null;
+            if (nextPosition < end) {
+                readLog();
+            } else {
+                readAlone();
+            }
+        };
+        sifted =
+                new SiftedSource(home, wish, wanted(topicFloors, losses), range, topicFloors::onCompacted, this, onEnd);
+    }
+
+    private void readLog() {
+        if (!closed) {
             if (accepted != null) {
                 accepted.onReadingLog(wish.filter().slots(), nextPosition);
             }
@@ -361,7 +405,7 @@ public final class Subscription implements ChunkSource.Listener {
 
     private void watch() {
         long nowNs = home.loop().nowNs();
-        ChunkSource own = archived != null ? archived : source;
+        ChunkSource own = archived != null ? archived : sifted != null ? sifted : source;
         boolean moving = own != null
                 ? own.stalledTicks() <= PlannedSource.STALLED_TICKS
                 : joined && tail != null && tail.isMoving();
@@ -371,12 +415,11 @@ public final class Subscription implements ChunkSource.Listener {
             probe();
         }
         if (nowNs - movingNs > options.stallTimeoutNs()) {
+            String trouble = archived != null ? archived.trouble() : sifted != null ? sifted.trouble() : "";
             fail(new Failure(
                     Failure.Code.UNREACHABLE,
                     "could not read position " + nextPosition + " for " + (nowNs - movingNs) / 1_000_000_000 + " s: "
-                            + (archived == null || archived.trouble().isEmpty()
-                                    ? "check the cluster with `weft status`"
-                                    : archived.trouble())));
+                            + (trouble.isEmpty() ? "check the cluster with `weft status`" : trouble)));
         }
     }
 
@@ -429,6 +472,9 @@ public final class Subscription implements ChunkSource.Listener {
         counted = false;
         if (archived != null) {
             archived.close();
+        }
+        if (sifted != null) {
+            sifted.close();
         }
         if (watcher != null) {
             watcher.cancel();

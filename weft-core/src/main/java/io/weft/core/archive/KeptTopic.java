@@ -93,11 +93,7 @@ public record KeptTopic(
 
     /** Below this position no key repeats for Weft's readers, who see no partitions. A recovery can lower it. */
     public long cleanTo(Topic topic) {
-        long inOnePartition = topic.spans().stream()
-                .filter(span -> span.partitions() > 1)
-                .mapToLong(Topic.Span::from)
-                .reduce(tidied.cleaned.cleanTo, Math::min);
-        return Math.max(inOnePartition, tidied.cleaned.flaggedTo);
+        return Math.max(Math.min(topic.splitFrom(), tidied.cleaned.cleanTo), tidied.cleaned.flaggedTo);
     }
 
     /** Whether a key's last message may have gone, so that files from before a cleaning would bring its older value back. */

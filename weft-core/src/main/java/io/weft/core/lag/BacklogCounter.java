@@ -217,7 +217,7 @@ final class BacklogCounter {
     private void markNamed(String name, Slots slots, long at, @Nullable PassedFloors passed, List<Bookmark> marks) {
         Topic topic = sources.topics().topic(name);
         if (topic != null && passed != null) {
-            markWithFloors(topic, passed.in(topic), slots, at, marks);
+            markWithFloors(topic.forReaders(), passed.in(topic), slots, at, marks);
         } else if (topic != null
                 || at < IndexPlan.in(sources.cluster().view()).countedFrom()
                 || sources.topics().hasDropped()) {

@@ -103,16 +103,24 @@ public final class TopicRoutes {
         TopicFollower table = follower = follower == null
                 ? new TopicFollower((ask, onPage, onFailure) -> page(cluster, ask, onPage, onFailure))
                 : follower;
+        // Readers of release 0.5 would apply floors that do not reach them yet.
+        boolean knowsReach = reply.session().connection().peerRelease() >= 6;
         table.sync(
-                () -> reply.send(new Described(request.topics().stream()
-                        .distinct()
-                        .filter(topic -> maySee(reply, topic))
-                        .map(table::topic)
-                        .filter(Objects::nonNull)
-                        .filter(topic -> !request.onlyWithFloors()
-                                || topic.highestFloor()
-                                        > (topic.settings().outlivesLog() ? 0 : ArchiveBounds.logStart(cluster.view())))
-                        .toList())),
+                () -> reply.send(new Described(
+                        request.topics().stream()
+                                .distinct()
+                                .filter(topic -> maySee(reply, topic))
+                                .map(table::topic)
+                                .filter(Objects::nonNull)
+                                .filter(topic -> !request.onlyWithFloors()
+                                        || topic.highestFloor()
+                                                > (topic.settings().outlivesLog()
+                                                        ? 0
+                                                        : ArchiveBounds.logStart(cluster.view())))
+                                .map(topic -> knowsReach ? topic : topic.forReaders())
+                                .toList(),
+                        new long[0],
+                        cluster.view().hasFormat(6))),
                 reply::fail);
     }
 

@@ -51,6 +51,16 @@ public final class ArchiveMessages {
     }
 
     /**
+     * Below its {@linkplain io.weft.protocol.group.PassedFloors#border border} a reader gets no log from the archive. It is told to go on at
+     * the brokers instead, and then sifts the log by the files.
+     *
+     * @param position the highest of any slot, which the marks that all slots share may not show
+     * @param onlyFiles whether the read is for that sifting, so that the log cannot stand in for the files
+     */
+    @Sized
+    public record Border(long position, boolean onlyFiles) {}
+
+    /**
      * Which messages a read is for.
      *
      * @param readScope as for a pull
@@ -60,6 +70,7 @@ public final class ArchiveMessages {
      * @param key the only one that is wanted, or null
      * @param ahead the slots that began further on than the others. They have lost nothing below that
      * @param inGroup whether the marks are a group's, so that an answer cannot take them back
+     * @param border null for a reader that takes the log whatever it passes over, as those of release 0.5 do
      */
     @Sized
     public record Wanted(
@@ -70,9 +81,10 @@ public final class ArchiveMessages {
             @Nullable List<Offset> passed,
             byte @Nullable [] key,
             List<Progress> ahead,
-            boolean inGroup) {
+            boolean inGroup,
+            @Added @Nullable Border border) {
         public Wanted(Filter filter, long readScope, boolean gapFree, int partition, @Nullable List<Offset> passed) {
-            this(filter, readScope, gapFree, partition, passed, null, List.of(), false);
+            this(filter, readScope, gapFree, partition, passed, null, List.of(), false, null);
         }
 
         public Wanted {
@@ -86,15 +98,25 @@ public final class ArchiveMessages {
         }
 
         public Wanted withKey(byte @Nullable [] only) {
-            return new Wanted(filter, readScope, gapFree, partition, passed, only, ahead, inGroup);
+            return new Wanted(filter, readScope, gapFree, partition, passed, only, ahead, inGroup, border);
         }
 
         public Wanted withShare(List<Progress> slots, boolean isMember) {
-            return new Wanted(filter, readScope, gapFree, partition, passed, key, slots, isMember);
+            return new Wanted(filter, readScope, gapFree, partition, passed, key, slots, isMember, border);
         }
 
         public Wanted passing(List<Offset> marks) {
-            return new Wanted(filter, readScope, gapFree, partition, marks, key, ahead, inGroup);
+            return new Wanted(filter, readScope, gapFree, partition, marks, key, ahead, inGroup, border);
+        }
+
+        public Wanted withBorder(Border below) {
+            return new Wanted(filter, readScope, gapFree, partition, passed, key, ahead, inGroup, below);
+        }
+
+        /** For only what the files of some of its topics have, below their borders. */
+        public Wanted inFilesOf(List<String> topics, long end) {
+            Filter some = new Filter(topics, filter.slots());
+            return new Wanted(some, readScope, gapFree, partition, passed, key, ahead, inGroup, new Border(end, true));
         }
 
         public boolean hasPartition(int first, int last) {

@@ -22,6 +22,9 @@ import java.util.stream.Stream;
  * What a reader passes over without being told: all that was gone when it asked for whatever is kept. No one position says that, since
  * floors differ between topics and partitions. So it has a named offset, a <i>mark</i>, for each. A group stores them among its offsets.
  *
+ * <p>A reader may pass over a message of a compacted topic only if it never gets an older one of that key. So up to the last that it
+ * passes over, which is its {@link #border}, it gets only what the topic's files have.
+ *
  * <p>It never changes. Leaving out a mark of a loss is always safe, since the reader is then told.
  */
 public final class PassedFloors {
@@ -30,10 +33,10 @@ public final class PassedFloors {
     private static final String FILES = PREFIX + "/files";
     private static final String NEW = PREFIX + "/new";
     private static final String HANDED = PREFIX + "/handed";
-    private static final String STRAY = PREFIX + "/stray";
     private static final String START = PREFIX + "/start";
     private static final String STRICT = PREFIX + "/strict";
     private static final String TOMBSTONES = "/tombstones";
+    private static final String CLEAN = "/clean";
     private static final String DIGEST = "/digest";
     private static final String DIGEST_FROM = "/digest-from";
 
@@ -46,11 +49,6 @@ public final class PassedFloors {
 
     /** What release 0.4 stores in place of a {@link PendingReset}. */
     public static final Offset PENDING = new Offset(PREFIX + "*", 0, "");
-
-    private static final int MOVED_MARKS = 32;
-
-    /** Together with those that moved keys share, they must leave room in a bookmark of HTTP. */
-    private static final int OWN_MOVED_MARKS = 8;
 
     static final int MOST_IN_GROUP = 2048;
     private static final int MOST_BYTES_IN_REQUEST = 1 << 20;
@@ -68,13 +66,12 @@ public final class PassedFloors {
                 return mark.name().equals(FILES) ? position : Long.MAX_VALUE;
             } else if (mark.name().equals(FILES)
                     || mark.name().equals(HANDED)
-                    || mark.name().startsWith(STRAY)
                     || (isOfTombstones(mark) && passed.isNew(position))) {
                 return Long.MAX_VALUE;
             }
-            return Math.max(
-                    position,
-                    isOfTombstones(mark) ? passed.tombstones(topicOf(mark), position) : passed.get(mark.name()));
+            return isOfTombstones(mark) && !passed.hasReadOnlyFiles(position)
+                    ? position
+                    : Math.max(position, passed.get(mark.name()));
         }
     }
 
@@ -95,6 +92,14 @@ public final class PassedFloors {
                         IntStream.range(0, topic.floors().length)
                                 .filter(partition -> topic.floor(partition) > topic.floor())
                                 .mapToObj(partition -> new Offset(name(topic, partition), topic.floor(partition), ""))))
+                .toList());
+    }
+
+    /** Goes with the marks {@link #of} these topics if cleanings flag replaced messages, as they do from format 6 on. See {@link #cleanTo}. */
+    public static PassedFloors cleanUnder(Collection<Topic> topics) {
+        return new PassedFloors(topics.stream()
+                .filter(Topic::mayHideSuccessors)
+                .map(topic -> new Offset(PREFIX + topic.name() + CLEAN, topic.highestFloor(), ""))
                 .toList());
     }
 
@@ -154,6 +159,16 @@ public final class PassedFloors {
     /** The same for tombstones whose keys' older messages had left the topic's files. The log may still have had those. */
     public static Offset tombstoneMark(String topic, long position) {
         return new Offset(PREFIX + topic + TOMBSTONES, position, "");
+    }
+
+    /** See {@link #cleanTo}. It is a mark of tombstones, and so lapses with them. */
+    public static Offset cleanMark(String topic, long position) {
+        return new Offset(PREFIX + topic + CLEAN + TOMBSTONES, position, "");
+    }
+
+    /** For a client of release 0.5, which would keep these marks while it reads the log. */
+    public PassedFloors withoutCleanFloors() {
+        return only(mark -> !mark.name().endsWith(CLEAN));
     }
 
     /** A reader that stands below this position has read only topics' own files, so its marks of tombstones hold. */
@@ -225,36 +240,21 @@ public final class PassedFloors {
         return handedTo() > end ? with(new Offset(HANDED, end, "")) : this;
     }
 
-    /** Whether a reader at a position has got a value from outside its key's own partition. It then passes over no hidden tombstone. */
-    public boolean hasStrayKeys(long position) {
-        return position < get(STRAY);
+    /** Below this position, a reader at another gets only those of a topic's messages that its files have. */
+    public long border(String topic, long position) {
+        return Math.max(cleanTo(topic, position), tombstones(topic, position));
     }
 
-    public PassedFloors withStrayKeysTo(long position) {
-        return position > get(STRAY) ? with(new Offset(STRAY, position, "")) : this;
+    /**
+     * Below this position, a reader gets a topic's files only if no key repeats in them. Marks from before format 6 lack it: their reader
+     * may have got a value whose successor it passes over in another partition.
+     */
+    public long cleanTo(String topic, long position) {
+        return Math.max(get(PREFIX + topic + CLEAN), cleanToOfTombstones(topic, position));
     }
 
-    public PassedFloors withStrayKeysOf(PassedFloors other) {
-        return and(other.only(mark -> mark.name().startsWith(STRAY)));
-    }
-
-    /** The same for a key that added partitions have moved. The first few have a mark each. The rest share some, so that bookmarks stay short. */
-    public boolean hasMovedKey(int hash, long position) {
-        return position < Math.max(get(ownName(hash)), get(sharedName(hash)));
-    }
-
-    public PassedFloors withMovedKeyTo(int hash, long position) {
-        boolean hasRoom =
-                marks.keySet().stream().filter(name -> name.startsWith(STRAY)).count() < OWN_MOVED_MARKS;
-        return with(new Offset(hasRoom ? ownName(hash) : sharedName(hash), position, ""));
-    }
-
-    private static String ownName(int hash) {
-        return STRAY + "-" + Integer.toHexString(hash);
-    }
-
-    private static String sharedName(int hash) {
-        return STRAY + Math.floorMod(hash, MOVED_MARKS);
+    public long cleanToOfTombstones(String topic, long position) {
+        return hasReadOnlyFiles(position) ? get(cleanMark(topic, 0).name()) : 0;
     }
 
     public boolean hasReadOnlyFiles(long position) {
@@ -280,7 +280,7 @@ public final class PassedFloors {
         return with(new Offset(START, position, ""));
     }
 
-    /** For a reader that reads the log from a position on. */
+    /** For a reader that gets the log as it is from a position on. Below a border, only release 0.5 and the loss of the files lead to that. */
     public PassedFloors leavingFilesAt(long position) {
         return hasReadOnlyFiles(position + 1) ? with(filesMark(position + 1)) : this;
     }

@@ -203,12 +203,17 @@ public record Topic(
         return position < floor(partitionOf(position, partitioning));
     }
 
-    /**
-     * From this position on, Weft's readers may need even the tombstones that a partition's floor hides. Another partition may still show an
-     * older value of the key, which would come back.
-     */
-    public long floorOfTombstones() {
-        return settings.compact() && highestFloor() > lowestFloor() ? lowestFloor() : Long.MAX_VALUE;
+    /** Whether a partition's floor may hide a key's last message, while another partition has an older one above its own. */
+    public boolean mayHideSuccessors() {
+        return settings.compact() && highestFloor() > lowestFloor();
+    }
+
+    /** Below this position it had one partition. */
+    public long splitFrom() {
+        return spans.stream()
+                .filter(span -> span.partitions > 1)
+                .mapToLong(Span::from)
+                .reduce(Long.MAX_VALUE, Math::min);
     }
 
     public boolean isDeleted() {

@@ -73,8 +73,18 @@ public final class TopicMessages {
         }
     }
 
-    /** {@code keptFrom} is empty, or from the root: for each topic, the position below which neither the log nor a file has a message of it. */
-    public record Described(List<Topic> topics, @Added long[] keptFrom) {
+    /**
+     * @param keptFrom empty, or from the root: for each topic, the position below which neither the log nor a file has a message of it
+     * @param flagsReplaced whether cleanings flag the messages that another partition replaces. The root does not say
+     */
+    public record Described(
+            List<Topic> topics,
+            @Added long[] keptFrom,
+            @Added boolean flagsReplaced) {
+        public Described(List<Topic> topics, long[] keptFrom) {
+            this(topics, keptFrom, false);
+        }
+
         public Described(List<Topic> topics) {
             this(topics, new long[0]);
         }

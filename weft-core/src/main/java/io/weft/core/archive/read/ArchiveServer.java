@@ -131,6 +131,7 @@ public final class ArchiveServer implements ArchivedCounts {
                     .toList();
             ArchiveSources sources = new ArchiveSources(
                     loop,
+                    cluster,
                     new Manifest(host, cluster, new Fetcher(loop, epochs.locator(loop))),
                     new TopicFollower(cluster::askRoot),
                     Indexers.clientOf(cluster),
@@ -149,8 +150,14 @@ public final class ArchiveServer implements ArchivedCounts {
                 .limitRequests(4 * Filter.MAX_MESSAGE_BYTES, host.memory().share(MemoryUse.REQUESTS))
                 .onRequest(
                         AskKept.class,
-                        (AskKept ask, Reply<Kept> reply) ->
-                                answer(ask.topics(), reply, () -> kept(sources, ask.topics()), kept -> {}))
+                        (AskKept ask, Reply<Kept> reply) -> answer(
+                                ask.topics(),
+                                reply,
+                                () -> kept(
+                                        sources,
+                                        ask.topics(),
+                                        reply.session().connection().peerRelease()),
+                                kept -> {}))
                 .onRequest(
                         SeekArchive.class,
                         (SeekArchive seek, Reply<Found> reply) ->
@@ -281,11 +288,14 @@ public final class ArchiveServer implements ArchivedCounts {
         });
     }
 
-    private static CompletableFuture<Kept> kept(ArchiveSources sources, List<String> topics) {
+    private static CompletableFuture<Kept> kept(ArchiveSources sources, List<String> topics, int release) {
         return sources.manifest()
                 .bounds(topics)
-                .thenCompose(listing -> sources.missing(topics, listing)
-                        .thenApply(gone -> new Kept(gone.start(), gone.compactedEnd(), gone.marks())));
+                .thenCompose(listing -> sources.missing(topics, listing, false)
+                        .thenApply(gone -> new Kept(
+                                gone.start(),
+                                gone.compactedEnd(),
+                                (release < 6 ? gone.marks().withoutCleanFloors() : gone.marks()).forAnswer())));
     }
 
     /** Topics' own files have only their own messages' times, so they count only if the log begins too late. */

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.weft.core.archive.Listing;
 import io.weft.core.archive.Manifest;
+import io.weft.core.cluster.Cluster;
 import io.weft.core.host.Steps;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.topic.TopicFollower;
@@ -14,11 +15,19 @@ import java.util.function.Supplier;
 
 /** What the archive's server reads from. All of it belongs to the server's loop. */
 record ArchiveSources(
-        Loop loop, Manifest manifest, TopicFollower topics, TopicIndexClient index, PageCache pages, RowCache rows) {
+        Loop loop,
+        Cluster cluster,
+        Manifest manifest,
+        TopicFollower topics,
+        TopicIndexClient index,
+        PageCache pages,
+        RowCache rows) {
     private static final int TRIES = 3;
 
-    CompletableFuture<MissingMessages> missing(List<String> names, Listing listing) {
-        return syncTopics().thenApply(synced -> new MissingMessages(names, listing, synced));
+    CompletableFuture<MissingMessages> missing(List<String> names, Listing listing, boolean forKafka) {
+        return syncTopics()
+                .thenApply(synced -> new MissingMessages(
+                        names, listing, synced, forKafka, cluster.view().hasFormat(6)));
     }
 
     CompletableFuture<TopicFollower> syncTopics() {

@@ -7,7 +7,6 @@ import io.weft.core.archive.file.SlotPage;
 import io.weft.core.host.Steps;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages.Progress;
-import io.weft.protocol.group.PassedFloors;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.wire.Failure;
 import java.util.Arrays;
@@ -16,20 +15,21 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 
 /**
  * Fails a read of some slots as trimmed when it meets one of their messages below its partition's floor. The index cannot tell that, since
  * it does not count by both. The message is still in its block, or else the file's {@link SlotPage} stands for it.
  */
 final class HiddenMessages {
-    static final HiddenMessages NONE = new HiddenMessages(List.of(), new PassedFloors(List.of()), List.of());
+    static final HiddenMessages NONE = new HiddenMessages(List.of(), topic -> topic, List.of());
 
     private final Map<String, Floors> uneven = new HashMap<>();
     private final long[] positions = new long[Slots.COUNT];
 
     private record Floors(Topic present, Topic accepted) {}
 
-    HiddenMessages(Collection<Topic> topics, PassedFloors passed, List<Progress> stands) {
+    HiddenMessages(Collection<Topic> topics, UnaryOperator<Topic> accepted, List<Progress> stands) {
         Arrays.fill(positions, Long.MAX_VALUE);
         stands.stream()
                 .filter(stand -> !stand.slots().equals(Slots.ALL))
@@ -37,7 +37,7 @@ final class HiddenMessages {
         long lowest = Arrays.stream(positions).min().orElseThrow();
         topics.stream()
                 .filter(topic -> topic.highestFloor() > Math.max(lowest, topic.lowestFloor()))
-                .forEach(topic -> uneven.put(topic.name(), new Floors(topic, passed.in(topic))));
+                .forEach(topic -> uneven.put(topic.name(), new Floors(topic, accepted.apply(topic))));
     }
 
     CompletableFuture<?> check(ArchiveFile file, Footer footer, PageCache pages) {

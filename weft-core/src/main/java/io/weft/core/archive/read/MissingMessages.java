@@ -29,8 +29,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -43,6 +41,8 @@ import java.util.stream.Stream;
 final class MissingMessages {
     private final Listing listing;
     private final long compactedEnd;
+    private final boolean flagsReplaced;
+    private final Borders borders;
 
     /** Each with floors below which nothing is kept. */
     private final Map<String, Topic> topics = new TreeMap<>();
@@ -62,8 +62,9 @@ final class MissingMessages {
     }
 
     /** The table must be no older than the listing, since a floor rises before files go. */
-    MissingMessages(List<String> names, Listing listing, TopicFollower table) {
+    MissingMessages(List<String> names, Listing listing, TopicFollower table, boolean forKafka, boolean flagsReplaced) {
         this.listing = listing;
+        this.flagsReplaced = flagsReplaced;
         long[] ends = listing.kept().stream()
                 .filter(KeptTopic::compact)
                 .mapToLong(KeptTopic::end)
@@ -72,7 +73,8 @@ final class MissingMessages {
                 ends.length < names.size() ? 0 : Arrays.stream(ends).min().orElse(0);
         Map<String, Long> starts = listing.kept().stream().collect(Collectors.toMap(KeptTopic::name, KeptTopic::from));
         for (String name : names) {
-            Topic topic = table.topic(name);
+            Topic known = table.topic(name);
+            Topic topic = known == null || forKafka ? known : known.forReaders();
             if (topic == null) {
                 forgottenEnds.put(name, table.hasDropped() ? listing.logStart() : 0);
             } else {
@@ -84,6 +86,11 @@ final class MissingMessages {
                                 topic.floors()));
             }
         }
+        this.borders = new Borders(listing, topics, compactedEnd, flagsReplaced);
+    }
+
+    Borders borders() {
+        return borders;
     }
 
     /** Nothing is kept below this. */
@@ -102,7 +109,7 @@ final class MissingMessages {
     }
 
     /** What is gone by now. A reader that accepts this still needs the tombstones that are kept. */
-    List<Offset> marks() {
+    PassedFloors marks() {
         List<Offset> losses = listing.kept().stream()
                 .flatMap(kept -> Stream.concat(
                         Stream.of(PassedFloors.lossMark(kept.name(), kept.lostTo())),
@@ -114,62 +121,28 @@ final class MissingMessages {
                 .map(end -> PassedFloors.lossMark(end.getKey(), end.getValue()))
                 .toList();
         return PassedFloors.of(topics.values())
+                .and(PassedFloors.cleanUnder(flagsReplaced ? topics.values() : List.of()))
                 .and(new PassedFloors(losses))
                 .and(new PassedFloors(forgotten))
-                .and(tombstoneMarks(topic -> true, KeptTopic::tombstonesFrom))
+                .and(borders.ofDroppedTombstones())
                 // They hold in a hole of the log too. Any read from elsewhere lowers this mark.
                 .and(new PassedFloors(listing.holes().stream()
                         .map(hole -> PassedFloors.filesMark(hole.end()))
                         .toList()))
-                .above(0)
-                .forAnswer();
+                .above(0);
     }
 
-    /** What a request passes over. A reader that can have seen no value of a topic yet needs none of its tombstones. */
+    /** What a request passes over if it is answered from the topics' own files. */
     List<Offset> passedBy(ReadArchive request) {
         List<Offset> marks = request.wanted().passed();
         if (marks == null) {
-            return new PassedFloors(marks())
-                    .and(unseenTombstones(topic -> true))
-                    .forAnswer();
+            return marks().and(borders.ofUnseen(0)).forAnswer();
         }
         PassedFloors given = new PassedFloors(marks);
-        if (given.needsAllTombstones()) {
-            return marks;
-        }
         long furthest = standsOf(request).stream().mapToLong(Progress::position).reduce(request.from(), Math::max);
-        PassedFloors unseen = unseenTombstones(topic -> topic.firstCreated() >= given.unseenFrom(furthest));
-        long filesEnd = Math.max(listing.endOfHoleAt(request.from()), filesEnd());
-        if (given.hasReadOnlyFiles(furthest)) {
-            return given.and(unseen).with(PassedFloors.filesMark(filesEnd + 1)).marks();
-        }
-        return (unseen.equals(PassedFloors.NONE) ? given.leavingFilesAt(filesEnd) : given.withTombstonesOf(unseen))
-                .marks();
-    }
-
-    /** Those whose keys' values have left the files, be they dropped or still kept. */
-    private PassedFloors unseenTombstones(Predicate<Topic> wanted) {
-        return tombstoneMarks(wanted, MissingMessages::cleanTo);
-    }
-
-    private PassedFloors tombstoneMarks(Predicate<Topic> wanted, ToLongFunction<KeptTopic> end) {
-        return new PassedFloors(listing.kept().stream()
-                .filter(kept -> end.applyAsLong(kept) > 0
-                        && topics.containsKey(kept.name())
-                        && wanted.test(topics.get(kept.name())))
-                .flatMap(kept -> Stream.of(
-                        PassedFloors.filesMark(filesEnd() + 1),
-                        PassedFloors.tombstoneMark(kept.name(), end.applyAsLong(kept))))
-                .toList());
-    }
-
-    private static long cleanTo(KeptTopic kept) {
-        return Math.max(kept.tombstonesFrom(), kept.tidied().cleaned().cleanTo());
-    }
-
-    /** From here on, a reader may be given the log in place of the topics' own files. */
-    private long filesEnd() {
-        return Math.max(listing.logStart(), compactedEnd);
+        return given.needsAllTombstones()
+                ? marks
+                : borders.renewed(request, given, furthest).marks();
     }
 
     /** Where the reader's slots stand. */
@@ -186,14 +159,19 @@ final class MissingMessages {
 
     /** Which of the messages that are still in files a reader gets. */
     ShownRows shownTo(ReadArchive request) {
+        List<Offset> marks = request.wanted().passed();
+        boolean meetsEveryChange =
+                request.loadsKeys() || (marks != null && new PassedFloors(marks).needsAllTombstones());
         return new ShownRows(
-                topics, request.wanted().partition() == ArchiveMessages.ALL_PARTITIONS && !request.loadsKeys());
+                topics,
+                listing.kept(),
+                request.wanted().partition() == ArchiveMessages.ALL_PARTITIONS && !meetsEveryChange);
     }
 
     /** What a reader must be told, if it has lost anything. */
     CompletableFuture<Optional<String>> loss(ReadArchive request, List<Offset> marks, TopicIndexClient index) {
         PassedFloors passed = new PassedFloors(marks);
-
+        long servedTo = servedTo(request, marks);
         for (KeptTopic kept : listing.kept()) {
             if (lostTo(kept, request) > Math.max(request.from(), passed.loss(kept.name()))
                     || missesRecovery(kept, request, passed)) {
@@ -201,7 +179,7 @@ final class MissingMessages {
                         Optional.of("messages of " + kept.name() + " were given up before they were archived"));
             }
             if (needingTombstones(request, passed, kept)
-                    .anyMatch(at -> at < listing.logStart() || request.from() >= listing.logStart())) {
+                    .anyMatch(at -> at < listing.logStart() || request.from() >= servedTo)) {
                 return completedFuture(Optional.of(ArchiveMessages.TOMBSTONES_DROPPED + kept.name()));
             }
         }
@@ -213,26 +191,28 @@ final class MissingMessages {
             }
         }
         List<Topic> accepted = topics.values().stream()
-                .map(passed::in)
+                .map(topic -> borders.accepted(request, passed, topic))
                 .filter(topic -> !lookups(request, topic).isEmpty())
                 .toList();
         return accepted.isEmpty() ? completedFuture(Optional.empty()) : askIndex(request, accepted, index);
     }
 
-    /** Whether some slots need tombstones that only the log still has. The files then serve the others only up to its start. */
-    boolean needsLog(ReadArchive request, List<Offset> marks) {
+    /** Where some slots begin to need tombstones that only the log still has, or {@link Long#MAX_VALUE}. The files serve only up to there. */
+    long servedTo(ReadArchive request, List<Offset> marks) {
         PassedFloors passed = new PassedFloors(marks);
         return listing.kept().stream()
                 .flatMapToLong(kept -> needingTombstones(request, passed, kept))
-                .anyMatch(at -> at >= listing.logStart());
+                .filter(at -> at >= listing.logStart())
+                .map(at -> Math.max(listing.logStart(), Math.min(at, borders.highest(request, passed))))
+                .reduce(Long.MAX_VALUE, Math::min);
     }
 
-    /** Where those slots stand that would miss a tombstone in a topic's files. */
-    private static LongStream needingTombstones(ReadArchive request, PassedFloors passed, KeptTopic kept) {
+    /** From where those slots need a topic's tombstones that would miss one in its files. */
+    private LongStream needingTombstones(ReadArchive request, PassedFloors passed, KeptTopic kept) {
         return standsOf(request).stream()
-                .mapToLong(Progress::position)
-                .filter(at -> request.wanted().partition() == ArchiveMessages.ALL_PARTITIONS
-                        && kept.tombstonesFrom() > Math.max(at, passed.tombstones(kept.name(), at)));
+                .mapToLong(stand -> borders.needsTombstonesFrom(request, passed, kept, stand.position()))
+                .filter(at ->
+                        request.wanted().partition() == ArchiveMessages.ALL_PARTITIONS && kept.tombstonesFrom() > at);
     }
 
     /** Kafka's consumers pass what a recovery has given up. */
@@ -253,7 +233,9 @@ final class MissingMessages {
 
     /** What a reader of some slots has to look out for in the files that it reads. */
     HiddenMessages hiddenFrom(ReadArchive request, List<Offset> marks) {
-        return new HiddenMessages(topics.values(), new PassedFloors(marks), standsOf(request));
+        PassedFloors passed = new PassedFloors(marks);
+        return new HiddenMessages(
+                topics.values(), topic -> borders.accepted(request, passed, topic), standsOf(request));
     }
 
     static String lossOf(String topic) {

@@ -47,7 +47,7 @@ final class RangeRead {
     private boolean isLocal;
     private long to;
 
-    /** The log has values whose tombstones the files have dropped, and the group's next reader would not be told of missing those. Or it has a hole. */
+    /** The reader cannot turn to the log: it sifts that by these files, or cannot sift it, or the log has a hole. */
     private boolean needsFiles;
 
     private @Nullable MissingMessages missing;
@@ -77,8 +77,9 @@ final class RangeRead {
         return wanted.gapFree()
                 ? readLog()
                 : orBounds(sources.manifest().files(from, topics, mostFiles()), topics)
-                        .thenCompose(listing ->
-                                sources.missing(topics, listing).thenCompose(found -> readKept(listing, found)));
+                        .thenCompose(listing -> sources.missing(
+                                        topics, listing, wanted.partition() != ArchiveMessages.ALL_PARTITIONS)
+                                .thenCompose(found -> readKept(listing, found)));
     }
 
     /** If the files cannot be listed, the root's part of the listing still says whether the brokers can stand in for them. */
@@ -101,35 +102,48 @@ final class RangeRead {
     }
 
     private CompletableFuture<Archived> readKept(Listing listing, MissingMessages found) {
-        List<Offset> marks = found.passedBy(request);
-        passed = marks.equals(wanted.passed()) ? List.of() : marks;
+        PassedFloors given = wanted.passed() == null ? found.marks() : new PassedFloors(wanted.passed());
+        boolean sifts = found.borders().highest(request, given) > from;
+        // Without the files it is excused no further tombstone.
+        List<Offset> inLog = (sifts ? given : given.leavingFilesAt(from)).marks();
         boolean isInLog = from >= listing.logStart();
         boolean isInHole = listing.endOfHoleAt(from) > from;
         if (isInLog
                 && !isInHole
                 && (listing.kept().size() < wanted.filter().topics().size()
                         || listing.kept().stream().anyMatch(kept -> kept.end() <= from))) {
-            return read(listing);
+            pass(inLog);
+            return sifts ? awaitCopies(listing) : read(listing);
         }
+        List<Offset> marks = found.passedBy(request);
+        pass(marks);
         missing = found;
         hidden = found.hiddenFrom(request, marks);
-        boolean needsLog = found.needsLog(request, marks);
-        to = needsLog && !isInLog ? Math.min(to, listing.logStart()) : to;
+        long servedTo = found.servedTo(request, marks);
+        to = from < servedTo ? Math.min(to, servedTo) : to;
         // The log can stand in for the files only between its holes.
         to = listing.holes().stream()
                 .flatMapToLong(hole -> LongStream.of(hole.first(), hole.end()))
                 .filter(edge -> edge > from)
                 .reduce(to, Math::min);
-        needsFiles = wanted.inGroup()
-                && !needsLog
-                && new PassedFloors(marks).hasReadOnlyFiles(from)
-                && listing.kept().stream().anyMatch(kept -> kept.tombstonesFrom() > from);
+        // A member that knows no border would leave its group's marks behind.
+        needsFiles = wanted.border() != null
+                ? wanted.border().onlyFiles()
+                : wanted.inGroup()
+                        && servedTo == Long.MAX_VALUE
+                        && new PassedFloors(marks).hasReadOnlyFiles(from)
+                        && listing.kept().stream().anyMatch(kept -> kept.tombstonesFrom() > from);
         needsFiles |= isInHole
                 || listing.kept().stream()
                         .flatMap(kept -> kept.givenUpEnds().stream())
                         .anyMatch(end -> end > from);
         return found.loss(request, marks, sources.index())
-                .thenCompose(loss -> loss.isPresent() ? trimmed(loss.get()) : read(listing))
+                .thenCompose(loss -> loss.isPresent()
+                        ? trimmed(loss.get())
+                        : found.borders()
+                                .unclean(request, new PassedFloors(marks))
+                                .map(RangeRead::awaitCleaning)
+                                .orElseGet(() -> read(listing)))
                 .thenApply(answer -> answer.compacted(found.compactedTo()))
                 .exceptionallyCompose(thrown -> {
                     if (needsFiles) {
@@ -137,12 +151,33 @@ final class RangeRead {
                     }
                     missing = null;
                     hidden = HiddenMessages.NONE;
-                    passed = new PassedFloors(marks).leavingFilesAt(from).marks();
+                    pass(inLog);
                     // The log still has whatever these files cannot give.
-                    return from >= listing.localStart()
+                    return from >= listing.localStart() || (sifts && isInLog)
                             ? completedFuture(nothingUpTo(from))
                             : isInLog ? readLog() : failedFuture(thrown);
                 });
+    }
+
+    private void pass(List<Offset> marks) {
+        passed = marks.equals(wanted.passed()) ? List.of() : marks;
+    }
+
+    /** A reader that is to sift the log is sent there. The files that it sifts by may still lack what a floor hides. */
+    private CompletableFuture<Archived> awaitCopies(Listing listing) {
+        boolean onlyFiles = wanted.border() != null && wanted.border().onlyFiles();
+        return listing.kept().stream()
+                .filter(kept -> onlyFiles && kept.compact() && kept.end() <= from)
+                .findFirst()
+                .map(kept -> awaitCleaning(kept.name()))
+                .orElseGet(() -> completedFuture(nothingUpTo(from)));
+    }
+
+    private static CompletableFuture<Archived> awaitCleaning(String topic) {
+        return failedFuture(new Steps.Stopped(new Failure(
+                Failure.Code.UNAVAILABLE,
+                "topic " + topic
+                        + " must be compacted before it is read here: if that takes long, see `weft status`")));
     }
 
     private static CompletableFuture<Archived> trimmed(String message) {
