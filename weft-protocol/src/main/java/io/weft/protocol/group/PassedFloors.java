@@ -166,11 +166,6 @@ public final class PassedFloors {
         return new Offset(PREFIX + topic + CLEAN + TOMBSTONES, position, "");
     }
 
-    /** For a client of release 0.5, which would keep these marks while it reads the log. */
-    public PassedFloors withoutCleanFloors() {
-        return only(mark -> !mark.name().endsWith(CLEAN));
-    }
-
     /** A reader that stands below this position has read only topics' own files, so its marks of tombstones hold. */
     public static Offset filesMark(long position) {
         return new Offset(FILES, position, "");

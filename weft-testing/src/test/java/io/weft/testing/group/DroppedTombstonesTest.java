@@ -62,34 +62,36 @@ class DroppedTombstonesTest extends OnKeptLog {
     }
 
     @Test
-    void aGroupThatTurnsFromTheFilesToTheLogNeedsTheTombstonesAgain() {
+    void aGroupThatAddsAPlainTopicGetsNoValueWhoseTombstoneItPassesOver() {
         log.create("t", COMPACT);
         log.send("t", "first", 10);
         publish("t", 10);
         deleteAndDrop(10);
         consume(member("t"), 1).assertIs(List.of(0L));
-        consume(member("t", "plain"), 10).assertIs(range(1, 11));
+        publish("plain", 1);
+        read(member("t", "plain")).assertIs(List.of(21L, 22L));
+        consume(member("t", "plain"), 1).assertIs(List.of(21L));
         log.trimAll();
 
-        read(member("t", "plain")).assertTold();
+        read(member("t")).assertIs(List.of());
     }
 
     @Test
-    void soDoesOneThatReadsTheLogOnceCompactionIsOff() {
+    void norDoesOneOnceCompactionIsOff() {
         log.create("t", COMPACT);
         log.send("t", "first", 10);
         publish("t", 10);
         deleteAndDrop(10);
         consume(member("t"), 1).assertIs(List.of(0L));
         log.set("t", Map.of("compact", "false", "retention.time", "unlimited"));
-        consume(member("t"), 10).assertIs(range(1, 11));
+        read(member("t")).assertIs(List.of(21L));
         log.trimAll();
 
-        read(member("t")).assertTold();
+        read(member("t")).assertIs(List.of(21L));
     }
 
     @Test
-    void soDoesOneWhoseMemberNamedNoTopics() {
+    void aGroupWhoseMemberNamedNoTopicsNeedsTheTombstonesAgain() {
         log.create("t", COMPACT);
         log.send("t", "first", 10);
         publish("t", 10);
@@ -101,7 +103,7 @@ class DroppedTombstonesTest extends OnKeptLog {
         read(member("t")).assertTold();
     }
 
-    /** It commits without marks. */
+    /** It commits without marks. The seek takes it to the log, as that release goes there by itself. */
     @Test
     void soDoesOneWhoseMemberSpokeTheReleaseBefore() {
         log.create("t", COMPACT);
@@ -111,8 +113,12 @@ class DroppedTombstonesTest extends OnKeptLog {
         log.cluster.clientMachine("old").speakRelease(4);
 
         consume(member("t"), 1).assertIs(List.of(0L));
-        consume(log.cluster.client("old").reader().topics("t", "plain").group("g"), 10)
-                .assertIs(range(1, 11));
+        Reader old =
+                open(log.cluster.client("old").reader().topics("t", "plain").group("g"));
+        old.seek(1);
+        take(old, 10).assertIs(range(1, 11));
+        await(old.commitAsync());
+        await(old.closeAsync());
         log.trimAll();
 
         read(member("t", "plain")).assertTold();

@@ -1,5 +1,6 @@
 package io.weft.testing.group;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.Message;
@@ -14,6 +15,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** A simulated cluster whose topics hide, keep and compact messages, for tests of what readers get and are told. */
@@ -34,6 +37,19 @@ abstract class OnKeptLog {
         void assertTold() {
             assertThat(told).as("the exception after %s", positions()).isNotNull();
         }
+    }
+
+    /** By key, the position of the value with which a program ends that applies these reads. None may have been told of a loss. */
+    static Map<String, Long> stateAfter(Got... reads) {
+        Map<String, Long> state = new TreeMap<>();
+        for (Got got : reads) {
+            assertThat(got.told()).as("the loss that it was told of").isNull();
+            got.messages()
+                    .forEach(message -> state.compute(
+                            new String(message.key(), UTF_8),
+                            (key, old) -> message.value() == null ? null : message.position()));
+        }
+        return state;
     }
 
     <T> T await(CompletableFuture<T> call) {

@@ -82,16 +82,30 @@ class ResumedBookmarksTest extends OnKeptLog {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/second-bookmark-in-files-excuses-tombstone-of-log-value.md",
-            withExceptions = AssertionError.class)
-    void oneInTheFilesNeedsTheTombstoneOfAValueThatItsProgramWentOnToReadInTheLog() {
+    void aProgramThatWentOnIntoTheLogGotNoValueWhoseTombstoneItsBookmarkExcuses() {
         Reader first = openBelowATombstoneThatOnlyTheLogHas();
         Bookmark stored = first.bookmark();
-        take(first, 2);
+        Got beyond = take(first, 2);
         log.trimAll();
 
-        read(reader("t", "idle").from(stored)).assertTold();
+        assertThat(stateAfter(beyond, read(reader("t", "idle").from(stored))))
+                .containsOnlyKeys("old-2", "key-1", "key-2", "last");
+    }
+
+    @Test
+    void norDidOneThatBeganAtPositionZeroOfTheLog() {
+        log.create("t", COMPACT);
+        publish("t", 3);
+        log.send("t", "key-0", 0);
+        log.send("t", "last", 10);
+        run(60);
+        Reader first = open(reader("t", "idle").from(0));
+        Bookmark stored = first.bookmark();
+        Got beyond = take(first, 1);
+        log.trimAll();
+
+        assertThat(stateAfter(beyond, read(reader("t", "idle").from(stored))))
+                .containsOnlyKeys("key-1", "key-2", "last");
     }
 
     /** Its bookmark and the cluster are the same as above. */

@@ -295,7 +295,11 @@ public final class ArchiveServer implements ArchivedCounts {
                         .thenApply(gone -> new Kept(
                                 gone.start(),
                                 gone.compactedEnd(),
-                                (release < 6 ? gone.marks().withoutCleanFloors() : gone.marks()).forAnswer())));
+                                (release < 6
+                                                ? gone.marks()
+                                                : gone.marks()
+                                                        .and(gone.borders().ofFloors()))
+                                        .forAnswer())));
     }
 
     /** Topics' own files have only their own messages' times, so they count only if the log begins too late. */

@@ -41,7 +41,6 @@ import java.util.stream.Stream;
 final class MissingMessages {
     private final Listing listing;
     private final long compactedEnd;
-    private final boolean flagsReplaced;
     private final Borders borders;
 
     /** Each with floors below which nothing is kept. */
@@ -64,7 +63,6 @@ final class MissingMessages {
     /** The table must be no older than the listing, since a floor rises before files go. */
     MissingMessages(List<String> names, Listing listing, TopicFollower table, boolean forKafka, boolean flagsReplaced) {
         this.listing = listing;
-        this.flagsReplaced = flagsReplaced;
         long[] ends = listing.kept().stream()
                 .filter(KeptTopic::compact)
                 .mapToLong(KeptTopic::end)
@@ -86,7 +84,7 @@ final class MissingMessages {
                                 topic.floors()));
             }
         }
-        this.borders = new Borders(listing, topics, compactedEnd, flagsReplaced);
+        this.borders = new Borders(listing, topics, table, compactedEnd, flagsReplaced);
     }
 
     Borders borders() {
@@ -121,7 +119,6 @@ final class MissingMessages {
                 .map(end -> PassedFloors.lossMark(end.getKey(), end.getValue()))
                 .toList();
         return PassedFloors.of(topics.values())
-                .and(PassedFloors.cleanUnder(flagsReplaced ? topics.values() : List.of()))
                 .and(new PassedFloors(losses))
                 .and(new PassedFloors(forgotten))
                 .and(borders.ofDroppedTombstones())
