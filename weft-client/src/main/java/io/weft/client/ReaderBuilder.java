@@ -263,9 +263,11 @@ public final class ReaderBuilder {
         Log log = new Log(weft, home);
         CompletableFuture<Reader> opened = new CompletableFuture<>();
         Floors floors = new Floors(home, asStored ? List.of() : topics);
+        boolean inGroup = !options.group().isEmpty();
         log.boundsFor(floors.topics())
                 .thenCombine(
-                        Weft.start(home.loop(), floors.load(!options.group().isEmpty())), (found, loaded) -> {
+                        Weft.start(home.loop(), kept ? floors.loadSettled(inGroup) : floors.load(inGroup)),
+                        (found, loaded) -> {
                             floors.beginWithin(
                                     filesFirst && found.hasArchive()
                                             ? new ReadBounds(

@@ -78,16 +78,17 @@ public final class AcceptedLosses {
         if (floors.topics().isEmpty()) {
             return passed;
         }
-        return excusedIfNew(passed, position).withHandedTo(Long.MAX_VALUE);
+        return (passed.isNew(position) ? excused(passed) : passed).withHandedTo(Long.MAX_VALUE);
     }
 
     /** A reader without a group must keep to the borders of any bookmark that it has given. */
-    synchronized void excuseAsInBookmark(Slots slots, long position) {
-        marks.update(slots, own -> excusedIfNew(own, position));
+    synchronized void excuseAsInBookmark(Slots slots, IntToLongFunction positions) {
+        marks.update(
+                Slots.where(slot -> slots.has(slot) && of(slot).isNew(positions.applyAsLong(slot))), this::excused);
     }
 
-    private PassedFloors excusedIfNew(PassedFloors passed, long position) {
-        return passed.isNew(position) ? passed.and(PassedFloors.NONE.withTombstonesOf(floors.gone())) : passed;
+    private PassedFloors excused(PassedFloors passed) {
+        return passed.and(PassedFloors.NONE.withTombstonesOf(floors.gone()));
     }
 
     /** By topic, the highest {@linkplain PassedFloors#border border} of some slots, if it lies above a position. */

@@ -33,6 +33,7 @@ public final class Floors {
     private volatile long dueNs;
     private volatile boolean hasArchive;
     private volatile boolean flagsReplaced;
+    private volatile boolean awaitsCleaning;
     private volatile long compactedTo;
     private volatile LastMessage lastMessage;
     private volatile ReadBounds bounds = new ReadBounds(0, 0, 0, List.of(), false);
@@ -59,6 +60,15 @@ public final class Floors {
     /** The first question, on the reader's loop. A member also finds out where its topics were {@link #created}. */
     public Call<Floors> load(boolean inGroup) {
         return (onLoaded, onFailure) -> ask(!inGroup, () -> onLoaded.accept(this), onFailure);
+    }
+
+    /**
+     * The same for a reader that accepts what is gone. It gives a floor's cleaning some time, since it would be told of messages that were
+     * deleted before it began if that floor reached it later.
+     */
+    public Call<Floors> loadSettled(boolean inGroup) {
+        return (onLoaded, onFailure) ->
+                askUntil(home.loop().nowNs() + Times.LONG_CALL_NS, !inGroup, () -> onLoaded.accept(this), onFailure);
     }
 
     /** Null unless the topic has floors, or the reader is a member. */
@@ -225,6 +235,17 @@ public final class Floors {
         ask(true, onAnswered, onFailure);
     }
 
+    private void askUntil(long endNs, boolean onlyWithFloors, Runnable onAnswered, Consumer<Failure> onFailure) {
+        Runnable check = () -> {
+            if (awaitsCleaning && home.loop().nowNs() < endNs) {
+                home.loop().schedule(Times.FAST_TICK_NS, () -> askUntil(endNs, onlyWithFloors, onAnswered, onFailure));
+            } else {
+                onAnswered.run();
+            }
+        };
+        ask(onlyWithFloors, check, onFailure);
+    }
+
     /** While a node of release 0.3 runs, no topic has a floor. */
     private void ask(boolean onlyWithFloors, Runnable onAnswered, Consumer<Failure> onFailure) {
         if (topics.isEmpty()) {
@@ -235,6 +256,7 @@ public final class Floors {
                 new DescribeTopics(topics, onlyWithFloors),
                 described -> {
                     flagsReplaced = flagsReplaced || described.flagsReplaced();
+                    awaitsCleaning = described.topics().stream().anyMatch(Topic::isCleanedAtOnce);
                     take(described.topics());
                     onAnswered.run();
                 },

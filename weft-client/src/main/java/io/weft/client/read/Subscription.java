@@ -278,7 +278,7 @@ public final class Subscription implements ChunkSource.Listener {
             tail.count(1);
         }
         if (accepted != null && options.group().isEmpty()) {
-            accepted.excuseAsInBookmark(wish.filter().slots(), nextPosition);
+            accepted.excuseAsInBookmark(wish.filter().slots(), this::positionOf);
         }
         readAlone();
     }

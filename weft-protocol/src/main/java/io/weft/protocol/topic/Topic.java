@@ -190,6 +190,13 @@ public record Topic(
         return reach == null ? this : withFloorsUpTo(reach.position);
     }
 
+    /** Whether a cleaning is due now, which will let more of a user's floor reach Weft's readers. */
+    public boolean isCleanedAtOnce() {
+        return reach != null
+                && settings.compactionLagMs() == 0
+                && reach.askedTo > forReaders().highestFloor();
+    }
+
     /** With no floor above a position, except as far as all partitions are hidden. */
     public Topic withFloorsUpTo(long position) {
         long limit = Math.max(position, lowestFloor());

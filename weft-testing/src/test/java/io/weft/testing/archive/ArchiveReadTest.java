@@ -362,10 +362,10 @@ class ArchiveReadTest {
     @ValueSource(booleans = {false, true})
     void aReaderThatGotAValueFromTheLogIsToldThatItsTombstoneHasGone(boolean isGroup) {
         KeptLog log = startWithTombstone("1000", false);
-        log.world.run(Duration.ofSeconds(60));
         ReaderBuilder builder = log.weft.reader().topics("audit", "table").bufferBytes(4096);
         Reader first = log.cluster.await((isGroup ? builder.group("g") : builder).openAsync());
         assertThat(take(log, first, 10)).contains(3L);
+        log.world.run(Duration.ofSeconds(60));
         if (isGroup) {
             log.cluster.await(first.commitAsync());
             log.cluster.await(first.closeAsync());
@@ -376,21 +376,11 @@ class ArchiveReadTest {
         assertThatThrownBy(() -> take(log, reader, 591)).hasMessageContaining("tombstones");
     }
 
-    @Test
-    void soIsOneThatTurnedToTheLogWhenTheFilesFailed() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneThatPassesOverItWaitsForTheFilesAndSoNeverGetsTheDeletedValue(boolean isGroup) {
         KeptLog log = startWithTombstone("1000", true);
-        Reader reader = openWhileFilesFail(log, log.weft.reader());
-        assertThat(take(log, reader, 10)).contains(3L);
-        log.world.objectStore().refuse(null);
-        log.trimAll();
-
-        assertThatThrownBy(() -> take(log, reader, 590)).hasMessageContaining("tombstones");
-    }
-
-    @Test
-    void butAGroupWaitsForTheFilesAndSoNeverGetsTheDeletedValue() {
-        KeptLog log = startWithTombstone("1000", true);
-        Reader reader = openWhileFilesFail(log, log.weft.reader().group("g"));
+        Reader reader = openWhileFilesFail(log, isGroup ? log.weft.reader().group("g") : log.weft.reader());
         log.world.run(Duration.ofSeconds(20));
         assertThat(reader.poll(Duration.ZERO)).isEmpty();
 

@@ -71,7 +71,7 @@ class HiddenTombstonesTest extends OnKeptLog {
     @ParameterizedTest
     @ValueSource(strings = {"t", "t plain"})
     void whileALagHoldsUpTheCleaningAGroupGetsBoth(String topics) {
-        log.set("t", Map.of("min.compaction.lag.ms", "3600000"));
+        log.set("t", Map.of("kafka.min.compaction.lag.ms", "3600000"));
         sendSplitKey(0);
         hide("t", 0, 2);
 

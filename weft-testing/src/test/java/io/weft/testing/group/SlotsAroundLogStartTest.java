@@ -18,7 +18,7 @@ class SlotsAroundLogStartTest extends OnKeptLog {
 
     @ParameterizedTest
     @CsvSource({"false,false,false", "false,true,false", "true,true,false", "false,true,true", "true,true,true"})
-    void itGetsTheTrueStateUnlessTheLogLosesThem(boolean dropsPlain, boolean restarts, boolean trimmedAgain) {
+    void itGetsTheTrueState(boolean dropsPlain, boolean restarts, boolean trimmedAgain) {
         log.create("state", Map.of("compact", "true", "delete.retention.ms", "1000"));
         log.create("plain", Map.of());
         publish("state", 30);
@@ -27,7 +27,9 @@ class SlotsAroundLogStartTest extends OnKeptLog {
                 log.send("state", "gone-" + key, bytes);
             }
         }
-        log.send("state", "last", 10);
+        for (int key = 0; key < 20; key++) {
+            log.send("state", "last-" + key, 10);
+        }
         run(60);
         await(log.weft.admin().trim(30));
         Reader stays = open(member("state", "plain").sharedByKey());
@@ -36,9 +38,12 @@ class SlotsAroundLogStartTest extends OnKeptLog {
         apply(take(stays, 1));
         apply(take(leaves, 1));
         await(leaves.commitAsync());
-        while (keys.stream().filter(key -> key.startsWith("gone")).count() < 3) {
-            apply(take(stays, 1));
-        }
+        Got inLog;
+        do {
+            inLog = take(stays, 1);
+            apply(inLog);
+        } while (inLog.positions().get(0) < 30);
+        assertThat(keys).noneMatch(key -> key.startsWith("gone"));
         await(stays.commitAsync());
         await(leaves.closeAsync());
         if (restarts) {
@@ -49,17 +54,12 @@ class SlotsAroundLogStartTest extends OnKeptLog {
             stays = open((dropsPlain ? member("state") : member("state", "plain")).sharedByKey());
         }
 
-        Got rest = take(stays);
+        apply(take(stays));
 
-        if (trimmedAgain) {
-            rest.assertTold();
-        } else {
-            apply(rest);
-            assertThat(keys)
-                    .hasSameElementsAs(KeptLog.live(log.sent("state")).stream()
-                            .map(KeptLog.Sent::key)
-                            .toList());
-        }
+        assertThat(keys)
+                .hasSameElementsAs(KeptLog.live(log.sent("state")).stream()
+                        .map(KeptLog.Sent::key)
+                        .toList());
     }
 
     private void apply(Got got) {

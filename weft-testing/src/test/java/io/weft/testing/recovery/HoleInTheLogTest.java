@@ -63,7 +63,7 @@ class HoleInTheLogTest {
         log.send("table", "other-key", 0);
         log.world.run(ofSeconds(60));
 
-        assertThat(readFrom(2, "table", "plain")).containsExactly("told", "2", "8030", "29 messages");
+        assertThat(readFrom(2, "table", "plain")).containsExactly("told", "2", "29", "28 messages");
     }
 
     @Test

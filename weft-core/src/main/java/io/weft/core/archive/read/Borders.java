@@ -7,18 +7,13 @@ import io.weft.protocol.archive.ArchiveMessages.ReadArchive;
 import io.weft.protocol.group.GroupMessages.Offset;
 import io.weft.protocol.group.PassedFloors;
 import io.weft.protocol.topic.Topic;
-import io.weft.protocol.topic.TopicFollower;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 
 /** Sets the {@linkplain PassedFloors#border borders} of a read's compacted topics, and says how far a reader's marks hold. */
 final class Borders {
-    /** A cleaning of so many bytes is over in seconds. */
-    private static final long SOON_CLEAN_BYTES = 256 << 20;
-
     private final Listing listing;
     private final List<Files> kept;
     private final boolean flagsReplaced;
@@ -26,19 +21,7 @@ final class Borders {
     /** From here on, a reader with no border may be given the log in place of the topics' own files. */
     private final long filesEnd;
 
-    /** {@code topic} has the floors that reach the reader, and {@code stored} is the root's record. */
-    private record Files(KeptTopic kept, Topic topic, Topic stored) {
-        /** With the floors that a user has asked for, if their cleaning is about to end. */
-        Topic soon() {
-            Topic.Reach reach = stored.reach();
-            return reach == null || stored.settings().compactionLagMs() > 0 || kept.bytes() > SOON_CLEAN_BYTES
-                    ? topic
-                    : topic.withFloors(
-                            topic.floor(),
-                            stored.withFloorsUpTo(Math.max(reach.position(), reach.askedTo()))
-                                    .floors());
-        }
-
+    private record Files(KeptTopic kept, Topic topic) {
         boolean hasFlags() {
             return kept.tidied().cleaned().flaggedTo() > 0;
         }
@@ -57,28 +40,23 @@ final class Borders {
         }
     }
 
-    Borders(Listing listing, Map<String, Topic> topics, TopicFollower table, long compactedEnd, boolean flagsReplaced) {
+    Borders(Listing listing, Map<String, Topic> topics, long compactedEnd, boolean flagsReplaced) {
         this.listing = listing;
         this.flagsReplaced = flagsReplaced;
         this.filesEnd = Math.max(listing.logStart(), compactedEnd);
         this.kept = listing.kept().stream()
-                .flatMap(own -> Optional.ofNullable(topics.get(own.name()))
-                        .map(topic -> new Files(own, topic, Objects.requireNonNull(table.topic(own.name()))))
-                        .stream())
+                .flatMap(
+                        own -> Optional.ofNullable(topics.get(own.name())).map(topic -> new Files(own, topic)).stream())
                 .toList();
     }
 
-    /**
-     * The marks of uneven floors for a reader that accepts what is gone. It waits for a cleaning that will soon apply more of them, since
-     * it would otherwise be told of messages that were deleted before it began. Clients of release 0.5 would not keep to these borders.
-     */
+    /** Goes with the marks of floors. Clients of release 0.5 would not keep to these borders. */
     PassedFloors ofFloors() {
-        List<Topic> topics =
-                kept.stream().filter(files -> flagsReplaced).map(Files::soon).toList();
-        return PassedFloors.of(topics).and(PassedFloors.cleanUnder(topics)).above(0);
+        return PassedFloors.cleanUnder(
+                flagsReplaced ? kept.stream().map(Files::topic).toList() : List.of());
     }
 
-    /** The same for tombstones. */
+    /** The marks of tombstones for a reader that accepts what is gone. */
     PassedFloors ofDroppedTombstones() {
         return new PassedFloors(kept.stream()
                 .flatMap(files -> marks(files, files.kept.tombstonesFrom(), 0).stream())

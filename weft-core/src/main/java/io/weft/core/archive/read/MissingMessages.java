@@ -84,7 +84,7 @@ final class MissingMessages {
                                 topic.floors()));
             }
         }
-        this.borders = new Borders(listing, topics, table, compactedEnd, flagsReplaced);
+        this.borders = new Borders(listing, topics, compactedEnd, flagsReplaced);
     }
 
     Borders borders() {
