@@ -197,7 +197,8 @@ public final class Floors {
 
     /** Asks for the floors, and then for the bounds. */
     public Call<ReadBounds> findBounds() {
-        return (onFound, onFailure) -> ask(() -> ReadBounds.find(home, topics).start(onFound, onFailure), onFailure);
+        return (onFound, onFailure) ->
+                loadSettled(false).start(loaded -> ReadBounds.find(home, topics).start(onFound, onFailure), onFailure);
     }
 
     /** Whether nothing may be delivered until an answer has come. */
