@@ -61,8 +61,24 @@ The first model was a search of one key with three messages in three partitions,
 | Memory | The estimate was up to twice as much for keys. Instead a key has one entry, with its last message's partition, and gets another only when it leaves a partition. An entry takes 104 bytes instead of 96, and the Bloom filters that took up to a quarter of the memory are gone |
 | Which floors start a cleaning at once | Only those that a user asks for. With one busy partition in a hundred, `retention.bytes` would rewrite the whole topic for each hundredth of it |
 
+## The readers' side
+
+| Question | Answer |
+| --- | --- |
+| Where a reader's border is stored | In its marks, by topic: the last tombstone or uneven floor that it passes over. A topic with neither has none, so its readers still take the log while the store is away |
+| How plain topics are merged in | They are not. Files hold a part of the log, so the client reads the log as ever, and drops what the files lack. A merge in the server needs a reader of the live log for each request. One in the client would cut mixed, compressed batches at every change of topic |
+| A reader that begins just after `DeleteRecords` | The floor reached it seconds later, so 13 tests' readers were told of what was deleted before they began. We first had it accept the floor and wait for the cleaning, but a test that holds up the archivers then stopped it for good. Now its open waits for at most five seconds |
+| A tombstone is dropped beyond the border | The files serve up to the border, and the log from there. The reader is told only if the log has lost it too |
+| Marks of release 0.5 | A second mark says that a reader has got only clean files. Without it, marks hold until the topic's first cleaning that flags, and after that only where it had one partition. The reader is told once |
+| Before that cleaning | A reader without that mark gets every hidden tombstone between the floors. That is stateless, so `ScatteredKeys` and the marks of stray and moved keys are gone. New readers do not wait for it only because tombstones were dropped, since a topic too large to compact would be unreadable |
+| What we could not delete | Reading the log still ends the marks of tombstones, and a read without a border still falls back on the log. Nodes and clients of 0.5 need the first, and readers need the second while the store is away |
+| Clients of release 0.5 | They get the readers' floors and no flagged row. They do not sift the log, so with a plain topic they keep that release's known issues |
+| Scans for conditions | They get flagged rows too, since they must meet every change |
+
 ## The cost
 
+- Below its border, a reader that names a plain topic too fetches the compacted one twice, and any reader waits while the store is away.
+- If a cleaning takes longer than five seconds, a reader that began meanwhile is told when the floor reaches it.
 - After `DeleteRecords` on only some partitions, Weft's readers see the part that is not clean until the next cleaning. That is long under `min.compaction.lag.ms`, and for ever if compaction has stopped. It is the one weaker promise.
 - A tombstone no longer stays for another partition's value. So a Kafka consumer of all partitions can be left with that value, as in Kafka.
 - Each compacted topic with several partitions is rewritten once after the upgrade.

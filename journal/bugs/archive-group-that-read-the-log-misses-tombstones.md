@@ -8,6 +8,6 @@
 
 **Fix.** Reading the log lowers that mark, and the next commit carries the [marks](../accepted-losses.md).
 
-**Test.** `DroppedTombstonesTest.aGroupThatTurnsFromTheFilesToTheLogNeedsTheTombstonesAgain`.
+**Since replaced.** Now [a key has one history](../one-history.md). Such a group gets no deleted value: `DroppedTombstonesTest.aGroupThatAddsAPlainTopicGetsNoValueWhoseTombstoneItPassesOver`.
 
 **Cost.** It holds from format 5 on, and not for members of release 0.4.

@@ -10,4 +10,4 @@
 
 **Cost.** Keys share marks sooner. `MovedKeysTest.aFewMarksCoverNoOtherKey` asks for eight where it had asked for 32, and nobody else has checked that.
 
-**Test.** `MovedKeysTest.manyKeysAreAllCoveredByFewMarks`.
+**Since replaced.** Now [a key has one history](../one-history.md). No mark depends on keys, and the test is `HiddenTombstonesTest.manyMovedKeysBringNoHiddenTombstoneAndLeaveABookmarkShort`.

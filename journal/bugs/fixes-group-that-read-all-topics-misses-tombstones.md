@@ -10,7 +10,7 @@
 
 **What would not do.** Removing them at every such commit would stop each group of 0.4 that restarts below the log. Removing them only when the topics change would miss a member that has sought.
 
-**Tests.** `DroppedTombstonesTest.soDoesOneWhoseMemberNamedNoTopics` and the four after it.
+**Tests.** `DroppedTombstonesTest.aGroupWhoseMemberNamedNoTopicsNeedsTheTombstonesAgain` and the four after it.
 
 **Cost.** A member of 0.4 that restarts above the log's start reads the log in place of the files. If a trim has passed it meanwhile, it is told, though it may have read only files.
 A shard that takes over knows only the log's present start, so it cannot judge what such a member read before an earlier trim.

@@ -1,12 +1,12 @@
 # A deleted key comes back when a size or `DeleteRecords` hides its tombstone, and its value is in another partition
 
-**Open.** It is what [an earlier fix](floor-hides-tombstone-of-moved-key.md) left. It is fixed for new readers, and for readers of the log.
+**Fixed.** It is what [an earlier fix](floor-hides-tombstone-of-moved-key.md) left.
 
 **How it showed.** A writer put a value in one partition, and its tombstone in another. Before the next cleaning that one outgrew `retention.bytes`, or an admin raised its floor, as `DeleteRecords` does. New readers got the old value, also after the cleaning.
 
 **Cause.** Compaction takes a key as one in the whole topic, but each partition has its own floor. A size waits for compaction only after partitions were added, and `DeleteRecords` never waits.
 
-**Fix, in part.** A cleaning keeps a hidden tombstone while another partition has an older value. The archive sends hidden tombstones to Weft's readers, as the log does.
+**Release 0.5's fix, since removed.** A cleaning keeps a hidden tombstone while another partition has an older value. The archive sends hidden tombstones to Weft's readers, as the log does.
 `ScatteredKeys` hands one over if it lies outside its key's own partition, or the reader has got a value that does. A mark keeps that in commits and bookmarks. Kafka's consumers see no change.
 It goes by the floors that the reader has accepted, since a later floor can hide a value that the reader has got.
 
@@ -19,7 +19,7 @@ It goes by the floors that the reader has accepted, since a later floor can hide
 
 **Cost.** Where keys are scattered, a reader may get hidden tombstones that it does not need. A partition with such a tombstone also keeps its last hidden message in its file, unseen, for exact counts. Readers hash the keys between the lowest floor and the highest.
 
-**Open.** In the topic's files the tombstone goes once a floor hides the value too. A reader that has got the value, and not yet the tombstone, then keeps the key and is not told.
+**What that left.** In the topic's files the tombstone goes once a floor hides the value too. A reader that has got the value, and not yet the tombstone, then keeps the key and is not told.
 It [gets the tombstone or is told](hidden-tombstone-dropped-untold.md) if a cleaning has replaced the value. These options were thought through, and not built:
 
 | Option | Why not |
@@ -29,4 +29,6 @@ It [gets the tombstone or is told](hidden-tombstone-dropped-untold.md) if a clea
 | Have the cleaning note such a tombstone as dropped | It does not see files that go whole, and a floor hides at once |
 | Keep those files until a cleaning has read them, and serve them below every floor | Complete, but each expired file would cost a cleaning, and a topic that cannot be cleaned would free nothing |
 
-**Tests.** `HiddenTombstonesTest`, and `CompactionTest.norOneThatItsWriterPutInAnotherPartitionThanTheValue` and the two after it. `HiddenTombstonesTest.inTheFilesItThenGetsItOrIsTold` is expected to fail.
+**Fix.** Now [a key has one history](../one-history.md), which joins two options of the first table: a cleaning flags the value for Weft's readers, and the floor reaches them only then.
+
+**Tests.** `HiddenTombstonesTest`, and `CompactionTest.norOneThatItsWriterPutInAnotherPartitionThanTheValue` and the two after it.

@@ -14,6 +14,6 @@
 | Let it age, with no note | The log has the value for longer than that |
 | Note it only if the same cleaning drops its value | An earlier cleaning may have done that |
 
-**Tests.** `HiddenTombstonesTest.aGroupIsToldOnceACleaningHasDroppedThatOfAMovedKey`, `untilThatHasAgedTheGroupGetsIt` and `butNotIfNoKeyCanHaveMoved`.
+**Since replaced.** Now [a key has one history](../one-history.md). The tests are `HiddenTombstonesTest.andAfterATrim` and `aGroupThatHadGotTheValueBeforeIsTold`.
 
 **Cost.** Such a tombstone stays in the files for `delete.retention.ms`, although a floor hides it. After that, a reader below it may be told although it has not got the key. So it is with any dropped tombstone.

@@ -8,6 +8,6 @@
 
 **Fix.** A moved key's hidden tombstone ages by the same rule as the others, in `Merge.keepsTombstone`, so it goes no sooner than they do.
 
-**Test.** `HiddenTombstonesTest.itExcusesNoEarlierTombstoneThatIsStillKept`.
+**Test.** `HiddenTombstonesTest.aHiddenTombstoneExcusesNoEarlierOneThatIsStillKept`.
 
 **Cost.** It stays in the files for `delete.retention.ms`.

@@ -13,6 +13,6 @@
 | Only ask whether the key's partition has changed | In this case it had, though before the key's first value |
 | Ask whether the tombstone has replaced a value in another partition | An earlier cleaning may have dropped that value, and the log may still have it |
 
-**Tests.** `HiddenTombstonesTest.aGroupThatHasNotGotTheValueGoesOnWithoutIt` and `oneOfAKeyThatAddedPartitionsLeftInPlaceGoesUnnoted`.
+**Since replaced.** Now [a key has one history](../one-history.md). The tests are `HiddenTombstonesTest.andAfterATrim` and `oneOfAKeyThatAddedPartitionsLeftInPlaceGoesUnnoted`.
 
 **Cost.** A reader that is slower than `delete.retention.ms` is still told of a moved key's tombstone, as of any other, although it may not have got the key.

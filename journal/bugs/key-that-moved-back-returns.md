@@ -8,6 +8,6 @@
 
 **Fix.** It compares the value's partition with each one that the key has had since.
 
-**Test.** `HiddenTombstonesTest.soIsOneOfAKeyThatFurtherPartitionsHaveMovedBack`.
+**Since replaced.** Now [a key has one history](../one-history.md). The test is `HiddenTombstonesTest.aKeyThatAddedPartitionsHaveMovedStaysDeletedInTheLog`.
 
 **Cost.** A reader may get a few more hidden tombstones.

@@ -10,4 +10,4 @@
 
 **Cost.** Up to 32 more marks. Keys that share one [can show a hidden tombstone](model-hidden-tombstone-shown.md).
 
-**Test.** `HiddenTombstonesTest.oneOfAKeyThatAnAddedPartitionHasMovedIsReadInTheLog`.
+**Since replaced.** Now [a key has one history](../one-history.md). The test is `HiddenTombstonesTest.aKeyThatAddedPartitionsHaveMovedStaysDeletedInTheLog`.

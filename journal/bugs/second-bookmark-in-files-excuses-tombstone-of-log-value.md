@@ -1,6 +1,6 @@
 # A program that read on into the log, and then resumes from a bookmark in the archive, can miss a deletion untold
 
-**Open.** Found by an independent test of [the fix for first bookmarks](model-first-bookmark-misses-tombstones.md), which left it.
+**Fixed.** Found by an independent test of [the fix for first bookmarks](model-first-bookmark-misses-tombstones.md), which left it.
 
 **How it showed.** A reader named a compacted topic and another, so it read the log above its start. It stored a bookmark in the archive, acted on a value from the log, and died.
 That key's tombstone had already left the topic's files, and the log was then trimmed. The program resumed, and kept the key.
@@ -10,6 +10,7 @@ That key's tombstone had already left the topic's files, and the log was then tr
 **What failed.** Those excuses were cut off where the files ended. The program was then told, but so was one that had stopped at its bookmark, since the two send the same bookmark to the same cluster.
 Under retention the log's start moves all the time, so most pages of such a replay would get 410. That was not kept.
 
-**What to do.** Store the bookmark with the state that it belongs to.
+**Fix.** Now [a key has one history](../one-history.md). Below the last tombstone that a reader is excused, it gets only what the files have, so it never got that value.
+A reader from position 0 takes the excuses of its first bookmark before it reads, for the same reason.
 
-**Test.** `ResumedBookmarksTest.oneInTheFilesNeedsTheTombstoneOfAValueThatItsProgramWentOnToReadInTheLog` is expected to fail. `aProgramThatStoppedAtThatBookmarkNeedsNone` is its twin.
+**Tests.** `ResumedBookmarksTest.aProgramThatWentOnIntoTheLogGotNoValueWhoseTombstoneItsBookmarkExcuses` and the two after it.

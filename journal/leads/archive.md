@@ -6,7 +6,7 @@ Suspicions from independent tests, and what became of each.
 | --- | --- | --- |
 | A partition's floor hides a tombstone whose value is in another partition | Fixed for keys that Weft moved | [Its file](../bugs/floor-hides-tombstone-of-moved-key.md). [Other keys](../bugs/floor-hides-tombstone-in-other-partition.md) are fixed in part |
 | A paused archiver shortens a tombstone's age | Fixed | [Its file](../bugs/held-up-archiver-shortens-tombstones.md) |
-| A group that turns to the log after a failed read of files later misses tombstones | Already fixed | `ArchiveReadTest.butAGroupWaitsForTheFilesAndSoNeverGetsTheDeletedValue`, `DroppedTombstonesTest.aGroupThatTurnsFromTheFilesToTheLogNeedsTheTombstonesAgain` |
+| A group that turns to the log after a failed read of files later misses tombstones | Already fixed | `ArchiveReadTest.oneThatPassesOverItWaitsForTheFilesAndSoNeverGetsTheDeletedValue`, `DroppedTombstonesTest.aGroupThatAddsAPlainTopicGetsNoValueWhoseTombstoneItPassesOver` |
 | A member whose slots stand at the start gets fresh marks, which then cover other slots | False as tested | `ArchiveReadTest.aSlotAtTheStartDoesNotHideTheTombstonesThatOthersHaveMissed`. Slots that it takes over later were not tried |
 | A Kafka consumer reads a value in the log, returns to the files, and finds the tombstone gone | True only beyond `delete.retention.ms`, as in Kafka | The tombstone stays that long after the value has left the files, so the consumer is at least that far behind |
 | A search by time reads a compacted topic's log, and names a record that no fetch gives | True, and nothing is skipped | The log has every survivor too, so the answer is at or before the first one. The highest timestamp can be a replaced record's until the trim |

@@ -15,7 +15,7 @@
 | A failed question after a seek accepts stale floors | Harmless | Floors only rise, so stale ones accept less |
 | A member that rejoins, gains slots or stood by keeps what it had accepted | Fixed earlier | Every slot that it has not owned all along takes its group's marks. `AcceptedLossesTest` |
 | A seek beyond the told position, or of other slots, treats tombstones unlike floors | False | Both are marks of a slot, and a seek replaces them together |
-| Turning `compact` off sends a group to the log, and it then misses tombstones | False | `DroppedTombstonesTest.soDoesOneThatReadsTheLogOnceCompactionIsOff` |
+| Turning `compact` off sends a group to the log, and it then misses tombstones | False | `DroppedTombstonesTest.norDoesOneOnceCompactionIsOff` |
 | So does the fall back to the log after files fail | Fixed earlier | `RangeRead` ends the mark in its answer, and the next commit stores that |
 | A floor makes a reader at the start count as new | Fixed earlier | `DroppedTombstonesTest.theClearPositionGivesEveryLiveKeyOfATopicThatHasLostItsFirstMessage` |
 | A forgotten topic's loss is untold to shares, limited users, or once its name is used again | Fixed earlier | `BacklogCounter.markUnnamed` serves the first two. `MissingMessages` checks `forgottenEnd` before it looks at slots |

@@ -6,6 +6,7 @@ import io.weft.protocol.group.GroupMessages.DescribeGroup;
 import io.weft.protocol.group.GroupMessages.Progress;
 import io.weft.protocol.group.PassedFloors;
 import io.weft.protocol.group.SlotMarks;
+import io.weft.protocol.topic.Topic;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -95,9 +96,13 @@ public final class AcceptedLosses {
     synchronized Map<String, Long> borders(Slots slots, long position) {
         Map<String, Long> borders = new TreeMap<>();
         for (PassedFloors own : slots.stream().mapToObj(marks::of).distinct().toList()) {
-            floors.topics().stream()
-                    .filter(topic -> own.border(topic, position) > position)
-                    .forEach(topic -> borders.merge(topic, own.border(topic, position), Math::max));
+            for (String name : floors.topics()) {
+                Topic topic = floors.topic(name);
+                boolean mayHaveFiles = topic == null || topic.settings().outlivesLog();
+                if (mayHaveFiles && own.border(name, position) > position) {
+                    borders.merge(name, own.border(name, position), Math::max);
+                }
+            }
         }
         return borders;
     }

@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
@@ -282,6 +283,10 @@ public final class PassedFloors {
 
     public PassedFloors withTombstonesOf(PassedFloors other) {
         return only(mark -> !isOfTombstones(mark)).and(other.only(PassedFloors::isOfTombstones));
+    }
+
+    public PassedFloors withTombstonesOnlyOf(Set<String> topics) {
+        return only(mark -> !mark.name().endsWith(TOMBSTONES) || topics.contains(topicOf(mark)));
     }
 
     /** In place of the mark of that name. */

@@ -7,8 +7,10 @@ import io.weft.client.Message;
 import io.weft.client.Reader;
 import io.weft.testing.archive.KeptLog;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -60,6 +62,26 @@ class SlotsAroundLogStartTest extends OnKeptLog {
                 .hasSameElementsAs(KeptLog.live(log.sent("state")).stream()
                         .map(KeptLog.Sent::key)
                         .toList());
+    }
+
+    @Test
+    void aGroupThatGotThoseValuesBeforeTheCleaningIsToldOnceTheLogLosesTheirTombstones() {
+        log.create("state", Map.of("compact", "true", "delete.retention.ms", "1000"));
+        publish("state", 20);
+        Reader stays = open(member("state", "plain").sharedByKey());
+        Reader leaves = open(member("state", "plain").sharedByKey());
+        run(1);
+        for (Reader member : List.of(stays, leaves)) {
+            apply(take(member, 3));
+            await(member.commitAsync());
+        }
+        await(leaves.closeAsync());
+        await(stays.closeAsync());
+        keys.forEach(key -> log.send("state", key, 0));
+        run(60);
+        log.trimAll();
+
+        read(member("state", "plain").sharedByKey()).assertTold();
     }
 
     private void apply(Got got) {

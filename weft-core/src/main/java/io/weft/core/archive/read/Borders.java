@@ -2,6 +2,7 @@ package io.weft.core.archive.read;
 
 import io.weft.core.archive.KeptTopic;
 import io.weft.core.archive.Listing;
+import io.weft.protocol.archive.ArchiveMessages;
 import io.weft.protocol.archive.ArchiveMessages.Border;
 import io.weft.protocol.archive.ArchiveMessages.ReadArchive;
 import io.weft.protocol.group.GroupMessages.Offset;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /** Sets the {@linkplain PassedFloors#border borders} of a read's compacted topics, and says how far a reader's marks hold. */
 final class Borders {
@@ -31,7 +33,7 @@ final class Borders {
             KeptTopic.Cleaned last = kept.tidied().cleaned();
             long cleanTo = kept.cleanTo(topic);
             boolean hasNoMore = cleanTo >= last.seenEnd() && kept.copiedBytes() == last.seenBytes();
-            return hasNoMore || kept.bytes() == 0 ? Math.max(cleanTo, kept.end()) : cleanTo;
+            return Math.max(Math.max(cleanTo, topic.lowestFloor()), hasNoMore || kept.bytes() == 0 ? kept.end() : 0);
         }
 
         /** Below this position lie the tombstones whose keys' values have left the files, be they dropped or still kept. */
@@ -99,6 +101,14 @@ final class Borders {
         return unseen.equals(PassedFloors.NONE) ? given.leavingFilesAt(end) : given.withTombstonesOf(unseen);
     }
 
+    /** The marks of a reader that goes on in the log. It can sift that only for topics that have files. */
+    PassedFloors inLog(ReadArchive request, PassedFloors given) {
+        return highest(request, given) > request.from()
+                ? given.withTombstonesOnlyOf(
+                        kept.stream().map(files -> files.kept.name()).collect(Collectors.toSet()))
+                : given.leavingFilesAt(request.from());
+    }
+
     /** The highest border of a reader, or 0 if it knows none. A topic that is no longer kept has none. */
     long highest(ReadArchive request, PassedFloors passed) {
         Border border = request.wanted().border();
@@ -112,7 +122,8 @@ final class Borders {
     /** A topic whose files the reader may not get yet, since keys repeat in them below what it passes over. */
     Optional<String> unclean(ReadArchive request, PassedFloors passed) {
         return kept.stream()
-                .filter(files -> files.kept.compact()
+                .filter(files -> request.wanted().partition() == ArchiveMessages.ALL_PARTITIONS
+                        && files.kept.compact()
                         && passed.cleanTo(files.kept.name(), request.from())
                                 > Math.max(request.from(), files.cleanTo()))
                 .map(files -> files.kept.name())

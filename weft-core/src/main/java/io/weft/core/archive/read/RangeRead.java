@@ -105,7 +105,7 @@ final class RangeRead {
         PassedFloors given = wanted.passed() == null ? found.marks() : new PassedFloors(wanted.passed());
         boolean sifts = found.borders().highest(request, given) > from;
         // Without the files it is excused no further tombstone.
-        List<Offset> inLog = (sifts ? given : given.leavingFilesAt(from)).marks();
+        List<Offset> inLog = found.borders().inLog(request, given).marks();
         boolean isInLog = from >= listing.logStart();
         boolean isInHole = listing.endOfHoleAt(from) > from;
         if (isInLog
