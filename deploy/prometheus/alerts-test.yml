@@ -8,6 +8,7 @@ tests:
       - {series: 'weft_root_missing_voters{job="weft",instance="a"}', values: 0x29 1x40}
       - {series: 'weft_cluster_absent_voters{job="weft"}', values: 0x29 1x40}
       - {series: 'weft_cluster_under_replicated_segments{job="weft"}', values: 0x29 7x40}
+      - {series: 'weft_cluster_segments_in_too_few_racks{job="weft"}', values: 0x29 7x40}
       - {series: 'weft_cluster_slow_stage_seconds{job="weft",node="2",stage="disk"}', values: _x30 0.2x40}
       - {series: 'weft_cluster_late_indexers{job="weft"}', values: 0x29 1x40}
       - {series: 'weft_archive_stuck{job="weft"}', values: 0x29 1x40}
@@ -35,6 +36,7 @@ tests:
           - {labels: '{alertname="WeftNodeDown"}', value: 1}
           - {labels: '{alertname="WeftVoterAbsent"}', value: 1}
           - {labels: '{alertname="WeftCopiesMissing"}', value: 1}
+          - {labels: '{alertname="WeftTooFewRacks"}', value: 1}
           - {labels: '{alertname="WeftTopicIndexBehind"}', value: 1}
           - {labels: '{alertname="WeftArchiveStuck"}', value: 1}
           - {labels: '{alertname="WeftArchiveAwaitsRelease"}', value: 1}

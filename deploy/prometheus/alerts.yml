@@ -39,6 +39,13 @@ groups:
         annotations:
           summary: "{{ $value }} segments have fewer than f+1 copies. Add a broker, or raise repair.rate."
 
+      - alert: WeftTooFewRacks
+        expr: max by (job) (weft_cluster_segments_in_too_few_racks) > 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "The loss of one rack would lose data: {{ $value }} segments have no copy in a second. See weft status."
+
       - alert: WeftTopicIndexBehind
         expr: max by (job) (weft_cluster_late_indexers) > 0
         for: 5m

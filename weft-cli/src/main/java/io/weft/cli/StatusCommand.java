@@ -1,5 +1,6 @@
 package io.weft.cli;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.weft.cli.common.NodeCaller;
 import io.weft.cli.common.Output;
@@ -40,7 +41,9 @@ final class StatusCommand implements Callable<Integer> {
 
     /** {@code history} is empty at a node that has not joined, and what is not known, as without a leader, is -1 or null. */
     private record Shown(
-            @JsonUnwrapped Status.Report report,
+            @JsonUnwrapped @JsonIgnoreProperties("copies_back_up_to")
+            Status.Report report,
+
             long localStart,
             long archivedEnd,
             int survives,
@@ -151,6 +154,7 @@ final class StatusCommand implements Callable<Integer> {
             System.out.printf(
                     "Log from %d to %d (%,d messages). Segments short of copies: %d%n",
                     report.start(), report.end(), report.end() - report.start(), report.underReplicatedSegments());
+            Survival.rackWarnings(report).forEach(System.out::println);
         }
         Optional.ofNullable(report.archive()).ifPresent(StatusCommand::print);
         if (!report.lateIndexers().isEmpty()) {

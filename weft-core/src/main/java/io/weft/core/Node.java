@@ -35,6 +35,7 @@ import io.weft.core.lag.LagService;
 import io.weft.core.legacy.SummaryTable;
 import io.weft.core.membership.Health;
 import io.weft.core.membership.NodeAgent;
+import io.weft.core.membership.ReturnGate;
 import io.weft.core.quota.QuotaAgent;
 import io.weft.core.quota.QuotaTable;
 import io.weft.core.recovery.BackupSource;
@@ -63,6 +64,7 @@ import io.weft.core.view.ArchiveBounds;
 import io.weft.protocol.admin.AccessMessages.KeyId;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.time.Times;
 import io.weft.protocol.topic.Topic;
 import java.io.IOException;
 import java.util.List;
@@ -209,6 +211,19 @@ public final class Node {
         CompletableFuture<Health> health = new CompletableFuture<>();
         agent.askHealth(health::complete);
         return health;
+    }
+
+    /** The gate opens by itself, so that a first probe which comes late is not charged with another node's loss. */
+    public ReturnGate watchReturns() {
+        ReturnGate gate = new ReturnGate();
+        agent.onJoined(
+                front.loop(),
+                cluster -> cluster.loop().every(Times.SLOW_TICK_NS, () -> {
+                    if (!gate.isOpenFor(cluster.self())) {
+                        agent.askHealth(gate::passes);
+                    }
+                }));
+        return gate;
     }
 
     /** Hands over the node's shards and its lead. {@code onDone} runs within a few seconds, whatever happens. */

@@ -20,6 +20,7 @@ import io.weft.core.segment.SegmentInfo;
 import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.segment.SegmentInfo.Replica;
 import io.weft.core.view.Member;
+import io.weft.core.view.OneRackStores;
 import io.weft.core.view.SegmentHold;
 import io.weft.core.view.ShardInfo;
 import io.weft.core.view.Shortage;
@@ -40,7 +41,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +71,7 @@ public final class Catalog implements RootPart {
     private final Retention retention;
     private final UncountedCopies uncounted;
     private final Copies copies;
+    private final CopyCensus census;
     private final Losses losses;
     private final FreeSpace freeSpace;
     private final ExcessWatch excess;
@@ -86,6 +87,7 @@ public final class Catalog implements RootPart {
         this.retention = new Retention(root, closed);
         this.uncounted = new UncountedCopies(root, closed, retention);
         this.copies = new Copies(root, closed, unclosed, retention, uncounted);
+        this.census = new CopyCensus(root, unclosed, copies);
         this.freeSpace = new FreeSpace(root, closed, copies, retention);
         this.excess = new ExcessWatch(root, closed, retention, freeSpace);
         this.losses = new Losses(root, closed, unclosed, copies, uncounted);
@@ -171,7 +173,9 @@ public final class Catalog implements RootPart {
 
     @Override
     public void register(Requests requests) {
-        requests.command(RegisterSegment.class, unclosed::open);
+        requests.command(
+                RegisterSegment.class,
+                request -> unclosed.open(request, copies.placement().hasRacks(copies.membersOf(request.replicas()))));
         requests.command(RetireSegments.class, request -> {
             for (long segment : request.segments()) {
                 unclosed.startClosing(segment);
@@ -180,6 +184,10 @@ public final class Catalog implements RootPart {
         });
         requests.command(Shortage.Declare.class, request -> {
             root.change(ViewChange.FactSet.of(request.shortage()));
+            return new Done();
+        });
+        requests.command(OneRackStores.DeclareOneRack.class, request -> {
+            root.change(ViewChange.FactSet.of(new OneRackStores(request.only())));
             return new Done();
         });
         requests.query(Locate.class, this::locate);
@@ -265,15 +273,17 @@ public final class Catalog implements RootPart {
 
     @Override
     public long underReplicatedSegments() {
-        Predicate<List<Member>> isEnough = copies.placement()::isEnough;
-        long open = root.view().unclosedSegments().values().stream()
-                .filter(segment -> segment.closing() || unclosed.soFar(segment).length() > 0)
-                .filter(segment -> !isEnough.test(segment.replicas().stream()
-                        .filter(this::isUp)
-                        .map(replica -> root.view().members().get(replica.node()))
-                        .toList()))
-                .count();
-        return open + copies.segmentsWhere(nodes -> !isEnough.test(copies.counting(nodes)));
+        return census.underReplicated();
+    }
+
+    @Override
+    public long segmentsInTooFewRacks() {
+        return census.inTooFewRacks();
+    }
+
+    @Override
+    public boolean hasCopiesBack() {
+        return census.lacksOnlyWhatIsDown();
     }
 
     @Override
@@ -297,6 +307,7 @@ public final class Catalog implements RootPart {
         leadership.onEnd(() -> memory.count(0));
         freeSpace.forget();
         new RetentionClock(leadership, root, retention.clockMs()).start();
+        new RackWatch(leadership, root).start();
         Repairs repairs = new Repairs(leadership, settings, root, closed, copies, retention);
         excess.beginTerm(repairs::isSettled);
         repairs.start(this::lossMessage);
@@ -417,10 +428,6 @@ public final class Catalog implements RootPart {
 
     private String loss() {
         return "the log has stopped because " + closed.orphans() + " segments have lost all their copies";
-    }
-
-    private boolean isUp(Replica replica) {
-        return root.view().isUp(replica.node(), replica.incarnation());
     }
 
     private static IntList nodes(SegmentInfo segment) {

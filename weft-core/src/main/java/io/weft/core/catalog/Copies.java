@@ -13,6 +13,7 @@ import io.weft.core.catalog.CatalogMessages.PresentTerm;
 import io.weft.core.catalog.CatalogMessages.ShedCopies;
 import io.weft.core.catalog.CatalogMessages.Surplus;
 import io.weft.core.catalog.CatalogMessages.Turn;
+import io.weft.core.cluster.RackRule;
 import io.weft.core.cluster.ReplicaPlacement;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.root.Refusal;
@@ -20,6 +21,7 @@ import io.weft.core.root.Requests;
 import io.weft.core.root.RootState;
 import io.weft.core.segment.SegmentInfo;
 import io.weft.core.segment.SegmentInfo.Replica;
+import io.weft.core.view.ClusterView;
 import io.weft.core.view.FailedDisks;
 import io.weft.core.view.Member;
 import io.weft.core.view.ViewChange;
@@ -54,7 +56,8 @@ final class Copies {
     private final UncountedCopies uncounted;
     private final Map<Integer, Standing> standings = new TreeMap<>();
     private Map<Integer, Member> placed = Map.of();
-    private ReplicaPlacement placement = new ReplicaPlacement(List.of(), 1);
+    private Map<Integer, ?> placedFacts = Map.of();
+    private ReplicaPlacement placement = new ReplicaPlacement(List.of(), 1, false);
     private ObjLongConsumer<Member> onReplaced = (member, segment) -> {};
     private long takenBack;
 
@@ -96,9 +99,14 @@ final class Copies {
     }
 
     ReplicaPlacement placement() {
-        if (placed != root.view().members()) {
-            placed = root.view().members();
-            placement = new ReplicaPlacement(placed.values(), root.faults() + 1);
+        ClusterView view = root.view();
+        if (placed != view.members() || placedFacts != view.facts()) {
+            boolean twoRacks = RackRule.twoCount(view, root.faults() + 1);
+            if (placed != view.members() || twoRacks != placement.needsTwoRacks()) {
+                placement = new ReplicaPlacement(view.members().values(), root.faults() + 1, twoRacks);
+            }
+            placed = view.members();
+            placedFacts = view.facts();
         }
         return placement;
     }
@@ -106,6 +114,14 @@ final class Copies {
     /** The holders whose copies count. */
     List<Member> counting(IntList nodes) {
         return nodes.intStream().filter(this::counts).mapToObj(this::member).toList();
+    }
+
+    /** Without those that have been removed. */
+    List<Member> membersOf(List<Replica> replicas) {
+        return replicas.stream()
+                .map(replica -> root.view().members().get(replica.node()))
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     /** Whether a node may have copies to serve, whether they count yet or not. */
@@ -204,8 +220,12 @@ final class Copies {
                 || !uncounted.mayMove(segment, to)) {
             return false;
         }
+        boolean hadRacks = hasRacks(holders);
         holders.replaceAll(holder ->
                 holder.node() == from ? new Holder(to, holder.standIn(), uncounted.hasSubstitutes(segment)) : holder);
+        if (hadRacks && !hasRacks(holders)) {
+            return false;
+        }
         closed.setHolders(segment, holders);
         onReplaced.accept(member(from), segment);
         return true;
@@ -244,7 +264,7 @@ final class Copies {
 
     /**
      * The best f+1 of a segment's holders and one more. Machines come first, those that are down too, so that no change leaves
-     * a segment on fewer. The newcomer is left out unless it makes things better.
+     * a segment on fewer. The rack rule comes next. The newcomer is left out unless it makes things better.
      */
     private List<Holder> bestWith(long segment, Holder newcomer) {
         List<Holder> best = closed.holdersInFull(segment);
@@ -255,6 +275,7 @@ final class Copies {
         }
         Comparator<List<Holder>> merit = Comparator.<List<Holder>>comparingLong(
                         holders -> placement().spread(members(holders)))
+                .thenComparing(this::hasRacks)
                 .thenComparingInt(holders ->
                         members(holders).stream().mapToInt(this::worth).sum())
                 .thenComparingLong(holders -> ReplicaPlacement.racks(members(holders)))
@@ -266,6 +287,13 @@ final class Copies {
             best = merit.compare(others, best) > 0 ? others : best;
         }
         return best;
+    }
+
+    private boolean hasRacks(List<Holder> holders) {
+        return placement()
+                .hasRacks(members(holders).stream()
+                        .filter(member -> counts(member.id()))
+                        .toList());
     }
 
     private int worth(Member member) {

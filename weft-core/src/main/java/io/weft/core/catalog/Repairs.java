@@ -75,7 +75,8 @@ final class Repairs {
     private boolean lossReported;
 
     /** All that decides whether a group lacks a copy. */
-    private record Standing(Map<Integer, Member> members, Set<Integer> present, Set<Integer> staying) {}
+    private record Standing(
+            Map<Integer, Member> members, Set<Integer> present, Set<Integer> staying, boolean twoRacks) {}
 
     /** A group that lacks a copy, and those of its holders that will do. */
     private record Need(Holders group, List<Member> staying) {}
@@ -104,7 +105,7 @@ final class Repairs {
     void start(Supplier<String> lossMessage) {
         leadership.every(PLAN_NS, () -> {
             followMembers();
-            closeOnDraining();
+            closeMisplaced();
             if (closed.orphans() > 0 && !lossReported) {
                 LOG.error("Data is missing: {}", lossMessage.get());
             }
@@ -122,10 +123,11 @@ final class Repairs {
         });
     }
 
-    private void closeOnDraining() {
-        if (members.values().stream().anyMatch(Member::draining)) {
+    /** Only closed segments are repaired. */
+    private void closeMisplaced() {
+        if (copies.placement().needsTwoRacks() || members.values().stream().anyMatch(Member::draining)) {
             long[] segments = root.view().unclosedSegments().values().stream()
-                    .filter(segment -> !segment.closing() && isOnDraining(segment))
+                    .filter(segment -> !segment.closing() && isMisplaced(segment))
                     .mapToLong(SegmentInfo::id)
                     .toArray();
             if (segments.length > 0) {
@@ -134,10 +136,10 @@ final class Repairs {
         }
     }
 
-    private boolean isOnDraining(SegmentInfo segment) {
-        return segment.replicas().stream()
-                .map(replica -> members.get(replica.node()))
-                .anyMatch(member -> member != null && member.draining());
+    private boolean isMisplaced(SegmentInfo segment) {
+        List<Member> holders = copies.membersOf(segment.replicas());
+        return holders.stream().anyMatch(Member::draining)
+                || !copies.placement().hasRacks(holders);
     }
 
     private void followMembers() {
@@ -152,7 +154,11 @@ final class Repairs {
 
     private void followStanding() {
         members = root.view().members();
-        Standing now = new Standing(members, idsWhere(this::isPresent), idsWhere(this::isStaying));
+        Standing now = new Standing(
+                members,
+                idsWhere(this::isPresent),
+                idsWhere(this::isStaying),
+                copies.placement().needsTwoRacks());
         if (!now.equals(standing) || takenBack != copies.takenBack()) {
             standing = now.equals(standing) ? standing : now;
             takenBack = copies.takenBack();
@@ -254,7 +260,7 @@ final class Repairs {
         return segment.kind() != Kind.BATCHES || bytes / limits <= retention.limitOf(member.id());
     }
 
-    /** Racks can wait until no holder is restarting. */
+    /** Racks beyond the rule can wait until no holder is restarting. */
     private boolean isWanting(List<Member> staying) {
         ReplicaPlacement placement = copies.placement();
         return !placement.isEnough(staying)

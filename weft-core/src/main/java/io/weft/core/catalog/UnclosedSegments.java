@@ -52,7 +52,7 @@ final class UnclosedSegments {
         this.onClosed = onClosed;
     }
 
-    SegmentInfo open(RegisterSegment request) {
+    SegmentInfo open(RegisterSegment request, boolean hasRacks) {
         ClusterView view = root.view();
         SegmentInfo first = view.unclosedSegments().get(byTag.get(request.tag()));
         if (first != null) {
@@ -66,6 +66,9 @@ final class UnclosedSegments {
         }
         if (!isUp(request.writer()) || !request.replicas().stream().allMatch(this::isUp)) {
             throw new Refusal(Failure.Code.FENCED, "the writer or a replica has been declared dead");
+        }
+        if (!hasRacks) {
+            throw new Refusal(Failure.Code.FENCED, "a segment needs replicas in two racks now");
         }
         long serial = ((view.nextSegment() - 1) >> Records.LANE_BITS) + 1;
         long id = serial << Records.LANE_BITS | Records.lane(request.lane());

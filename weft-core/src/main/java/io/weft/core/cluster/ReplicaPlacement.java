@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * ring, another for each start, so that load can leave a neighbourhood.
  *
  * <p>Brokers that are down keep their place. Their machines still count, as do those of brokers that are stopping: copies
- * share a machine only in a cluster that has too few, never because some have failed or are being restarted.
+ * share a machine only in a cluster that has too few, never because some have failed or are being restarted. Whether they may share one rack is
+ * for the {@link RackRule} to say.
  */
 public final class ReplicaPlacement {
     /** A writer looks for other racks among this many brokers for each copy. */
@@ -32,15 +34,16 @@ public final class ReplicaPlacement {
     private final List<Member> ring;
     private final int copies;
     private final long machinesNeeded;
+    private final boolean twoRacks;
     /** The number of racks that writers reach from every place on the ring, or 0 until it is asked for. */
     private long racksReached;
 
-    public ReplicaPlacement(Collection<Member> members, int copies) {
-        this(members, copies, 0);
+    public ReplicaPlacement(Collection<Member> members, int copies, boolean twoRacks) {
+        this(members, copies, twoRacks, 0);
     }
 
     /** Permutation 0 goes by the names of racks and machines. */
-    public ReplicaPlacement(Collection<Member> members, int copies, int permutation) {
+    public ReplicaPlacement(Collection<Member> members, int copies, boolean twoRacks, int permutation) {
         List<Member> brokers =
                 members.stream().filter(member -> member.staysAs(Role.BROKER)).toList();
         List<Member> taking = brokers.stream()
@@ -51,6 +54,7 @@ public final class ReplicaPlacement {
                 .toList();
         this.ring = alternate(alternate(taking, Member::machine, permutation == 0), Member::rack, permutation == 0);
         this.copies = copies;
+        this.twoRacks = twoRacks;
         this.machinesNeeded = Math.min(copies, machines(brokers));
     }
 
@@ -65,9 +69,23 @@ public final class ReplicaPlacement {
         return isEnough(chosen) ? chosen : null;
     }
 
-    /** Whether copies on these brokers are enough: f+1, on as many machines if the cluster has them. */
+    /** Whether copies on these brokers are enough, in number, in machines and in racks. */
     public boolean isEnough(List<Member> holders) {
         return holders.size() >= copies && isSpread(holders);
+    }
+
+    /** Whether they are f+1, on as many machines if the cluster has them. */
+    public boolean hasCopies(List<Member> holders) {
+        return holders.size() >= copies && hasMachines(holders);
+    }
+
+    public boolean needsTwoRacks() {
+        return twoRacks;
+    }
+
+    /** Whether they keep the {@link RackRule}. */
+    public boolean hasRacks(List<Member> holders) {
+        return !twoRacks || racks(holders) > 1;
     }
 
     /** What the brokers that can take a segment now lack, as a phrase, or nothing if they are enough. */
@@ -76,7 +94,10 @@ public final class ReplicaPlacement {
         if (up.size() < copies) {
             return "more brokers: " + copies + " must be up and not draining, and " + up.size() + " are";
         }
-        return isSpread(up)
+        if (!hasRacks(up)) {
+            return "brokers in a second rack, which racks.min asks for";
+        }
+        return hasMachines(up)
                 ? ""
                 : "brokers on more machines: copies must be on " + machinesNeeded
                         + " machines, and the brokers that are up and not draining are on " + machines(up);
@@ -101,15 +122,19 @@ public final class ReplicaPlacement {
     public @Nullable Member next(List<Member> holders, int from, Predicate<Member> usable) {
         List<Member> kept = holders;
         Predicate<Member> helps = usable;
+        if (hasCopies(holders)) {
+            Predicate<Member> addsRack = member -> isNew(holders, member, Member::rack)
+                    && holders.stream().anyMatch(holder -> mayReplace(holders, holder, member));
+            return candidates(from, usable.and(addsRack)).stream().findFirst().orElse(null);
+        }
         if (holders.size() >= copies) {
-            Function<Member, Object> place = isSpread(holders) ? Member::rack : Member::machine;
             kept = new ArrayList<>();
             for (Member holder : holders) {
-                if (isNew(kept, holder, place)) {
+                if (isNew(kept, holder, Member::machine)) {
                     kept.add(holder);
                 }
             }
-            helps = usable.and(member -> isNew(holders, member, Member::machine) && isNew(holders, member, place));
+            helps = usable.and(member -> isNew(holders, member, Member::machine));
         }
         List<Member> chosen = extend(kept, from, helps);
         return chosen.size() > kept.size() ? chosen.get(kept.size()) : null;
@@ -135,13 +160,33 @@ public final class ReplicaPlacement {
         return number | Integer.MIN_VALUE;
     }
 
-    /** Whether replicas lie on enough machines. That can end when a machine joins the cluster. */
+    /** Whether replicas lie on enough machines and in enough racks. That can end when a node joins the cluster. */
     public boolean isSpread(List<Member> replicas) {
+        return hasMachines(replicas) && hasRacks(replicas);
+    }
+
+    private boolean hasMachines(List<Member> replicas) {
         return machines(replicas) >= machinesNeeded;
     }
 
-    /** As {@link #complete}, but returns as many as there are. */
+    /** As {@link #complete}, but returns as many as there are, and in one rack if there is no other. */
     public List<Member> extend(List<Member> given, int from, Predicate<Member> usable) {
+        List<Member> candidates = candidates(from, usable);
+        List<Member> nearest = fill(given, candidates);
+        if (hasRacks(nearest) || given.size() >= copies) {
+            return nearest;
+        }
+        for (Member outsider : candidates(from, usable.and(member -> isNew(nearest, member, Member::rack)))) {
+            List<Member> chosen =
+                    fill(Stream.concat(given.stream(), Stream.of(outsider)).toList(), candidates);
+            if (chosen.size() >= nearest.size() && spread(chosen) >= spread(nearest)) {
+                return chosen;
+            }
+        }
+        return nearest;
+    }
+
+    private List<Member> candidates(int from, Predicate<Member> usable) {
         List<Member> candidates = new ArrayList<>();
         int first = indexOf(from);
         int successors = 0;
@@ -153,6 +198,10 @@ public final class ReplicaPlacement {
             }
         }
         Collections.rotate(candidates.subList(successors, candidates.size()), HashCommon.murmurHash3(from));
+        return candidates;
+    }
+
+    private List<Member> fill(List<Member> given, List<Member> candidates) {
         List<Member> chosen = new ArrayList<>(given);
         // Looking far for another rack would send a small rack far more than its share.
         List<Member> near = candidates.subList(0, Math.min(candidates.size(), NEAR * copies));

@@ -1,6 +1,7 @@
 package io.weft.core.front;
 
 import io.weft.core.cluster.Cluster;
+import io.weft.core.cluster.RackRule;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.NodeSettings.Role;
@@ -138,6 +139,7 @@ public final class Front implements FrontRoutes {
                 loop(),
                 fit,
                 2 * host.settings().get(NodeSettings.FAULTS) + 1,
+                false,
                 barred -> reply.send(new UnfitBrokers(
                         unfit.nodes(), List.copyOf(barred.keySet()), unfit.nodesKnown(), unfit.failedDisks())));
     }
@@ -152,7 +154,8 @@ public final class Front implements FrontRoutes {
         List<Member> left = joined.view().members().values().stream()
                 .filter(other -> other.id() != member.id())
                 .toList();
-        BrokerRoom.findShortage(loop(), left, host.settings().get(NodeSettings.FAULTS) + 1, barred -> {
+        int copies = host.settings().get(NodeSettings.FAULTS) + 1;
+        BrokerRoom.findShortage(loop(), left, copies, RackRule.isInsisted(joined.view(), copies), barred -> {
             change.submit(barred.isEmpty() ? drain : new DrainBeside(member.id(), List.copyOf(barred.keySet())));
         });
     }

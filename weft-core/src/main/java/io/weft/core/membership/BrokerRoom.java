@@ -34,9 +34,13 @@ public final class BrokerRoom {
     private final Consumer<SortedMap<Integer, Failure>> onDone;
 
     private BrokerRoom(
-            Loop loop, Collection<Member> members, int copies, Consumer<SortedMap<Integer, Failure>> onDone) {
+            Loop loop,
+            Collection<Member> members,
+            int copies,
+            boolean twoRacks,
+            Consumer<SortedMap<Integer, Failure>> onDone) {
         this.loop = loop;
-        this.placement = new ReplicaPlacement(members, copies);
+        this.placement = new ReplicaPlacement(members, copies, twoRacks);
         this.brokers = Stream.concat(
                         placement.extend(List.of(), 0, member -> true).stream(),
                         members.stream().filter(member -> member.takes(Role.BROKER)))
@@ -47,8 +51,12 @@ public final class BrokerRoom {
 
     /** {@code onDone} gets the brokers that can store nothing, with their causes, or none if the others are enough. */
     public static void findShortage(
-            Loop loop, Collection<Member> members, int copies, Consumer<SortedMap<Integer, Failure>> onDone) {
-        new BrokerRoom(loop, members, copies, onDone).ask(copies);
+            Loop loop,
+            Collection<Member> members,
+            int copies,
+            boolean twoRacks,
+            Consumer<SortedMap<Integer, Failure>> onDone) {
+        new BrokerRoom(loop, members, copies, twoRacks, onDone).ask(copies);
     }
 
     private void ask(int most) {

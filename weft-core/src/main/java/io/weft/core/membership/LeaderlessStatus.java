@@ -91,7 +91,10 @@ final class LeaderlessStatus {
                 List.copyOf(absent),
                 List.of(),
                 null,
-                List.of());
+                List.of(),
+                -1,
+                false,
+                -1);
     }
 
     private static Status.Node withUp(Status.Node node, boolean up) {

@@ -1,5 +1,6 @@
 package io.weft.core.membership;
 
+import io.weft.core.cluster.RackRule;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.host.Settings;
@@ -106,6 +107,7 @@ public final class StatusService {
                 cluster.loop(),
                 cluster.view().members().values(),
                 report.faults() + 1,
+                RackRule.isInsisted(cluster.view(), report.faults() + 1),
                 barred -> onReport.accept(barred.isEmpty() ? report : report.notReady(describe(barred))));
     }
 

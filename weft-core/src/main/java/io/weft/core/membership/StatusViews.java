@@ -1,5 +1,6 @@
 package io.weft.core.membership;
 
+import io.weft.core.cluster.RackRule;
 import io.weft.core.cluster.ReplicaPlacement;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.Member;
@@ -46,7 +47,9 @@ public final class StatusViews {
 
     /** What keeps a cluster that has a leader from taking publishes, or nothing. */
     public static String waitingFor(ClusterView view, int faults) {
-        String shortfall = new ReplicaPlacement(view.members().values(), faults + 1).shortfall();
+        String shortfall = new ReplicaPlacement(
+                        view.members().values(), faults + 1, RackRule.isInsisted(view, faults + 1))
+                .shortfall();
         if (!shortfall.isEmpty()) {
             return shortfall;
         }

@@ -308,6 +308,7 @@ final class Trimmer {
                     leadership.loop(),
                     root.view().members().values(),
                     root.faults() + 1,
+                    false,
                     barred ->
                             note.accept(barred.values().stream().anyMatch(cause -> cause.code() == Failure.Code.FULL)));
         }

@@ -1,6 +1,7 @@
 package io.weft.core.root;
 
 import io.netty.buffer.ByteBuf;
+import io.weft.core.cluster.RackRule;
 import io.weft.core.cluster.ReplicaPlacement;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.membership.MemberMessages.DeclareDead;
@@ -417,7 +418,9 @@ final class Members implements RootPart {
         }
         if (strict && member.has(Role.BROKER) && canStore(member)) {
             left.replaceAll((id, other) -> unfit.contains(id) ? other.with(other.incarnation(), false, false) : other);
-            String shortfall = new ReplicaPlacement(left.values(), machine.faults() + 1).shortfall();
+            int copies = machine.faults() + 1;
+            String shortfall = new ReplicaPlacement(left.values(), copies, RackRule.isInsisted(machine.view(), copies))
+                    .shortfall();
             if (!shortfall.isEmpty()) {
                 throw new Refusal(
                         Failure.Code.INVALID,

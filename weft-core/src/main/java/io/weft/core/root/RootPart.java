@@ -105,6 +105,16 @@ public interface RootPart {
         return 0;
     }
 
+    /** How many segments have their copies that count in one rack, in a cluster that has several. */
+    default long segmentsInTooFewRacks() {
+        return 0;
+    }
+
+    /** Whether no copy is missing but those on nodes that are down. */
+    default boolean hasCopiesBack() {
+        return true;
+    }
+
     /** On the leader, for the status: the nodes whose indexers are behind the log. */
     default List<Integer> lateIndexers() {
         return List.of();

@@ -1,5 +1,6 @@
 package io.weft.core.root;
 
+import io.weft.core.cluster.RackRule;
 import io.weft.core.consensus.Consensus;
 import io.weft.core.membership.StatusViews;
 import io.weft.core.stage.SlowStages;
@@ -110,6 +111,7 @@ final class StatusReporter {
         ClusterView view = machine.view();
         String obstacle = waitingFor();
         String waitingFor = obstacle.isEmpty() ? foundEarlier : obstacle;
+        int copies = machine.faults() + 1;
         return new Status.Report(
                 members.clusterId(),
                 node,
@@ -136,7 +138,23 @@ final class StatusReporter {
                         .flatMap(part -> Stream.ofNullable(part.archiveStatus()))
                         .findAny()
                         .orElse(null),
-                slowStages.named(view, loop.nowNs()));
+                slowStages.named(view, loop.nowNs()),
+                machine.parts().stream()
+                        .mapToLong(RootPart::segmentsInTooFewRacks)
+                        .sum(),
+                RackRule.isWanted(view.members().values(), copies)
+                        && view.hasFormat(6)
+                        && !RackRule.twoCount(view, copies),
+                copiesBackUpTo(view));
+    }
+
+    private long copiesBackUpTo(ClusterView view) {
+        return machine.parts().stream().allMatch(RootPart::hasCopiesBack)
+                ? view.members().values().stream()
+                        .mapToLong(Member::incarnation)
+                        .max()
+                        .orElse(-1)
+                : -1;
     }
 
     /** Those that store nothing, and those that are no members, as a first voter that has never joined. */

@@ -30,6 +30,12 @@ public final class StoreSettings {
             0,
             1L << 50,
             "Batches are refused below this much free space, which is kept for the index and for repair");
+    public static final Setting<Integer> MIN_RACKS = Setting.number(
+            "racks.min",
+            1,
+            1,
+            2,
+            "With 2, no message is acknowledged while only one rack can store it. It needs faults of 1 or more");
     public static final Setting<Long> REPAIR_DELAY = Setting.duration(
             "repair.delay", "5s", "How long a broker may be down or draining before its copies are made again");
     public static final Setting<Long> REPAIR_RATE = Setting.bytes(
@@ -63,6 +69,7 @@ public final class StoreSettings {
             RETENTION_BYTES,
             RETENTION_TIME,
             RESERVED_BYTES,
+            MIN_RACKS,
             REPAIR_DELAY,
             REPAIR_RATE,
             SCRUB_RATE,

@@ -119,8 +119,10 @@ public final class SettingsRegistry implements RootPart {
     }
 
     private boolean haveAllReported(String key) {
-        Predicate<Member> hasASay =
-                SharedSetting.find(key).map(SharedSetting::usedBy).orElse(member -> true);
+        Predicate<Member> hasASay = SharedSetting.find(key)
+                .filter(shared -> root.view().hasFormat(shared.format()))
+                .map(SharedSetting::usedBy)
+                .orElse(member -> true);
         return root.view().members().values().stream().filter(hasASay).allMatch(this::hasReported);
     }
 

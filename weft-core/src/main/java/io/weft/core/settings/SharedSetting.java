@@ -17,12 +17,14 @@ import java.util.function.Predicate;
  * node leads, owns a shard or gets a request. For each of them, a larger value keeps or accepts more.
  *
  * @param usedBy the nodes whose files have a say in it
+ * @param format the first in which every voter knows that
  */
-public record SharedSetting(Setting<? extends Number> setting, Predicate<Member> usedBy) {
+public record SharedSetting(Setting<? extends Number> setting, Predicate<Member> usedBy, int format) {
     public static final List<SharedSetting> ALL = List.of(
             of(StoreSettings.RETENTION_TIME, Role.ROOT),
             of(StoreSettings.RETENTION_BYTES, Role.BROKER),
             of(StoreSettings.REPAIR_DELAY, Role.ROOT),
+            new SharedSetting(StoreSettings.MIN_RACKS, member -> member.has(Role.ROOT), 6),
             of(ClusterSettings.VOTER_REPLACE_AFTER, Role.ROOT),
             of(ClusterSettings.FAILURE_TIMEOUT, Role.ROOT),
             of(BrokerSettings.BATCH_MAX_BYTES, Role.BROKER),
@@ -34,6 +36,10 @@ public record SharedSetting(Setting<? extends Number> setting, Predicate<Member>
             new SharedSetting(KafkaSettings.PARTITIONS, SharedSetting::servesKafka),
             new SharedSetting(KafkaSettings.GROUP_EXPIRY, SharedSetting::servesKafka),
             new SharedSetting(KafkaSettings.TIMESTAMP_LEAD, SharedSetting::servesKafka));
+
+    private SharedSetting(Setting<? extends Number> setting, Predicate<Member> usedBy) {
+        this(setting, usedBy, 1);
+    }
 
     public static Optional<SharedSetting> find(String key) {
         return ALL.stream().filter(shared -> shared.key().equals(key)).findAny();

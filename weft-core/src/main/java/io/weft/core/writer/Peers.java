@@ -2,9 +2,11 @@ package io.weft.core.writer;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.weft.core.cluster.Cluster;
+import io.weft.core.cluster.RackRule;
 import io.weft.core.cluster.ReplicaPlacement;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.segment.SegmentInfo;
+import io.weft.core.segment.SegmentInfo.Kind;
 import io.weft.core.segment.SegmentInfo.Replica;
 import io.weft.core.segment.StoreMessages;
 import io.weft.core.view.ClusterView;
@@ -53,10 +55,11 @@ final class Peers {
     private final Cluster cluster;
     private final MeterRegistry metrics;
     private final Routes routes;
+    private final boolean batches;
     private final int lane;
     private final int copies;
     private final Map<Replica, Peer> peers = new LinkedHashMap<>();
-    private final SilentRack silentRack = new SilentRack(peers.values());
+    private final SilentRack silentRack = new SilentRack(peers.values(), this::canDoWithout);
     private Map<Integer, Member> members = Map.of();
     /** Later members, which differ only by some that have joined. */
     private Map<Integer, Member> grown = Map.of();
@@ -69,8 +72,10 @@ final class Peers {
     /** By permutation, once they are needed. */
     private final Map<Integer, ReplicaPlacement> alternatives = new HashMap<>();
 
+    private Map<Integer, Member> ruledMembers = Map.of();
     private Map<Integer, ?> facts = Map.of();
     private Set<Integer> fullest = Set.of();
+    private boolean insists;
     private boolean pressed;
     private boolean canSpread;
     private int avoided;
@@ -79,13 +84,14 @@ final class Peers {
     private long brokers;
     private boolean changed = true;
 
-    Peers(Cluster cluster, MeterRegistry metrics, Routes routes, int lane, int copies) {
+    Peers(Cluster cluster, MeterRegistry metrics, Routes routes, Kind kind, int segmentLane, int copies) {
         this.cluster = cluster;
         this.metrics = metrics;
         this.routes = routes;
-        this.lane = lane;
+        this.batches = kind == Kind.BATCHES;
+        this.lane = batches ? segmentLane : StoreMessages.SYSTEM_LANE;
         this.copies = copies;
-        this.placement = new ReplicaPlacement(List.of(), copies);
+        this.placement = new ReplicaPlacement(List.of(), copies, false);
         this.from = cluster.self().id();
         wander();
     }
@@ -99,7 +105,18 @@ final class Peers {
 
     /** Catches up with the view, and returns whether {@link #choose} may now answer differently. */
     boolean refresh() {
-        if (members != cluster.view().members() && !awaitsMoreJoins()) {
+        ClusterView view = cluster.view();
+        boolean twoRacks = placement.needsTwoRacks();
+        if (ruledMembers != view.members() || facts != view.facts()) {
+            ruledMembers = view.members();
+            facts = view.facts();
+            insists = batches && RackRule.isInsisted(view, copies);
+            twoRacks = insists || RackRule.twoCount(view, copies);
+            Set<Integer> before = fullest;
+            fullest = batches ? FullestBrokers.in(view) : Set.of();
+            changed |= !fullest.equals(before);
+        }
+        if (twoRacks != placement.needsTwoRacks() || (members != view.members() && !awaitsMoreJoins())) {
             placedNs = cluster.loop().nowNs();
             Map<Integer, Member> before = members;
             members = cluster.view().members();
@@ -108,7 +125,7 @@ final class Peers {
                             was.up() && was.has(Role.BROKER) && !cluster.view().isUp(was.id(), was.incarnation()))) {
                 lossCountsUntilNs = cluster.loop().nowNs() + LOSS_COUNTS_NS;
             }
-            placement = new ReplicaPlacement(members.values(), copies);
+            placement = new ReplicaPlacement(members.values(), copies, twoRacks);
             alternatives.clear();
             List<String> addresses = members.values().stream()
                     .filter(member -> member.has(Role.BROKER))
@@ -127,12 +144,6 @@ final class Peers {
                 }
             }
             changed = true;
-        }
-        if (facts != cluster.view().facts() && lane != StoreMessages.SYSTEM_LANE) {
-            facts = cluster.view().facts();
-            Set<Integer> before = fullest;
-            fullest = FullestBrokers.in(cluster.view());
-            changed |= !fullest.equals(before);
         }
         if (!changed) {
             return false;
@@ -272,15 +283,23 @@ final class Peers {
         // Among few brokers, many permutations give the same set.
         return IntStream.range(0, 3 * COPY_SETS)
                 .mapToObj(permutation -> alternatives.computeIfAbsent(
-                        permutation, unused -> new ReplicaPlacement(members.values(), copies, permutation)))
+                        permutation,
+                        unused ->
+                                new ReplicaPlacement(members.values(), copies, placement.needsTwoRacks(), permutation)))
                 .flatMap(alternative -> Stream.ofNullable(place(alternative, this::isUsable)))
                 .filter(replicas -> keepsRacks(replicas) && seen.add(Set.copyOf(replicas)))
                 .limit(COPY_SETS)
                 .toList();
     }
 
+    /** Whether a writer that has no place should blame full disks. If one rack has room, it waits for the root to give the others up. */
     boolean isAnyFull() {
-        return peers.values().stream().anyMatch(peer -> peer.full);
+        return peers.values().stream().anyMatch(peer -> peer.full)
+                && (insists || place(new ReplicaPlacement(members.values(), copies, false), this::isUsable) == null);
+    }
+
+    private boolean canDoWithout(String rack) {
+        return placement.complete(List.of(), from, member -> !member.rack().equals(rack)) != null;
     }
 
     boolean isLocal(Peer peer) {
@@ -306,7 +325,7 @@ final class Peers {
         return avoided + (cluster.loop().nowNs() < lossCountsUntilNs ? 1 : 0);
     }
 
-    /** Whether a segment that was registered earlier is on as many machines as the cluster now calls for. */
+    /** Whether a segment that was registered earlier is on as many machines, and in as many racks, as the cluster now calls for. */
     boolean isSpread(SegmentInfo segment) {
         return placement.isSpread(members(segment.replicas()));
     }

@@ -136,8 +136,7 @@ public final class SegmentWriter {
                 .onNotice(StoreMessages.AppendRefused.class, this::onRefused)
                 .onClose(this::onDisconnected);
         int copies = settings.get(NodeSettings.FAULTS) + 1;
-        this.peers =
-                new Peers(cluster, host.metrics(), routes, batches ? segmentLane : StoreMessages.SYSTEM_LANE, copies);
+        this.peers = new Peers(cluster, host.metrics(), routes, kind, segmentLane, copies);
         this.segments = new WriterSegments(cluster, peers, kind, segmentLane, listener::awaitsOrder, flush::request);
         this.retention = new SettingsInForce.Follower(settings, inForce -> {
             int segmentBytes = segmentBytes(inForce, kind);

@@ -5,6 +5,7 @@ import io.weft.protocol.net.DelayEstimator;
 import io.weft.protocol.net.PeerHealth;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,10 +17,12 @@ final class SilentRack {
     private static final long SUSPECTED_NS = 10 * PeerHealth.TOLERANCE_NS;
 
     private final Collection<Peer> peers;
+    private final Predicate<String> isDispensable;
     private @Nullable String rack;
     private long untilNs;
 
-    SilentRack(Collection<Peer> peers) {
+    SilentRack(Collection<Peer> peers, Predicate<String> isDispensable) {
+        this.isDispensable = isDispensable;
         this.peers = peers;
     }
 
@@ -44,7 +47,8 @@ final class SilentRack {
                 .count();
         if (silentMachines > 1
                 && heardNs < nowNs - DelayEstimator.silentNs(0)
-                && peers.stream().anyMatch(peer -> peer.heardNs > heardNs && peer.broker.id() != self.id())) {
+                && peers.stream().anyMatch(peer -> peer.heardNs > heardNs && peer.broker.id() != self.id())
+                && isDispensable.test(suspect)) {
             rack = suspect;
             untilNs = nowNs + SUSPECTED_NS;
             inRack.forEach(peer -> peer.avoid(nowNs));

@@ -114,7 +114,7 @@ final class WriterSegments {
         return detour != null ? detour : current;
     }
 
-    /** A segment with no late replica that does not have the chunk yet, or null. Only a stall justifies fewer racks. */
+    /** A segment with no late replica that does not have the chunk yet, or null. Only a stall justifies fewer racks, and nothing a breach of the rack rule. */
     @Nullable
     OpenSegment detourFor(AppendChunk chunk, boolean stalled) {
         if (spreading && peers.window.isDraining(all, loop.nowNs())) {

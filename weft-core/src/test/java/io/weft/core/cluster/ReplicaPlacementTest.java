@@ -15,7 +15,7 @@ class ReplicaPlacementTest {
     void permutationsGiveAWriterManyPeersAndKeepRacksAndLoadsEven() {
         List<Member> brokers = brokers(48, id -> "m" + id, id -> "r" + id % 3);
         List<List<Member>> sets = IntStream.range(0, 9)
-                .mapToObj(permutation -> new ReplicaPlacement(brokers, 3, permutation))
+                .mapToObj(permutation -> new ReplicaPlacement(brokers, 3, true, permutation))
                 .flatMap(placement ->
                         brokers.stream().map(writer -> placement.complete(List.of(), writer.id(), member -> true)))
                 .toList();
@@ -35,7 +35,8 @@ class ReplicaPlacementTest {
 
     @Test
     void groupsHoldTheWriterSpanRacksAndLoadAllBrokersAlike() {
-        ReplicaPlacement placement = new ReplicaPlacement(brokers(48, id -> "m" + id, id -> "r" + (id - 1) / 16), 3);
+        ReplicaPlacement placement =
+                new ReplicaPlacement(brokers(48, id -> "m" + id, id -> "r" + (id - 1) / 16), 3, true);
         int[] load = new int[49];
         for (int writer = 1; writer <= 48; writer++) {
             List<Member> group = placement.complete(List.of(), writer, member -> true);
@@ -49,18 +50,19 @@ class ReplicaPlacementTest {
 
     @Test
     void copiesShareAMachineOnlyIfTheClusterHasTooFew() {
-        ReplicaPlacement two = new ReplicaPlacement(brokers(6, id -> "m" + id / 4, id -> ""), 3);
+        ReplicaPlacement two = new ReplicaPlacement(brokers(6, id -> "m" + id / 4, id -> ""), 3, false);
         assertThat(two.complete(List.of(), 1, member -> true).stream()
                         .map(Member::machine)
                         .distinct())
                 .hasSize(2);
-        assertThat(new ReplicaPlacement(brokers(5, id -> "m", id -> ""), 3).complete(List.of(), 1, member -> true))
+        assertThat(new ReplicaPlacement(brokers(5, id -> "m", id -> ""), 3, false)
+                        .complete(List.of(), 1, member -> true))
                 .hasSize(3);
     }
 
     @Test
     void aFailedMachineIsNotMadeUpForBySharingAnother() {
-        ReplicaPlacement placement = new ReplicaPlacement(brokers(6, id -> "m" + id % 3, id -> ""), 3);
+        ReplicaPlacement placement = new ReplicaPlacement(brokers(6, id -> "m" + id % 3, id -> ""), 3, false);
         assertThat(placement.complete(List.of(), 1, member -> member.id() != 3)).hasSize(3);
         assertThat(placement.complete(List.of(), 1, member -> member.id() % 3 != 0))
                 .isNull();
@@ -68,16 +70,17 @@ class ReplicaPlacementTest {
 
     @Test
     void aWriterThatIsNoBrokerGetsAGroupToo() {
-        assertThat(new ReplicaPlacement(brokers(5, id -> "m" + id, id -> ""), 3)
+        assertThat(new ReplicaPlacement(brokers(5, id -> "m" + id, id -> ""), 3, false)
                         .complete(List.of(), 77, member -> true))
                 .hasSize(3);
-        assertThat(new ReplicaPlacement(List.of(), 3).complete(List.of(), 77, member -> true))
+        assertThat(new ReplicaPlacement(List.of(), 3, false).complete(List.of(), 77, member -> true))
                 .isNull();
     }
 
     @Test
     void standInsComeFromAllOverTheRingAndKeepTheRacks() {
-        ReplicaPlacement placement = new ReplicaPlacement(brokers(300, id -> "m" + (1000 + id), id -> "r" + id % 3), 3);
+        ReplicaPlacement placement =
+                new ReplicaPlacement(brokers(300, id -> "m" + (1000 + id), id -> "r" + id % 3), 3, true);
         List<List<Member>> groups = IntStream.rangeClosed(1, 30)
                 .mapToObj(writer ->
                         placement.complete(List.of(), writer, member -> member.id() == writer || member.id() > 33))

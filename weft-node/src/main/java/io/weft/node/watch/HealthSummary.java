@@ -35,6 +35,7 @@ record HealthSummary(
         int survives = Survival.of(report, disks).failures();
         boolean healthy = report.ready()
                 && report.underReplicatedSegments() == 0
+                && report.segmentsInTooFewRacks() == 0
                 && report.absentVoters().isEmpty()
                 && report.slowStages().isEmpty()
                 && disks.failedDisks().isEmpty()

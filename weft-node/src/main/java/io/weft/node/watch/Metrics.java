@@ -120,6 +120,7 @@ public final class Metrics {
             constant(registry, "weft.log.end", Tags.empty(), report.end());
             constant(
                     registry, "weft.cluster.under.replicated.segments", Tags.empty(), report.underReplicatedSegments());
+            constant(registry, "weft.cluster.segments.in.too.few.racks", Tags.empty(), report.segmentsInTooFewRacks());
             constant(
                     registry,
                     "weft.cluster.absent.voters",

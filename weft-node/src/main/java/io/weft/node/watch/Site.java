@@ -15,6 +15,7 @@ import io.weft.core.front.FrontRoutes;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
 import io.weft.core.membership.Health;
+import io.weft.core.membership.ReturnGate;
 import io.weft.protocol.front.ListUnfitBrokers.UnfitBrokers;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.memory.MemoryShare;
@@ -44,6 +45,7 @@ public final class Site {
 
     private final PrometheusMeterRegistry metrics;
     private final Node node;
+    private final ReturnGate gate;
     private final Loop loop;
     private final MemoryShare answers;
     private final int id;
@@ -87,6 +89,7 @@ public final class Site {
     public Site(Host host, PrometheusMeterRegistry metrics, Node node) {
         this.metrics = metrics;
         this.node = node;
+        gate = node.watchReturns();
         loop = host.newLoop("web");
         answers = host.memory().share(MemoryUse.WEB_ANSWERS);
         id = host.settings().get(NodeSettings.NODE_ID);
@@ -141,7 +144,9 @@ public final class Site {
     }
 
     private Answer readiness(Health health) {
-        return !stopping && health.isReady() ? Answer.line(OK, "ready") : Answer.line(SERVICE_UNAVAILABLE, "waiting");
+        return !stopping && gate.passes(health)
+                ? Answer.line(OK, "ready")
+                : Answer.line(SERVICE_UNAVAILABLE, "waiting");
     }
 
     private CompletableFuture<Answer> metrics(Principal watcher) {

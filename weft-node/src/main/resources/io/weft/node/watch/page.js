@@ -163,7 +163,8 @@ function draw(overview, points) {
   const weak = survives !== null && survives < status.faults ? `, but it survives only ${survives} now` : '';
   find('#cluster').textContent = `f = ${status.faults}${weak}${log} · seen from node ${overview.servedBy} of ${status.clusterId}`;
   find('#nodes-note').textContent =
-      `${up} of ${status.nodes.length} up` + (short > 0 ? ` · segments short of copies: ${short}` : '');
+      `${up} of ${status.nodes.length} up` + (short > 0 ? ` · segments short of copies: ${short}` : '') +
+      (status.segmentsInTooFewRacks > 0 ? ` · segments in too few racks: ${status.segmentsInTooFewRacks}` : '');
   find('#groups-note').textContent = groups.length > 0 ? 'lag and lost count their own messages' : 'none to show';
   CHARTS.forEach((chart) => drawChart(chart, points));
   fillTable('nodes', status.nodes.map((node) => nodeRow(node, overview, points.at(-1)?.byNode.get(node.id))));

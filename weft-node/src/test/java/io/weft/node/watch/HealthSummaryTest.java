@@ -93,7 +93,10 @@ class HealthSummaryTest {
                 absentVoters,
                 List.of(),
                 null,
-                List.of(slow)));
+                List.of(slow),
+                0,
+                false,
+                0));
     }
 
     private static List<Status.Node> nodes(int size, IntPredicate up, int voters) {

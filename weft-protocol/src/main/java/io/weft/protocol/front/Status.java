@@ -21,6 +21,9 @@ public record Status() implements Request<Status.Report> {
      * @param absentVoters those that are down or still catching up. Stop no voter until there are none
      * @param lateIndexers the nodes whose part of the topic index has been behind the log for seconds
      * @param slowStages up to 64, the slowest first
+     * @param segmentsInTooFewRacks those that one rack's loss would lose, if the brokers are in several racks. It is -1 without a leader
+     * @param oneRackLeft whether the brokers are in several racks, and yet new segments need not be
+     * @param copiesBackUpTo the latest incarnation, if no copy is missing but those on nodes that are down, and otherwise -1
      */
     public record Report(
             String clusterId,
@@ -38,7 +41,10 @@ public record Status() implements Request<Status.Report> {
             List<Integer> absentVoters,
             @Added List<Integer> lateIndexers,
             @Added @Nullable Archive archive,
-            @Added List<SlowStage> slowStages) {
+            @Added List<SlowStage> slowStages,
+            @Added long segmentsInTooFewRacks,
+            @Added boolean oneRackLeft,
+            @Added long copiesBackUpTo) {
         /** The first position on the brokers' disks. */
         public long localStart() {
             return archive == null ? start : archive.localStart;
@@ -82,7 +88,10 @@ public record Status() implements Request<Status.Report> {
                     absent,
                     lateIndexers,
                     archive,
-                    slowStages);
+                    slowStages,
+                    segmentsInTooFewRacks,
+                    oneRackLeft,
+                    copiesBackUpTo);
         }
     }
 

@@ -60,6 +60,34 @@ public record Survival(int faults, int voters, int brokers, int sequencers) {
                 .toList();
     }
 
+    /** Lines for operators on what the loss of one rack would cost. The report must be a leader's. */
+    public static List<String> rackWarnings(Status.Report report) {
+        List<String> warnings = new ArrayList<>();
+        if (report.oneRackLeft()) {
+            warnings.add(
+                    "ONLY ONE RACK COUNTS: the others' brokers are down, cannot store or are too few. Its loss would lose data");
+        }
+        if (report.segmentsInTooFewRacks() > 0) {
+            warnings.add(
+                    "Segments in too few racks, which one rack's loss would lose: " + report.segmentsInTooFewRacks());
+        }
+        List<Status.Node> voters =
+                report.nodes().stream().filter(Status.Node::voter).toList();
+        boolean hasRacks =
+                report.nodes().stream().map(Status.Node::rack).distinct().count() > 1;
+        voters.stream()
+                .collect(Collectors.groupingBy(
+                        Status.Node::rack, Collectors.mapping(Status.Node::id, Collectors.toList())))
+                .values()
+                .stream()
+                .filter(together -> hasRacks && report.faults() > 0 && together.size() > voters.size() / 2)
+                .forEach(
+                        together -> warnings.add(
+                                "The voters " + together
+                                        + " are the root's majority and share a rack. Its loss would stop the log, and could lose its end"));
+        return warnings;
+    }
+
     /** Those that the cluster as a whole survives. */
     public int failures() {
         return Math.min(voters, Math.min(brokers, sequencers));

@@ -42,6 +42,9 @@ class StatusReportTest {
                 absent,
                 List.of(),
                 null,
-                List.of());
+                List.of(),
+                0,
+                false,
+                0);
     }
 }

@@ -86,6 +86,7 @@ class TooFewVotersTest {
                 .mapToObj(id -> new Status.Node(id, true, "", List.of(), "", "", id, id <= voters, false, 0))
                 .toList();
         return new Status.Report(
-                "test", 1, 2, 1, 0, 0, true, "", nodes, List.of(), 1, 0, List.of(), List.of(), null, List.of());
+                "test", 1, 2, 1, 0, 0, true, "", nodes, List.of(), 1, 0, List.of(), List.of(), null, List.of(), 0,
+                false, 0);
     }
 }
