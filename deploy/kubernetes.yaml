@@ -30,7 +30,8 @@ spec:
   ordinals: {start: 1}
   # After a full stop, the root starts only when it has heard from every voter.
   podManagementPolicy: Parallel
-  minReadySeconds: 30
+  # A rolling update would take a pod while another is down, since it ignores the disruption budget. Use restart-pods.
+  updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {app: weft}
   template:
@@ -80,9 +81,11 @@ spec:
             initialDelaySeconds: 10
             timeoutSeconds: 5
             failureThreshold: 6
+          # The disruption budget goes by this. A node that has started is not ready until its copies are back.
           readinessProbe:
             httpGet: {path: /ready, port: weft, scheme: HTTPS}
-            periodSeconds: 5
+            periodSeconds: 2
+            failureThreshold: 1
             timeoutSeconds: 5
           resources:
             requests: {cpu: "4", memory: 8Gi}

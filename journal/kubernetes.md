@@ -8,7 +8,7 @@ The pods of a StatefulSet share one template, which cannot name a secret for eac
 | A StatefulSet and a secret for each node, from a chart | It keeps other keys off the machine too. But a new image would restart all nodes at once, and it needs Helm |
 | An init container that copies one key | That container has all keys, and is in the pod |
 | A certificate driver, such as cert-manager's | The best isolation, and another system to install |
-| **`subPathExpr` with the pod's index** | One plain file, with rolling updates. The machine still has the whole secret |
+| **`subPathExpr` with the pod's index** | One plain file. The machine still has the whole secret |
 
 Spreading pods does not spread copies: a node must know its zone. Reading the machine's label takes a cluster-wide right and a token in the pod. Kubernetes 1.35 copies
 that label to the pod, so the file uses that, and older versions set `rack` by hand.

@@ -69,7 +69,7 @@ class KubernetesTest(unittest.TestCase):
         eventually("the API server", lambda: self.kubectl("get", "--raw=/readyz"))
         alone = (self.kubeconfig, "--leader-elect=false", "--secure-port=0")
         self.start("kube-scheduler", *alone)
-        self.start("kube-controller-manager", *alone, "--controllers=statefulset,persistentvolume-binder,serviceaccount")
+        self.start("kube-controller-manager", *alone, "--controllers=statefulset,persistentvolume-binder,serviceaccount,disruption")
 
     def add_machine(self, name: str, zone: str) -> None:
         room = {"cpu": "8", "memory": "16Gi", "pods": "10"}
@@ -99,6 +99,43 @@ class KubernetesTest(unittest.TestCase):
         eventually("each node to be in its zone's rack", lambda: json.loads(self.call(*status)),
                    lambda report: report["ready"] and [node["rack"] for node in report["nodes"]] == zones)
         self.check_kafka(pods[0])
+
+    def test_no_restart_takes_a_second_pod(self) -> None:
+        self.kubectl("create", "namespace", "weft")
+        self.kubectl("apply", "-f", HOME / "deploy/kubernetes.yaml")
+        first = eventually("the pods", self.pod_ids, lambda ids: len(ids) == 3)
+        for name in first:
+            self.set_ready(name, name != "weft-1")
+        self.kubectl("rollout", "restart", "statefulset/weft")
+        eventually("the controller to see the change", lambda: json.loads(self.kubectl("get", "statefulset", "weft", "-o=json")),
+                   lambda seen: seen["status"]["observedGeneration"] == seen["metadata"]["generation"])
+        restart = subprocess.Popen([HOME / "deploy/restart-pods", "weft-3"], stderr=subprocess.PIPE, text=True,
+                                   env={**os.environ, "KUBECONFIG": str(self.folder / "kubeconfig"), "KUBECACHEDIR": str(self.folder)})
+        self.addCleanup(restart.communicate)
+        self.addCleanup(restart.kill)
+        assert restart.stderr
+        self.assertIn("disruption budget", restart.stderr.readline())
+        self.assertEqual(self.pod_ids(), first)
+
+        self.set_ready("weft-1", True)
+        eventually("the eviction", self.pod_ids, lambda ids: "weft-3" not in ids)
+        self.end_pod("weft-3")
+        eventually("a new pod", self.pod_ids, lambda ids: "weft-3" in ids)
+        self.assertIsNone(restart.poll())
+        self.set_ready("weft-3", True)
+        self.assertEqual(restart.wait(60), 0)
+
+    def pod_ids(self) -> dict[str, str]:
+        """Of those that have a machine, and are not being deleted."""
+        return {pod["metadata"]["name"]: pod["metadata"]["uid"] for pod in json.loads(self.kubectl("get", "pods", "-o=json"))["items"]
+                if "nodeName" in pod["spec"] and "deletionTimestamp" not in pod["metadata"]}
+
+    def set_ready(self, name: str, ready: bool) -> None:
+        status = {"phase": "Running", "conditions": [{"type": "Ready", "status": str(ready)}]}
+        self.kubectl("patch", "pod", name, "--subresource=status", "--type=merge", "-p", json.dumps({"status": status}))
+
+    def end_pod(self, name: str) -> None:
+        self.kubectl("delete", f"--raw=/api/v1/namespaces/weft/pods/{name}?gracePeriodSeconds=0")
 
     def run_pod(self, pod: dict) -> dict[str, str]:
         """Returns its environment."""
