@@ -7,13 +7,16 @@ It was what remained of [an unnoticed copy](bucket-unnoticed-copy-deletes-object
 **What was tried.** In [idle-pulses.patch](../alternatives/idle-pulses.patch), an idle cluster stores a small object every 20 s, which the clone's first survey finds. It needs no operator, and its tests passed.
 But it misses an original that is stopped, and a clone that starts within 20 s of its snapshot.
 
-**Fix.** A start from disks proves no ownership. A leader whose process the root does not know holds all that is listed, as after a move, and the files of jobs that were running. The comparison of addresses and inodes is gone.
+**Fix.** A start from disks proves no ownership. If the root knows the process of no running voter, it holds all that is listed, as after a move, and the files of jobs that were running. The comparison of addresses and inodes is gone.
 A restore is exempt, since it never deletes the original's objects. A first sketch without that failed three of 101 tests of the archive, backups and recovery, which expect no hold after a restore or a restart.
+
+**A wrong guess.** At first only the leader's own process counted. But a voter that crashes can be elected before it has reported, and a seed of `ArchiveModelTest` then kept its objects for good.
+Now voters report to every leader. An unknown leader sweeps nothing until a known voter has reported, or all have turned out new or silent.
 
 The hold of interrupted jobs was to go too. It stays, because the root's old logs must replay as they did.
 
-**Cost.** After a power cut, older objects stay until `weft admin release`. The status and the alert `WeftArchiveAwaitsRelease` name that. A voter that is elected in the moment after its restart, before it has reported its process, causes the same hold.
+**Cost.** After a power cut, older objects stay until `weft admin release`. The status and the alert `WeftArchiveAwaitsRelease` name that. Voters of 0.5 report only once, so during the upgrade a crash can cause the same hold.
 
 **What remains.** A clone that includes the processes' memory makes no start, and is not noticed.
 
-**Test.** In `SharedBucketTest`: `aCloneOfAnIdleClustersMachinesDeletesNothingThatItLists`, `aCloneThatWasTakenDuringTheFirstUploadLeavesItsObjects` and `afterAFullStopOlderObjectsWaitForAReleaseAndNewerOnesDoNot`.
+**Test.** In `SharedBucketTest`: `aCloneOfAnIdleClustersMachinesDeletesNothingThatItLists`, `aCloneThatWasTakenDuringTheFirstUploadLeavesItsObjects`, `norAreVotersThatCrashWhileOneRunsOn` and `afterAFullStopOlderObjectsWaitForAReleaseAndNewerOnesDoNot`.

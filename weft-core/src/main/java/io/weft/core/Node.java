@@ -272,7 +272,7 @@ public final class Node {
         root.add(new TrimNotes(root.state()));
         ArchiveRegistry archive = root.add(new ArchiveRegistry(root.state(), catalog, topics, host.settings()));
         archive.laterParts().forEach(root::add);
-        root.add(new VoterPlaces(archive, place));
+        root.add(new VoterPlaces(archive, place, root::voters));
         root.add(new Trims(root.state(), catalog, index, lags, archive, table::trimCommand));
         root.add(new Recovery(host, agent, root, catalog, checkpoints, log, index, archive, groups()));
         BackupSource.addTo(root, catalog, archive);

@@ -6,11 +6,11 @@ import io.weft.core.cluster.Cluster;
 import io.weft.core.view.ArchiveBounds;
 import io.weft.protocol.time.Times;
 
-/** A voter's side of {@link VoterPlaces}. It sends nothing until the cluster has an object store. */
+/** A voter's side of {@link VoterPlaces}. It reports to each leader, once the cluster has an object store. */
 public final class PlaceReporter {
     private final Cluster cluster;
     private final VoterPlace own;
-    private boolean reported;
+    private long reportedTerm = -1;
 
     private PlaceReporter(Cluster cluster, VoterPlace own) {
         this.cluster = cluster;
@@ -24,15 +24,15 @@ public final class PlaceReporter {
     }
 
     private void report() {
-        if (!reported
+        if (reportedTerm != cluster.view().leaderTerm()
                 && cluster.view().hasFormat(5)
                 && ArchiveBounds.in(cluster.view()).hasWholeLog()) {
-            reported = true;
+            reportedTerm = cluster.view().leaderTerm();
             cluster.askRoot(
                     new ReportPlace(own, cluster.self().incarnation()),
                     done -> {},
                     failure -> cluster.loop().schedule(Times.RETRY_NS, () -> {
-                        reported = false;
+                        reportedTerm = -1;
                         report();
                     }));
         }

@@ -17,23 +17,27 @@ import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Sized;
 import io.weft.protocol.wire.Tag;
 import io.weft.protocol.wire.Wire;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Notices a start from disks, which proves no ownership: they may be a copy or a snapshot, and the original may list the same objects.
- * Each voter tells a running root of its process. So only a root that starts from disks can get a leader whose process it does not know,
- * and the {@link Ownership} is then shared.
+ * Each voter tells each leader of its process. A leader whose process the root does not know waits for a voter whose process it does, which
+ * shows that the root has not stopped. If there is none, the {@link Ownership} is shared.
  */
 public final class VoterPlaces implements RootPart {
     private final ArchiveRegistry archive;
     private final VoterPlace own;
+    private final Supplier<List<Integer>> voters;
     private final SortedMap<Integer, VoterPlace> places = new TreeMap<>();
 
-    /** On the leader, until it has been applied. Meanwhile nothing is swept, and no report replaces what it is judged by. */
-    private @Nullable ResumeArchive unapplied;
+    /** On the leader, until it is known how it has started. Meanwhile nothing is swept, and no report replaces what it is judged by. */
+    private @Nullable Doubt doubt;
 
     /** {@code startedMs} only tells a voter's processes apart. Only release 0.5 fills in the address and the folder. */
     @Sized
@@ -46,7 +50,7 @@ public final class VoterPlaces implements RootPart {
     @Tag(0xBAC4B030)
     record ReportPlace(VoterPlace place, long incarnation) implements Request<Done>, Upgrade.Format5 {}
 
-    /** The first command of a leader that has not reported to an earlier one. It counts as having moved unless it begins a restore. */
+    /** The command of a leader that has not reported to an earlier one, and for which no voter has vouched. It counts as having moved unless it begins a restore. */
     @Tag(0xBAC4B031)
     record ResumeArchive(VoterPlace leader, boolean hasMoved) implements Request<Done>, Upgrade.Format5 {}
 
@@ -54,7 +58,8 @@ public final class VoterPlaces implements RootPart {
     record SavedPlaces(List<VoterPlace> places) {}
 
     /** Add it after the archive. */
-    public VoterPlaces(ArchiveRegistry archive, VoterPlace own) {
+    public VoterPlaces(ArchiveRegistry archive, VoterPlace own, Supplier<List<Integer>> voters) {
+        this.voters = voters;
         this.archive = archive;
         this.own = own;
     }
@@ -76,8 +81,10 @@ public final class VoterPlaces implements RootPart {
         requests.command(ResumeArchive.class, command -> {
             places.put(command.leader.node, command.leader);
             // The original may have gone on to list the very first files.
-            boolean hasFiles =
-                    archive.hasObjects() || (archive.root.view().hasFormat(6) && archive.leases.isAnyStoringObjects());
+            boolean hasFiles = archive.hasObjects()
+                    || (archive.root.view().hasFormat(6)
+                            && (archive.leases.isAnyStoringObjects()
+                                    || !archive.manifest.garbage().isEmpty()));
             archive.leases.interruptAll();
             if (command.hasMoved && hasFiles) {
                 archive.ownership.shareAndMark(archive.leases.nextGeneration());
@@ -88,31 +95,22 @@ public final class VoterPlaces implements RootPart {
 
     @Override
     public @Nullable Failure admit(Request<?> command) {
-        return unapplied != null && command instanceof ReportPlace
-                ? new Failure(Failure.Code.UNAVAILABLE, "the root's leader has yet to say that it has started")
-                : null;
+        if (!(command instanceof ReportPlace report)) {
+            return null;
+        }
+        if (doubt != null) {
+            doubt.hear(report.place);
+        }
+        return doubt == null
+                ? null
+                : new Failure(Failure.Code.UNAVAILABLE, "the root's leader has yet to learn how it has started");
     }
 
     @Override
     public void lead(Leadership leadership) {
-        unapplied = archive.hasWholeLog() && !own.equals(places.get(own.node))
-                ? new ResumeArchive(own, !isRestore())
-                : null;
-        if (unapplied != null) {
-            archive.tellPlanner(planner -> planner.allowSweeps(false));
-            submit(leadership, unapplied);
-        }
-    }
-
-    private void submit(Leadership leadership, ResumeArchive command) {
-        if (leadership.isActive()) {
-            leadership.submit(
-                    command,
-                    done -> {
-                        unapplied = null;
-                        archive.tellPlanner(planner -> planner.allowSweeps(true));
-                    },
-                    failure -> leadership.loop().schedule(Times.RETRY_NS, () -> submit(leadership, command)));
+        doubt = archive.hasWholeLog() && !own.equals(places.get(own.node)) ? new Doubt(leadership) : null;
+        if (doubt != null) {
+            doubt.start();
         }
     }
 
@@ -141,5 +139,59 @@ public final class VoterPlaces implements RootPart {
     public void load(ByteBuf in) {
         places.clear();
         Wire.read(in, SavedPlaces.class).places.forEach(place -> places.put(place.node, place));
+    }
+
+    /** One term's wait for a voter that has run throughout. A silent one vouches for nothing. */
+    private final class Doubt {
+        private final Leadership leadership;
+        private final ResumeArchive resume = new ResumeArchive(own, !isRestore());
+        private final Set<Integer> unheard = new HashSet<>(places.keySet());
+        private boolean isDecided;
+
+        Doubt(Leadership leadership) {
+            this.leadership = leadership;
+        }
+
+        void start() {
+            archive.tellPlanner(planner -> planner.allowSweeps(false));
+            unheard.removeIf(node -> node == own.node || !voters.get().contains(node));
+            if (unheard.isEmpty()) {
+                giveUp();
+            } else {
+                leadership.loop().schedule(Times.READING_CALL_NS, this::giveUp);
+            }
+        }
+
+        void hear(VoterPlace place) {
+            if (!isDecided && unheard.remove(place.node)) {
+                if (place.equals(places.get(place.node))) {
+                    isDecided = true;
+                    end();
+                } else if (unheard.isEmpty()) {
+                    giveUp();
+                }
+            }
+        }
+
+        private void giveUp() {
+            if (!isDecided) {
+                isDecided = true;
+                leadership.loop().execute(this::submit);
+            }
+        }
+
+        private void submit() {
+            if (leadership.isActive()) {
+                leadership.submit(
+                        resume, done -> end(), failure -> leadership.loop().schedule(Times.RETRY_NS, this::submit));
+            }
+        }
+
+        private void end() {
+            if (doubt == this) {
+                doubt = null;
+                archive.tellPlanner(planner -> planner.allowSweeps(true));
+            }
+        }
     }
 }

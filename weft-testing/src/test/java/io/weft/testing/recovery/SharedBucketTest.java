@@ -165,6 +165,27 @@ class SharedBucketTest {
     }
 
     @Test
+    void norAreVotersThatCrashWhileOneRunsOn() {
+        KeptLog log = new KeptLog(cluster);
+        publishAndArchive(log, "plain", 100);
+        int ledByRestarted = 0;
+        for (int round = 0; round < 12; round++) {
+            int survivor = VOTERS.get(round % 3);
+            List<Integer> crashed =
+                    VOTERS.stream().filter(node -> node != survivor).toList();
+            crashed.forEach(node -> cluster.machine(node).kill());
+            log.world.run(ofSeconds(2));
+            crashed.forEach(cluster::start);
+            cluster.awaitHealthy();
+            log.world.run(ofSeconds(2));
+            ledByRestarted += cluster.status().rootLeader() == survivor ? 0 : 1;
+        }
+
+        assertThat(ledByRestarted).isPositive();
+        assertThat(log.awaitArchive("it is there", archive -> true).holds()).isEmpty();
+    }
+
+    @Test
     void afterAFullStopOlderObjectsWaitForAReleaseAndNewerOnesDoNot() {
         KeptLog log = new KeptLog(cluster);
         publishAndArchive(log, "plain", 100);
