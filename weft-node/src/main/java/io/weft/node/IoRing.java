@@ -24,6 +24,10 @@ import java.util.function.IntConsumer;
  * submitted at once, so the submission queue has one entry. The layouts are those of {@code linux/io_uring.h}.
  */
 final class IoRing implements EpollIoHandle {
+    static final int EINTR = 4;
+    static final int EAGAIN = 11;
+    static final int EBUSY = 16;
+
     private static final int SYS_SETUP = 425;
     private static final int SYS_ENTER = 426;
     private static final int SETUP_CQSIZE = 1 << 3;
@@ -113,8 +117,13 @@ final class IoRing implements EpollIoHandle {
         return ring;
     }
 
+    /** Whether a result only says that the kernel could not do it just then. */
+    static boolean isPassing(int result) {
+        return result == -EAGAIN || result == -EINTR || result == -EBUSY;
+    }
+
     /** Starts to transfer the buffer's remaining bytes. The result is how many were, or the negated number of an error. */
-    void submit(Direction direction, int file, long offset, ByteBuffer bytes, IntConsumer onResult) throws IOException {
+    void submit(Direction direction, int file, long offset, ByteBuffer bytes, IntConsumer onResult) {
         entry.put(0, direction == Direction.READ ? OP_READ : OP_WRITE)
                 .putInt(SQE_FD, file)
                 .putLong(SQE_OFFSET, offset)
@@ -122,9 +131,12 @@ final class IoRing implements EpollIoHandle {
                 .putInt(SQE_LENGTH, bytes.remaining())
                 .putLong(SQE_USER_DATA, submitted);
         INT.setRelease(rings, sqTail, (int) submitted + 1);
-        if (enter(1, 0) != 1) {
+        long taken = enter(1, 0);
+        if (taken != 1) {
+            int error = taken < 0 ? Native.getLastError() : EAGAIN;
             INT.setRelease(rings, sqTail, (int) submitted);
-            throw new IOException("the kernel took no request: " + Libc.strerror(Native.getLastError()));
+            onResult.accept(-error);
+            return;
         }
         inFlight.put(submitted++, onResult);
     }

@@ -10,6 +10,7 @@ import io.weft.core.view.Upgrade;
 import io.weft.node.http.HttpHandler;
 import io.weft.node.http.MessagesApi;
 import io.weft.node.watch.Site;
+import io.weft.protocol.batch.Compression;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.netty.Gate;
 import io.weft.protocol.net.netty.Transport;
@@ -66,6 +67,7 @@ public final class NodeProcess {
 
     /** Starts the node on daemon threads. On SIGTERM it hands its work over, and the process ends with status 0. */
     public static void start(Configuration configuration) throws IOException {
+        Compression.ZSTD.requireUsable();
         touchHeap();
         ProcessHost host = new ProcessHost(configuration);
         Node node = new Node(host);
@@ -80,6 +82,7 @@ public final class NodeProcess {
         Loop chores = host.newLoop("chores");
         node.onFormat(chores, format -> shutOutEarlierReleases(host, format));
         SeedCheck.start(host, chores, node);
+        LogOutput.install();
         node.start();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, site), "stop"));
         LOG.info(
@@ -126,6 +129,7 @@ public final class NodeProcess {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
+        System.err.close();
         Runtime.getRuntime().halt(0);
     }
 }

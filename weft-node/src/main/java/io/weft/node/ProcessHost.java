@@ -180,6 +180,7 @@ public final class ProcessHost implements Host, AutoCloseable {
     public void halt(String reason) {
         try {
             System.err.println("weft: this node stops: " + reason);
+            System.err.close();
         } finally {
             Runtime.getRuntime().halt(1);
         }

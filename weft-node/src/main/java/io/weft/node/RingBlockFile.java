@@ -4,9 +4,11 @@ import com.sun.jna.Platform;
 import io.weft.core.host.Disk;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.netty.NettyLoop;
+import io.weft.protocol.time.Times;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.function.IntConsumer;
 import org.slf4j.LoggerFactory;
 
 /** A block file on the calling loop's {@link IoRing}. A write and its sync are one request. */
@@ -19,10 +21,26 @@ final class RingBlockFile extends AbstractBlockFile {
     private static final int LOCK_SH = 1;
     private static final int LOCK_EX = 2;
 
+    private final Kernel kernel;
     private final int descriptor;
     private volatile boolean closed;
 
+    /** The way to the calling loop's ring. */
+    interface Kernel {
+        Kernel REAL = (loop, direction, file, offset, bytes, onResult) ->
+                IoRing.of(loop).submit(direction, file, offset, bytes, onResult);
+
+        /** See {@link IoRing#submit}. */
+        void submit(NettyLoop loop, Direction direction, int file, long offset, ByteBuffer bytes, IntConsumer onResult)
+                throws IOException;
+    }
+
     RingBlockFile(Path file) throws IOException {
+        this(file, Kernel.REAL);
+    }
+
+    RingBlockFile(Path file, Kernel kernel) throws IOException {
+        this.kernel = kernel;
         descriptor = (int) Libc.check(Libc.open(file.toString(), Libc.O_RDWR | O_DSYNC | O_DIRECT | Libc.O_CLOEXEC));
         if (Libc.flock(descriptor, LOCK_SH) != 0) {
             close();
@@ -77,7 +95,7 @@ final class RingBlockFile extends AbstractBlockFile {
         }
     }
 
-    /** It goes on after a short result, which a disk that fills up gives before its error. */
+    /** It goes on after a short result, which a disk that fills up gives before its error, and after a passing error. */
     private final class Transfer {
         private final NettyLoop loop;
         private final Direction direction;
@@ -99,20 +117,23 @@ final class RingBlockFile extends AbstractBlockFile {
             }
             try {
                 // As a task, since Netty would swallow what a completion throws.
-                IoRing.of(loop)
-                        .submit(
-                                direction,
-                                descriptor,
-                                offset + bytes.position(),
-                                bytes,
-                                result -> loop.execute(() -> onResult(result)));
+                kernel.submit(
+                        loop,
+                        direction,
+                        descriptor,
+                        offset + bytes.position(),
+                        bytes,
+                        result -> loop.execute(() -> onResult(result)));
             } catch (IOException e) {
                 loop.execute(() -> completion.onDone(e));
             }
         }
 
         private void onResult(int result) {
-            if (result < 0) {
+            if (IoRing.isPassing(result)) {
+                loop.schedule(Times.FIRST_RETRY_NS, this::submit);
+                return;
+            } else if (result < 0) {
                 completion.onDone(new IOException(Libc.strerror(-result)));
                 return;
             }

@@ -31,6 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.NullSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BlockFileTest {
     private static final int WRITES = 300;
@@ -66,6 +67,26 @@ class BlockFileTest {
                 assertThat(Files.readAllBytes(path)).isEqualTo(expected);
                 assertThat(read.release()).isTrue();
             }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {IoRing.EAGAIN, IoRing.EINTR, IoRing.EBUSY})
+    void aRequestThatTheKernelCouldNotTakeJustThenIsMadeAgain(int error) throws Exception {
+        assumeTrue(RingBlockFile.AVAILABLE);
+        Path path = Files.createFile(folder.resolve("file"));
+        Random faults = new Random(1);
+        RingBlockFile.Kernel unsteady = (on, direction, descriptor, offset, bytes, onResult) -> {
+            if (faults.nextBoolean()) {
+                onResult.accept(-error);
+            } else {
+                RingBlockFile.Kernel.REAL.submit(on, direction, descriptor, offset, bytes, onResult);
+            }
+        };
+        try (BlockFile file = new RingBlockFile(path, unsteady)) {
+            byte[] expected = writeEverySlot(file);
+
+            assertThat(Files.readAllBytes(path)).isEqualTo(expected);
         }
     }
 

@@ -22,10 +22,6 @@ final class BodyCheck {
 
     private static boolean digestAndParse(BatchReader batch, DigestWriter digests) {
         digests.digest(batch);
-        try {
-            return batch.areReadable();
-        } catch (LinkageError e) {
-            return true; // A node that cannot load a codec still stores and serves its batches, and cannot tell.
-        }
+        return batch.areReadable();
     }
 }

@@ -66,14 +66,7 @@ public final class MessageSelector {
      */
     public boolean writeChosen(ByteBuf out) throws IOException {
         int index = out.writerIndex();
-        try {
-            batch.copySelected(wanted, out);
-        } catch (LinkageError e) {
-            throw new IOException(
-                    "a node cannot load " + batch.compression() + " from its temporary folder, so it cannot filter"
-                            + " such batches. Name another folder with WEFT_JAVA_OPTS=-Djava.io.tmpdir=DIR",
-                    e);
-        }
+        batch.copySelected(wanted, out);
         selection.wrap(out, index, out.writerIndex() - index);
         boolean corrected = false;
         for (int message = 0; message < selection.messages(); message++) {

@@ -35,8 +35,8 @@ public enum Compression {
             }
         } catch (LinkageError e) {
             throw new IllegalStateException(
-                    "cannot load the library for " + this + " (" + e + "): let java.io.tmpdir name a folder from which"
-                            + " programs may run, or choose another compression",
+                    "cannot load the library for " + this + " from " + System.getProperty("java.io.tmpdir") + " (" + e
+                            + "): let -Djava.io.tmpdir name a folder with room, from which programs may run",
                     e);
         }
     }

@@ -26,17 +26,16 @@ public final class DigestWriter {
 
     /** Takes a whole batch, and expands it if it is compressed. */
     public void digest(BatchReader batch) {
-        boolean timed = batch.canExpand();
         rows = rows.capacity() > KEPT_BYTES ? Unpooled.buffer() : rows.clear();
         header.clear();
         header.flags = DigestHeader.KNOWN;
         header.topic = batch.topicId(0);
         header.routing = routing(batch, 0);
-        header.latestMs = timed ? batch.timestampMs(0) : Long.MAX_VALUE;
+        header.latestMs = batch.timestampMs(0);
         header.bodyBytes = batch.bodyBytes();
         if (batch.messages() > 1) {
             writeTopics(batch);
-            writeRows(batch, timed);
+            writeRows(batch);
             header.rowsBytes = Records.HEADER_BYTES + rows.writerIndex();
         }
     }
@@ -55,12 +54,12 @@ public final class DigestWriter {
         }
     }
 
-    private void writeRows(BatchReader batch, boolean timed) {
+    private void writeRows(BatchReader batch) {
         int firstPartitioning = DigestRows.partitioning(header.routing);
         long previousMs = 0;
         for (int message = 0; message < batch.messages(); message++) {
             int routing = routing(batch, message);
-            long timestampMs = timed ? batch.timestampMs(message) : Long.MAX_VALUE;
+            long timestampMs = batch.timestampMs(message);
             if (batch.topicCount() > 1) {
                 Varints.write(rows, batch.topicNumber(message));
             }
