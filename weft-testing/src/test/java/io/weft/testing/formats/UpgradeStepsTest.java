@@ -37,7 +37,7 @@ class UpgradeStepsTest {
 
     @Test
     void aNewClusterHasItAtOnce() {
-        assertThat(formats(new SimCluster(1, 1).start())).containsOnly(5);
+        assertThat(formats(new SimCluster(1, 1).start())).containsOnly(6);
     }
 
     @Test
@@ -53,10 +53,10 @@ class UpgradeStepsTest {
         cluster.world().run(ofSeconds(5));
         assertThat(cluster.node(1).format()).isEqualTo(3);
 
-        cluster.machine(3).speakRelease(5);
+        cluster.machine(3).speakRelease(6);
         cluster.start(3);
         cluster.world().run(ofSeconds(5));
-        assertThat(formats(cluster)).containsOnly(5);
+        assertThat(formats(cluster)).containsOnly(6);
 
         cluster.stop(2);
         cluster.start(2);
@@ -75,10 +75,10 @@ class UpgradeStepsTest {
         assertThat(formats(cluster)).containsOnly(4);
 
         cluster.stop(3);
-        cluster.machine(3).speakRelease(5);
+        cluster.machine(3).speakRelease(6);
         cluster.start(3);
         cluster.world().run(ofSeconds(5));
-        assertThat(formats(cluster)).containsOnly(5);
+        assertThat(formats(cluster)).containsOnly(6);
         StoredCluster.check(cluster);
     }
 
@@ -96,7 +96,7 @@ class UpgradeStepsTest {
                 .hasMessageContaining("older release");
 
         cluster.stop(3);
-        cluster.machine(3).speakRelease(5);
+        cluster.machine(3).speakRelease(6);
         cluster.start(3);
         cluster.world().run(ofSeconds(15));
         stored.check(cluster);
@@ -118,7 +118,7 @@ class UpgradeStepsTest {
         cluster.world().network().intercept(frame -> Verdict.DELIVER);
 
         cluster.awaitStatus("the other two go on", report -> report.ready());
-        assertThat(List.of(cluster.node(1).format(), cluster.node(2).format())).containsOnly(5);
+        assertThat(List.of(cluster.node(1).format(), cluster.node(2).format())).containsOnly(6);
         cluster.start(3);
         StoredCluster.check(cluster);
     }
@@ -136,12 +136,12 @@ class UpgradeStepsTest {
         for (int ms = 0; !raised; ms++) {
             SimCluster cluster = StoredCluster.restore(disks);
             cluster.world().run(ofMillis(ms).plusNanos(electedNs));
-            raised = formats(cluster).stream().allMatch(format -> format == 5);
+            raised = formats(cluster).stream().allMatch(format -> format == 6);
             cluster.machines().forEach(SimMachine::cutPower);
             cluster.ids().forEach(cluster::start);
 
             StoredCluster.check(cluster);
-            assertThat(formats(cluster)).containsOnly(5);
+            assertThat(formats(cluster)).containsOnly(6);
         }
     }
 
@@ -186,7 +186,7 @@ class UpgradeStepsTest {
         assertThat(reader.poll(Duration.ZERO, 1)).hasSize(1);
 
         cluster.stop(3);
-        cluster.machine(3).speakRelease(5);
+        cluster.machine(3).speakRelease(6);
         cluster.start(3);
         cluster.world().run(Duration.ofSeconds(15));
         assertThat(cluster.node(1).format()).isEqualTo(6);

@@ -103,7 +103,7 @@ class TrimOutcomeTest {
         assertRefused(cluster, cluster.client("admin").admin().trim(stored.start() + 50), "upgrade");
 
         cluster.machine(3).kill();
-        cluster.machine(3).speakRelease(5);
+        cluster.machine(3).speakRelease(6);
         cluster.start(3);
         cluster.world().run(ofSeconds(30));
         assertThat(cluster.node(1).format()).isEqualTo(6);
