@@ -34,7 +34,10 @@ import java.util.stream.Stream;
 /** The jobs that read no messages. */
 record UpkeepJobs(Job job, JobInput input) {
     private static final int EXPIRED_AT_ONCE = 512;
-    private static final int DELETED_AT_ONCE = 16;
+
+    /** A refused deletion takes half a second with its retries, and later files wait for the whole sweep. */
+    private static final int DELETED_AT_ONCE = 64;
+
     private static final int MOST_REFUSED = ArchiveQueries.SWEPT_AT_ONCE / 2;
 
     CompletableFuture<JobResult> expire() {
