@@ -56,11 +56,38 @@ Four of them showed in only one or two seeds, so the build's twelve are not enou
 Seeds 5000 to 5300 at ed9c05c7 gave two more: [a first bookmark that misses tombstones](bugs/model-first-bookmark-misses-tombstones.md) and [a forced trim that a recovery forgets](bugs/model-recovery-forgets-forced-trim.md).
 Seeds 5301 to 5400 passed at f362b9f9, which has fixes for both.
 
+## Keys in several partitions
+
+Until 0.6 it placed every key by its hash, so it could not find [the faults of split histories](one-history.md). Now a seed pins 0, 10, 50 or 100% of its messages to a random partition, as Kafka's producers may.
+The operator also deletes one partition's recent records in a compacted topic and begins a reader at once, and more readers name such a topic with a plain one.
+
+Scattering alone would have found little. The old rule let a reader miss whatever was hidden before it began, even if it then got that key's older value. So the rules changed too:
+
+| Rule | Before | Now |
+| --- | --- | --- |
+| A reader's final state | Not checked, except for tombstones that compaction had dropped | It keeps an older value only if it was told of a loss *after* it got that value |
+| Kafka's consumers, and the files | Might lack any message that a later one of its key replaced | Only if that is in the same partition, or the key alone placed both |
+| A hidden tombstone | Might reach a reader that had its value | Reaches nobody |
+| A floor of some partitions | Applied to all at once | The one weaker rule. For Weft's readers it must reach as far as the topic is clean, may never fall, and must apply in full within 60 s after an audit |
+
+Taking the readers' floors from the root, and checking those by themselves, keeps the rule for notices exact. Letting a floor be merely possible until the cleaning would have let a reader be told twice of one loss.
+
+On the code of release 0.5 (c8f3c50e), with its hidden tombstones let pass, **24 of the seeds 0 to 71 end on a wrong state:** 1, 2, 3, 6, 13, 17, 24, 28, 33, 35, 43, 47 to 52, 55, 59, 61, 63, 64, 67 and 70. Four of those are among the build's twelve.
+Bookmarks and both kinds of groups fail, with the topic alone and beside others. Seed 65 found another bug, [a plan that never ends](bugs/model-plan-for-lost-object-never-ends.md).
+
+The first run also said that `retention.bytes` hid up to 111 bytes too much. That was the model's mistake: a pin pads a key's length by three bytes, and those count.
+Seed 6029 showed a second: a floor that rose while the run waited after an audit was judged only after a restore had taken the ledger back. The ledger is now settled after that wait.
+
+A first form of the fix let a new reader accept a floor whose cleaning was about to end. Nine of the seeds 6000 to 6059 failed as "has missed a message untold". In the one that was traced, that message had been deleted just before the reader began,
+so the rule asks more here than the manual. It was left so, since the form that stayed waits for the cleaning instead.
+With the sifting of the log by the files taken out of the fix, four of the build's twelve seeds fail.
+
 ## What it lets pass
 
 - Any notice to a reader below a forced trim, or [below the brokers' first position after a recovery](bugs/recovery-reader-told-of-false-loss.md), and any to a Kafka consumer whose offset is from before a renumbering.
 - A wrong offset after a renumbering, if every path gives the same one and it has not fallen.
 - A trim by the log's `retention.bytes` that is up to four segments early, and compaction of a topic that was compacted at any time.
+- An older value as a key's final state, if a forced trim or a recovery took the last message, or if the topic was not compacted at some time since that was hidden or the reader began.
 - A backup that fails, and whatever a group loses once a plan has set its bucket back.
 - The open bugs that comments in its code name.
 

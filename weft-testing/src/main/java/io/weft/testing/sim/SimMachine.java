@@ -196,7 +196,7 @@ public final class SimMachine {
         return powered;
     }
 
-    long wallMs() {
+    public long wallMs() {
         return FIRST_WALL_MS + clockStepMs + world.nowNs() / 1_000_000;
     }
 

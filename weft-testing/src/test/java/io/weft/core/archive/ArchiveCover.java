@@ -1,6 +1,7 @@
 package io.weft.core.archive;
 
 import io.weft.core.view.ArchiveBounds;
+import io.weft.protocol.topic.Topic;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,12 @@ public final class ArchiveCover {
     /** Up to where each kept topic has been copied. */
     public static Map<String, Long> copiedEnds(ArchiveRegistry archive) {
         return archive.kept.all().stream().collect(Collectors.toMap(KeptTopic::name, KeptTopic::end));
+    }
+
+    /** Up to where no key of a topic repeats. */
+    public static long cleanTo(ArchiveRegistry archive, Topic topic) {
+        KeptTopic kept = archive.kept.find(topic.name());
+        return kept == null ? 0 : kept.cleanTo(topic);
     }
 
     /** Checks what needs no knowledge of messages, and returns the gaps in all series. The whole log's have an empty topic. */

@@ -15,6 +15,8 @@ import java.util.stream.Stream;
  * that was removed before it began, it was told, or compaction may drop it. It is told only of a real loss, and once of each.
  */
 final class Account {
+    final KeyStates states;
+
     private final Stage stage;
     private final Ledger ledger;
     private final String name;
@@ -51,6 +53,7 @@ final class Account {
         this.wants = wants;
         this.alarms = wants;
         this.createdNs = stage.world.nowNs();
+        this.states = new KeyStates(stage, createdNs);
     }
 
     /** Lets it be told of the loss of more messages than it wants. */
@@ -70,27 +73,17 @@ final class Account {
             if (sent == null || !wants.test(sent) || !isSame.test(sent)) {
                 throw violation("got something wrong at %d, where the log has %s", position, sent);
             }
-            if (!deletesValueInHand(sent)
-                    && ledger.removalsOf(sent, path).stream()
-                            .anyMatch(removal -> removal.effect().isCertain() && removal.atNs() < createdNs)) {
+            if (ledger.removalsOf(sent, path).stream()
+                    .anyMatch(removal -> removal.effect().isCertain() && removal.atNs() < createdNs)) {
                 throw violation("got %s after %s", sent, ledger.removalsOf(sent, path));
             }
         });
     }
 
-    /** A floor hides no such tombstone, or the key would come back. */
-    private boolean deletesValueInHand(Sent sent) {
-        return sent.isTombstone()
-                && path == Path.NAMED_TOPICS
-                && ledger.ofKey(sent.topic(), sent.key()).stream()
-                        .anyMatch(value -> value.position() < sent.position()
-                                && !value.isTombstone()
-                                && gotNs.containsKey(value.position()));
-    }
-
     void onTold(long position, Claim claim, String text) {
         stage.note("%s is told at %d: %s", name, position, text);
         notices.add(new Notice(stage.world.nowNs(), position, claim, text));
+        states.onTold(position);
     }
 
     void onStored() {
@@ -107,6 +100,11 @@ final class Account {
 
     /** Call it when the reader has reached the end, and the ledger is settled. */
     void check() {
+        if (path == Path.NAMED_TOPICS) {
+            states.findStale().ifPresent(stale -> {
+                throw violation("%s", stale);
+            });
+        }
         List<Sent> wanted = ledger.messages.values().stream().filter(wants).toList();
         wanted.stream().filter(sent -> !gotNs.containsKey(sent.position())).forEach(this::checkMissed);
         Set<Removal> told = new HashSet<>();
@@ -133,7 +131,7 @@ final class Account {
         if (ledger.mayBeGone(sent, path, acceptedNs) || ledger.isGivenUp(sent, path)) {
             return;
         }
-        if (path == Path.WHOLE_LOG || !Compaction.mayDrop(stage, sent, stage.world.nowNs())) {
+        if (path == Path.WHOLE_LOG || !Compaction.mayDrop(stage, sent, path, stage.world.nowNs())) {
             throw violation("has missed %s untold. Its removals: %s", sent, ledger.removalsOf(sent, path));
         }
         boolean wasTold = acceptedNs > Math.max(begunNs, sent.sentNs());
@@ -154,7 +152,7 @@ final class Account {
         return switch (notice.claim) {
             case NOTHING -> true;
             case TOMBSTONES ->
-                ahead.anyMatch(sent -> sent.isTombstone() && Compaction.mayDrop(stage, sent, notice.atNs));
+                ahead.anyMatch(sent -> sent.isTombstone() && Compaction.mayDrop(stage, sent, path, notice.atNs));
             case LOSS -> losses(ahead, notice).findAny().isPresent();
             case NEW_LOSS -> losses(ahead, notice).anyMatch(told::add);
         };

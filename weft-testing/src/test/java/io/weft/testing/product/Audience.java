@@ -39,6 +39,7 @@ final class Audience {
             followTopics(stage.pick(List.of(Kind.values())), List.of(topic));
             followPartition(topic, stage.random.nextInt(2));
         }
+        followTopics(stage.pick(List.of(Kind.values())), List.of(stage.pick(TopicOperator.COMPACTED), "plain"));
         addAny();
     }
 
@@ -57,6 +58,13 @@ final class Audience {
                         .limit(3)
                         .distinct()
                         .toList());
+    }
+
+    /** One more reader of a compacted topic, alone or with one that is not. */
+    void addOf(String topic) {
+        followTopics(
+                stage.pick(List.of(Kind.values())),
+                stage.pick(List.of(List.of(topic), List.of(topic, "plain"), List.of(topic, "kept"))));
     }
 
     /** Every client ends before a new history is made, and followers resume afterwards. */
@@ -79,6 +87,7 @@ final class Audience {
             IntStream.range(0, stage.records.get(topic).partitions())
                     .forEach(partition -> followPartition(topic, partition));
         }
+        TopicOperator.COMPACTED.forEach(topic -> followTopics(Kind.BOOKMARK, List.of(topic, "plain")));
         long end = stage.cluster.status().end();
         followers.forEach(follower -> follower.hurryTo(end));
         for (int seconds = 0; seconds < 120 && !followers.stream().allMatch(Follower::isDone); seconds++) {

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * All that was acknowledged, and all that has removed any of it. An acknowledgement can come long after its message was read or
@@ -24,6 +25,7 @@ final class Ledger {
     private final List<Runnable> checks = new ArrayList<>();
     private final Map<String, Set<Policy>> everInForce = new HashMap<>();
     private final Map<Long, List<Removal>> removalsByPosition = new HashMap<>();
+    private final Map<String, NavigableMap<Long, Boolean>> compaction = new HashMap<>();
     private Map<List<String>, List<Sent>> byKey = Map.of();
 
     void add(Sent sent) {
@@ -42,6 +44,16 @@ final class Ledger {
 
     void notePolicy(String topic, Policy policy) {
         everInForce.computeIfAbsent(topic, name -> new HashSet<>()).add(policy);
+    }
+
+    void noteCompaction(String topic, long atNs, boolean isOn) {
+        compaction.computeIfAbsent(topic, name -> new TreeMap<>()).put(atNs, isOn);
+    }
+
+    boolean wasCompactedThroughout(String topic, long fromNs, long toNs) {
+        NavigableMap<Long, Boolean> changes = compaction.get(topic);
+        Long before = changes.floorKey(fromNs);
+        return before != null && !changes.subMap(before, true, toNs, true).containsValue(false);
     }
 
     void checkLater(Runnable check) {
@@ -78,6 +90,14 @@ final class Ledger {
             }
         }
         return found;
+    }
+
+    /** Whether nothing before it may have taken the message from one of these paths. */
+    boolean isFirst(Removal removal, Sent sent, Path... paths) {
+        return Stream.of(paths)
+                .flatMap(path -> removalsOf(sent, path).stream().limit(1))
+                .allMatch(first -> first == removal
+                        || (first.atNs() >= removal.atNs() && removals.indexOf(first) > removals.indexOf(removal)));
     }
 
     boolean mayBeGone(Sent sent, Path path, long atNs) {

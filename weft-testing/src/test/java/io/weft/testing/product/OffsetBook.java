@@ -65,6 +65,12 @@ final class OffsetBook {
         }
     }
 
+    Optional<Entry> newestOf(String topic) {
+        return byPosition.descendingMap().values().stream()
+                .filter(entry -> entry.partition.topic().equals(topic))
+                .findFirst();
+    }
+
     Optional<Entry> any() {
         return Optional.ofNullable(byPosition.floorEntry(stage.random.nextLong(stage.ledger.end() + 1)))
                 .map(Map.Entry::getValue);

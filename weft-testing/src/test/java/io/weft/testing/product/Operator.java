@@ -79,17 +79,23 @@ final class Operator {
         });
     }
 
-    /** Through a listener, below a record that a consumer has got. */
     void deleteRecords() {
-        book.any()
-                .ifPresent(first -> stage.anyListener().ifPresent(listener -> {
-                    stage.note("the operator: delete the records before %s", first);
-                    stage.mandate.deletions.add(
-                            sent -> sent.position() < first.position() && stage.isIn(first.partition(), sent));
-                    CompletableFuture<Long> outcome = listener.deleteRecords(first.partition(), first.offset());
-                    stage.world.runUntil(
-                            "records are deleted", Stage.PATIENCE, () -> outcome.isDone() || !listener.isAlive());
-                }));
+        book.any().ifPresent(this::deleteBefore);
+    }
+
+    void deleteRecentRecords(String topic) {
+        book.newestOf(topic).ifPresent(this::deleteBefore);
+    }
+
+    /** Through a listener, below a record that a consumer has got. */
+    private void deleteBefore(OffsetBook.Entry first) {
+        stage.anyListener().ifPresent(listener -> {
+            stage.note("the operator: delete the records before %s", first);
+            stage.mandate.deletions.add(
+                    sent -> sent.position() < first.position() && stage.isIn(first.partition(), sent));
+            CompletableFuture<Long> outcome = listener.deleteRecords(first.partition(), first.offset());
+            stage.world.runUntil("records are deleted", Stage.PATIENCE, () -> outcome.isDone() || !listener.isAlive());
+        });
     }
 
     private long allowTrim() {

@@ -13,8 +13,8 @@ import java.util.stream.Stream;
  * faults heal, and everything is read on every path. Odd seeds have a bucket.
  *
  * <p>The rule: each acknowledged message is readable on every path, at one position and one offset, unless a setting, a command or an
- * accepted plan removed it. A reader is told of each real loss, and of no other. {@link RemovalCheck} holds the root to that, {@link
- * Account} each reader, and {@link OffsetBook} the offsets.
+ * accepted plan removed it. A reader is told of each real loss, and of no other. Unless it is told, it ends on each key's true state in a
+ * compacted topic. {@link RemovalCheck} holds the root to that, {@link Account} and {@link KeyStates} each reader, and {@link OffsetBook} the offsets.
  */
 public final class ProductSimulation {
     private static final int ROUNDS = 3;
@@ -93,6 +93,7 @@ public final class ProductSimulation {
                         topics::delete,
                         topics::deleteAnyIfEmpty,
                         operator::deleteRecords,
+                        this::cutHistories,
                         operator::changeLogRetention,
                         operator::forceTrim,
                         backups::begin,
@@ -100,6 +101,13 @@ public final class ProductSimulation {
                 .filter(command -> stage.random.nextBoolean())
                 .forEach(commands::add);
         return commands;
+    }
+
+    /** A reader begins just after one partition of a compacted topic has lost its records. */
+    private void cutHistories() {
+        String topic = stage.pick(TopicOperator.COMPACTED);
+        operator.deleteRecentRecords(topic);
+        audience.addOf(topic);
     }
 
     private void loseAndRecover() {
@@ -127,5 +135,7 @@ public final class ProductSimulation {
         stage.cluster.awaitHealthy();
         stage.note("an audit begins");
         audience.audit();
+        watch.awaitFloors();
+        stage.ledger.settle();
     }
 }

@@ -62,7 +62,9 @@ final class Recoveries {
             stage.endClients();
             if (!operator.command(
                     "plan a recovery",
-                    () -> stage.admin().planRecovery(work -> {}).thenAccept(made -> planned = made))) {
+                    () -> stage.admin()
+                            .planRecovery(work -> stage.note("the recovery: %s", work))
+                            .thenAccept(made -> planned = made))) {
                 continue;
             }
             RecoveryPlan plan = planned.plan();

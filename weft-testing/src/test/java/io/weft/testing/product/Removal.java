@@ -10,7 +10,9 @@ record Removal(long atNs, String cause, Effect effect, Set<Path> paths, Predicat
     enum Path {
         WHOLE_LOG,
         NAMED_TOPICS,
-        KAFKA;
+        KAFKA,
+        /** Nobody reads here. It marks a floor as it was set, which may reach the readers of named topics later. */
+        FLOORS;
 
         static final Set<Path> BY_TOPIC = EnumSet.of(NAMED_TOPICS, KAFKA);
     }

@@ -51,7 +51,7 @@ final class RemovalCheck {
                 bytes += stage.hasBucket ? 0 : sent.bytes() + BATCH_OVERHEAD_BYTES;
                 if (sent.position() < to
                         && !mandate.letsTrim(sent, nowNs - sent.sentNs(), bytes)
-                        && isFirst(trim, sent, Path.WHOLE_LOG)) {
+                        && ledger.isFirst(trim, sent, Path.WHOLE_LOG)) {
                     throw new AssertionError("%s was trimmed at %d ms under %s"
                             .formatted(sent, nowNs / 1_000_000, mandate.of(Mandate.LOG)));
                 }
@@ -75,7 +75,7 @@ final class RemovalCheck {
     void onFloors(Topic topic, long end) {
         Mandate mandate = stage.mandate.copy();
         long nowNs = stage.world.nowNs();
-        String cause = "the floors " + topic.floor() + " " + Arrays.toString(topic.floors());
+        String cause = floorsOf(topic);
         stage.note(
                 "%s has %s, %d partitions and %s at %d%s",
                 topic.name(),
@@ -84,17 +84,26 @@ final class RemovalCheck {
                 topic.settings().toMap(),
                 end,
                 topic.isDeleted() ? ", and is deleted" : "");
-        Predicate<Sent> hidden =
-                within(topic.name(), 0, topic.highestFloor()).and(sent -> topic.hides(sent.position(), sent.routing()));
-        Removal floors = new Removal(nowNs, cause, Effect.CERTAIN, Path.BY_TOPIC, hidden);
+        Predicate<Sent> hidden = sent -> sent.isHiddenBy(topic);
+        Removal floors = new Removal(nowNs, cause, Effect.CERTAIN, Set.of(Path.KAFKA, Path.FLOORS), hidden);
         ledger.add(floors);
+        Topic reached = topic.forReaders();
+        if (reached != topic) {
+            stage.note("for Weft's readers it has %s", floorsOf(reached));
+        }
+        ledger.add(new Removal(
+                nowNs,
+                floorsOf(reached),
+                Effect.CERTAIN,
+                Set.of(Path.NAMED_TOPICS, Path.FLOORS),
+                sent -> sent.isHiddenBy(reached)));
         ledger.checkLater(() -> {
             long[] laterBytes = new long[topic.mostPartitions()];
             for (Sent sent : ledger.messages.headMap(end, false).descendingMap().values()) {
                 if (sent.topic().equals(topic.name())) {
                     int partition = sent.partitionIn(topic);
                     if (hidden.test(sent)
-                            && isFirst(floors, sent, Path.NAMED_TOPICS)
+                            && ledger.isFirst(floors, sent, Path.NAMED_TOPICS, Path.FLOORS)
                             && !mandate.letsHide(sent, nowNs - sent.sentNs(), laterBytes[partition])) {
                         throw new AssertionError("%s was hidden at %d ms, with %d bytes after it, under %s"
                                 .formatted(sent, nowNs / 1_000_000, laterBytes[partition], mandate.of(topic.name())));
@@ -128,11 +137,13 @@ final class RemovalCheck {
         }
         return sent.topic().equals(series)
                 && !ledger.mayBeGone(sent, Path.NAMED_TOPICS, atNs)
-                && !Compaction.mayDrop(stage, sent, atNs);
+                && Path.BY_TOPIC.stream()
+                        .anyMatch(path ->
+                                !ledger.mayBeGone(sent, path, atNs) && !Compaction.mayDrop(stage, sent, path, atNs));
     }
 
-    private boolean isFirst(Removal removal, Sent sent, Path path) {
-        return ledger.removalsOf(sent, path).get(0).equals(removal);
+    private static String floorsOf(Topic topic) {
+        return "the floors " + topic.floor() + " " + Arrays.toString(topic.floors());
     }
 
     static Predicate<Sent> within(String topic, long from, long to) {

@@ -10,6 +10,7 @@ import io.weft.core.root.RootState;
 import io.weft.core.topic.TopicRegistry;
 import io.weft.core.view.ArchiveBounds;
 import io.weft.protocol.topic.Topic;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -34,6 +35,16 @@ final class RootWatch {
 
     long commands() {
         return commands;
+    }
+
+    /** Call it when the cluster is whole. No topic here delays its compaction, so each floor soon hides from Weft's readers too. */
+    void awaitFloors() {
+        for (Topic topic : List.copyOf(stage.records.values())) {
+            stage.world.runUntil(
+                    "the floors of " + topic + " reach Weft's readers",
+                    Duration.ofSeconds(60),
+                    () -> stage.records.get(topic.name()).forReaders().highestFloor() >= topic.highestFloor());
+        }
     }
 
     /** For a restore, which takes the root back. */
@@ -61,8 +72,11 @@ final class RootWatch {
         void check(List<RootPart> parts) {
             commands++;
             checkStart(ArchiveBounds.logStart(root.view()));
-            part(parts, TopicRegistry.class).all().forEach(this::checkTopic);
             ArchiveRegistry archive = part(parts, ArchiveRegistry.class);
+            for (Topic topic : part(parts, TopicRegistry.class).all()) {
+                checkTopic(topic);
+                checkReach(topic, ArchiveCover.cleanTo(archive, topic));
+            }
             cover.check(archive).stream().filter(gaps::add).forEach(removals::onGap);
             copiedEnds = ArchiveCover.copiedEnds(archive);
         }
@@ -76,6 +90,17 @@ final class RootWatch {
             }
         }
 
+        /** A floor hides from Weft's readers too, except where its topic is compacted, not yet clean, and still shown by another partition. */
+        private void checkReach(Topic topic, long cleanTo) {
+            Topic reached = topic.forReaders();
+            long due = topic.settings().compact() ? Math.max(cleanTo, topic.lowestFloor()) : Long.MAX_VALUE;
+            for (int partition = 0; reached != topic && partition < topic.partitions(); partition++) {
+                assertThat(reached.floor(partition))
+                        .as("floor %d for Weft's readers of %s, which is clean to %d", partition, topic, cleanTo)
+                        .isBetween(Math.min(topic.floor(partition), due), topic.floor(partition));
+            }
+        }
+
         private void checkTopic(Topic topic) {
             Topic before = topics.put(topic.name(), topic);
             if (before != null && before.version() != topic.version()) {
@@ -86,11 +111,16 @@ final class RootWatch {
                     assertThat(topic.floor(partition))
                             .as("floor %d of %s", partition, topic)
                             .isBetween(before.floor(partition), root.end());
+                    assertThat(topic.forReaders().floor(partition))
+                            .as("floor %d for Weft's readers of %s", partition, topic)
+                            .isGreaterThanOrEqualTo(before.forReaders().floor(partition));
                 }
             }
             Topic newest = stage.records.get(topic.name());
             if (newest == null || topic.version() > newest.version()) {
                 stage.records.put(topic.name(), topic);
+                stage.ledger.noteCompaction(
+                        topic.name(), stage.world.nowNs(), topic.settings().compact());
                 if (newest == null || !newest.settings().equals(topic.settings())) {
                     removals.onLeftToLog(topic.name(), start);
                 }

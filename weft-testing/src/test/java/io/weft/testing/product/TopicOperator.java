@@ -37,6 +37,9 @@ final class TopicOperator {
             Map.of(Policy.CONDITIONAL, "true", COMPACT, "true", TOMBSTONES, "3000")));
 
     static final List<String> NAMES = List.copyOf(FIRST_SETTINGS.keySet());
+    static final List<String> COMPACTED = NAMES.stream()
+            .filter(name -> FIRST_SETTINGS.get(name).containsKey(COMPACT))
+            .toList();
 
     private final Stage stage;
     private final Operator operator;

@@ -127,6 +127,7 @@ final class WeftFollower extends Follower implements GroupListener {
                 }
                 lastPosition = message.position();
                 account.onMessage(message.position(), sent -> sent.matches(message));
+                account.states.onMessage(message, kind == Kind.SHARED);
             }
         } catch (TrimmedException told) {
             hear(told, reader.position());

@@ -28,12 +28,15 @@ final class Writers {
     /** Conditional calls whose outcome is unknown, as when their key's past or their topic went during a fault. Their positions are guesses. */
     private final List<Sent> unknown = new ArrayList<>();
 
+    private final int pinnedPercent;
+
     private Publisher publisher;
     private int unanswered;
 
     Writers(Stage stage) {
         this.stage = stage;
         this.ledger = stage.ledger;
+        this.pinnedPercent = stage.pick(List.of(0, 10, 50, 100));
         tick();
     }
 
@@ -65,12 +68,22 @@ final class Writers {
             stage.random.nextBytes(value);
         }
         long sentNs = stage.world.nowNs();
-        Consumer<Long> onStored = position -> ledger.add(new Sent(position, topic, key, value, sentNs));
-        Sent guess = new Sent(ledger.end(), topic, key, value, sentNs);
+        int pin = drawPin(topic);
+        Sent guess = new Sent(ledger.end(), topic, key, pin, value, sentNs);
+        Consumer<Long> onStored = position -> ledger.add(guess.at(position));
         unanswered++;
         CompletableFuture<Void> outcome = topic.equals(TopicOperator.CONDITIONAL)
                 ? sendIf(topic, key, value, onStored)
-                : publisher.publish(topic, key.getBytes(UTF_8), value).thenAccept(onStored);
+                : publisher
+                        .publish(
+                                topic,
+                                Publisher.BY_KEY,
+                                pin,
+                                stage.cluster.clientMachine("writers").wallMs(),
+                                key.getBytes(UTF_8),
+                                List.of(),
+                                value)
+                        .thenAccept(onStored);
         outcome.whenComplete((done, thrown) -> {
             unanswered--;
             Throwable allowed = thrown != null && topic.equals(TopicOperator.CONDITIONAL) ? thrown.getCause() : null;
@@ -84,6 +97,13 @@ final class Writers {
                 });
             }
         });
+    }
+
+    /** Kafka's producers name a partition, which need not be the key's own. A conditional call cannot. */
+    private int drawPin(String topic) {
+        return !topic.equals(TopicOperator.CONDITIONAL) && stage.random.nextInt(100) < pinnedPercent
+                ? stage.random.nextInt(stage.records.get(topic).partitions())
+                : Publisher.BY_ROUTING;
     }
 
     private CompletableFuture<Void> sendIf(String topic, String key, byte[] value, Consumer<Long> onStored) {
@@ -123,7 +143,7 @@ final class Writers {
                 .max(Comparator.comparingLong(Sent::position))
                 .orElseThrow(() -> new AssertionError("no publish was acknowledged with position " + position));
         unknown.remove(sent);
-        ledger.add(new Sent(position, sent.topic(), sent.key(), sent.value(), sent.sentNs()));
+        ledger.add(sent.at(position));
     }
 
     private void tick() {
