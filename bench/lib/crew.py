@@ -1,6 +1,7 @@
 """Processes of weft bench on this machine that run one load in step: one that publishes, and others that read."""
 import contextlib
 import json
+import math
 import os
 import signal
 import subprocess
@@ -14,6 +15,7 @@ from .servers import System
 
 DRAIN_S = 10
 LEAD_S = 0.3
+FILL_RATE = 150_000
 CALM = {"late-readers": 0, "crashing-readers": 0}
 # These are divided among the reading processes, unless the members of groups are.
 COUNTS = "readers", "late-readers", "crashing-readers"
@@ -80,6 +82,12 @@ class Crew:
         if self.shares_groups and number > 0:
             counts["crashing-readers"] = 0
         return {**settings, **counts, "publishers": 0, "reader-clients": counts["readers"] * counts["members"]}
+
+    def fill(self) -> Step:
+        """Publishes as much as the brokers keep, and half as much again. Memory that is touched for the first time costs many cores."""
+        options = self.system.options
+        messages = 1.5 * cluster.files_bytes(options) / (options.faults + 1) / 1024
+        return self.step([], {"rate": FILL_RATE, "batch": 64, "compressible": 0, "warmup": 0, "seconds": math.ceil(messages / FILL_RATE)})
 
     def prime(self, rate: int, seconds: int) -> Step:
         return self.step(self.reading, {**CALM, "rate": rate, "warmup": 0, "seconds": seconds})
