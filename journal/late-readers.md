@@ -35,3 +35,13 @@ Then `bench/readers` ran on 32 cores, with a build that logs each interval of th
 
 So the p99 rises about as the mean delay does. A rise of a quarter, well within the target, holds the budget at its floor, and so does a busy host with no late reader at all.
 At 80,000/s on one shared disk, the unpaced run suggests that there is no room for 3 s a second within 1.5 times the p99.
+
+## A plan
+
+None of this has been built or measured.
+
+| Cause | Change | Why not something else |
+| --- | --- | --- |
+| The age of the bytes | An index server marks each frame of entries that reaches its end, for peers of release 6. A reader that has kept up with such frames in the last few seconds sends its fetches unpaced, which replicas already understand | Young bytes prove a recent position, so the replica's rule can stay for all others. Asking for the log's end would add a request for each reader. "It has fetched all its entries" is also true of a replay that waits for the index |
+| The charge | Charge a filtered fetch for its share of the slots, and settle the difference once it is sent | Charging only afterwards would let all sessions burst together |
+| The budget | Steer readers by a smoothed and clipped excess, against about two fifths of the usual delay, in gentler steps. One stall then cannot halve it, so `RecurringDelay` and the readers' ten seconds of patience can go | A floor for each late reader has no bound, and [thirty of them](background-work.md#the-budget) once raised the p99 to 2 s |

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.Message;
 import io.weft.client.Weft;
-import io.weft.core.host.BackgroundBudget.Work;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.index.IndexMessages.FollowSelected;
@@ -45,7 +44,7 @@ class OverloadedReadersTest {
         scene.start();
         scene.startLoad(ofMillis(2));
         scene.run(4_000);
-        stallNowAndThen(scene.cluster);
+        LateReadersTest.stallNowAndThen(scene.cluster);
         List<App> apps = IntStream.range(0, 8)
                 .mapToObj(i -> scene.app("late-" + i, reader -> reader.from(0).useRelays(false)))
                 .toList();
@@ -112,11 +111,6 @@ class OverloadedReadersTest {
         assertThat(scene.cluster.metric("weft.index.scanned") - before).isBetween(6_000.0, 3 * 6_000.0);
     }
 
-    private static void stallNowAndThen(SimCluster cluster) {
-        cluster.machines().forEach(machine -> machine.disk().stall(ofMillis(40)));
-        cluster.world().after(ofMillis(250), () -> stallNowAndThen(cluster));
-    }
-
     /** The replays have spent the brokers' budgets. One is a subscriber that has not polled for a while. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -132,7 +126,7 @@ class OverloadedReadersTest {
         assertThat(apps).allMatch(app -> app.machine.traffic().bytesReceived(Service.FEED) > 1 << 20);
         apps.get(0).polling(false);
         scene.run(6_000);
-        spendBudgets(scene.cluster);
+        LateReadersTest.spendBudgets(scene.cluster);
         apps.get(0).polling(true);
         if (theyStumble) {
             apps.forEach(app -> app.machine.pause());
@@ -147,22 +141,13 @@ class OverloadedReadersTest {
                         app -> assertThat(scene.end() - app.reader.position()).isLessThan(50));
     }
 
-    private static void spendBudgets(SimCluster cluster) {
-        cluster.machines().stream()
-                .map(machine -> Objects.requireNonNull(machine.host()))
-                .forEach(host -> {
-                    var loop = host.newLoop("readers");
-                    loop.execute(() -> host.background().spend(Work.CATCHING_UP, Long.MAX_VALUE, loop.nowNs()));
-                });
-    }
-
     @Test
     void aRepairDoesNotWaitBehindReaders() {
         Scene scene = new Scene(1, 0).valueBytes(50_000).batchMessages(4);
         SimCluster cluster = scene.cluster.set("segment.bytes", "512KiB");
         scene.start().publish(100);
         scene.run(3_000);
-        spendBudgets(cluster);
+        LateReadersTest.spendBudgets(cluster);
         cluster.machine(3).kill();
         scene.run(1_000);
 
