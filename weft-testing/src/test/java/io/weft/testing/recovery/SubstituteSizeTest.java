@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.PlannedRecovery;
 import io.weft.client.Publisher;
+import io.weft.core.segment.StoreSettings;
 import io.weft.protocol.batch.Compression;
 import io.weft.testing.archive.KeptLog;
 import java.io.IOException;
@@ -38,18 +39,28 @@ class SubstituteSizeTest {
         site.wipeAll();
         site.restore("backup", 1, 2, 3);
         site.restartAll();
-        log.cluster.set("retention.bytes", "64MiB");
-        int roomy = log.cluster.addNode("broker");
-        log.cluster.start(roomy);
+        List.of(log.cluster.addNode("broker,sequencer"), log.cluster.addNode("broker,sequencer"))
+                .forEach(log.cluster::start);
         log.cluster.awaitHealthy();
         log.reconnect();
+        limitAddedBrokers("64MiB");
 
-        log.cluster.await(log.weft.admin().drain(1));
-        log.cluster.awaitStatus(
-                "node 1 is empty", report -> report.nodes().get(0).segments() == 0);
-        log.cluster.await(log.weft.admin().changeSettings(Map.of("retention.bytes", "1MiB")));
+        for (int node : List.of(1, 2, 3)) {
+            log.cluster.await(log.weft.admin().drain(node));
+            log.cluster.awaitStatus(
+                    "it is empty", report -> report.nodes().get(node - 1).segments() == 0);
+        }
+        limitAddedBrokers("1MiB");
 
         assertNothingIsTrimmed();
+    }
+
+    /** Publishers' bytes would count on a broker with more room than the others. */
+    private void limitAddedBrokers(String bytes) {
+        log.cluster.await(log.weft
+                .admin()
+                .changeSettings(
+                        Map.of(StoreSettings.retentionBytesKey(4), bytes, StoreSettings.retentionBytesKey(5), bytes)));
     }
 
     private void recoverCompressedBatchesOf(List<String> topics) throws IOException {
