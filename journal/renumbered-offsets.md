@@ -29,8 +29,21 @@ The earliest offset is never given below that bound.
 | Each partition's earliest offset, which the leader asks for after the renumbering | Exact, but retention can raise a floor before the index answers |
 | A stamp on each commit | Running consumers and programs that store their own offsets have none |
 
-Where a recovery has lost the counts themselves, they follow from the newest sample that is left. To keep every lower offset in range [hid earlier trims](bugs/model-recovery-hides-trim-from-kafka.md).
+Where a recovery has lost the counts themselves, they follow from the newest sample that is left. A forced trim [first has one stored](bugs/forced-trim-past-every-sample-resets-commits.md), if the indexers can.
 
-Otherwise they are not known, and such a commit is out of range. So a forced trim [first has a sample stored](bugs/forced-trim-past-every-sample-resets-commits.md), if the indexers can.
+## Where the counts are gone
 
-Counts lack the records that a recovery has given up, so [the most that those can be](bugs/recovery-excuses-offsets-that-lost-records.md) is added.
+No sample may be left, or a later trim may have passed it. Or a recovery has given up records, of which only [an upper bound](bugs/recovery-excuses-offsets-that-lost-records.md) is known.
+Take a consumer at offset 100, and a partition that had lost either 100 or 120 records by then. All that the cluster still stores is the same in both runs, so one of them must get the wrong answer.
+
+| Answer | To the one that lost nothing | To the one that lost records |
+| --- | --- | --- |
+| Out of range, as in 0.5 | By Kafka's default it goes to the end, and skips records that are kept | It is told, and skips those too |
+| **Go on at the first kept record** | It repeats some | It gets all that is kept. Only the node's log and the answer's start show the loss |
+| Out of range, and then give the earliest offset for the latest, on paper | It repeats some | It is told. But whoever really asks for the end gets a wrong answer |
+
+So `PartitionExtent.Former` has two bounds for the offset that the first kept record had. Below the lower one a loss is sure, and is told. It is the highest of the records counted below the start,
+the end of a deleted forebear, and the base of the last lost record's numbering. Between the bounds a consumer goes on. Once a record from after the renumbering is lost, every older offset is told again.
+
+The cost is that [a trim can pass untold](bugs/model-recovery-hides-trim-from-kafka.md) there, also to a consumer that has a new offset.
+Where the counts are known, a number that is both a kept record's old offset and a lost one's new offset is still out of range. The two fetches are the same bytes. A stamp on each commit would part them for groups, and has not been built.

@@ -6,8 +6,8 @@
 
 **Cause.** Without that sample nobody knows how many records the partition had lost, and [every lower offset stayed in range](../renumbered-offsets.md#earlier-commits).
 
-**Fix.** The earlier offsets are worked out from the newest sample that is left, as after a forced trim. Any other lower offset is out of range.
+**Fix.** The earlier offsets are worked out from the newest sample that is left, as after a forced trim.
 
-**Cost.** If the recovery has lost the newest sample too, or a trim has passed it, a group that has lost nothing is out of range as well, and is reset as `auto.offset.reset` says.
+**Cost.** If the recovery has lost the newest sample too, or a trim has passed it, nobody can tell. The consumer then [goes on untold](../renumbered-offsets.md#where-the-counts-are-gone), since an error would make it skip kept records.
 
-**Test.** `OffsetsBelowTheDisksTest.aConsumerIsToldOfATrimAlthoughARecoveryHasLostTheCounts`.
+**Test.** `OffsetsBelowTheDisksTest.afterARecoveryAConsumerIsToldOfATrimIfACountIsLeftAndElseGoesOnAtTheStart`.

@@ -33,6 +33,8 @@ import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One fetch. It asks the index what its partitions hold, and reads those records, counting their offsets. If they are too few it
@@ -40,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Fetch implements ArchiveWalk.Owner<PartitionResponse> {
     static final int MAX_FETCH_BYTES = 16 << 20;
+    private static final Logger LOG = LoggerFactory.getLogger(Fetch.class);
     private static final int MAX_WAIT_MS = 30_000;
 
     /** What is in the log already is worth waiting for, however impatient the client is. */
@@ -270,6 +273,11 @@ final class Fetch implements ArchiveWalk.Owner<PartitionResponse> {
             resumed.gapFrom = mark.gapFrom();
             partitions.add(resumed);
         } else {
+            if (extent.isInDoubt(offset)) {
+                LOG.warn(
+                        "A Kafka consumer of {} goes on at the first kept record. No count is left to tell if it has lost any",
+                        wanted.name());
+            }
             // Where offsets are positions, an offset is its own place. Elsewhere it is never beyond that.
             Place from = extent.from(offset);
             partitions.add(new PartitionResponse(principal, wanted, extent, from.position(), from.offset(), room));

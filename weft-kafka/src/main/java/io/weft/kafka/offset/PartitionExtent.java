@@ -29,7 +29,7 @@ public record PartitionExtent(
         Place end,
         Place found,
         Numbering ofFiles,
-        Range former,
+        Former former,
         long renumberedFrom,
         boolean isEndCounted) {
     /** Stands for an offset that the index cannot tell, as during an upgrade. */
@@ -37,20 +37,23 @@ public record PartitionExtent(
 
     static final Numbering BY_POSITION = new Numbering(new long[] {0, Long.MAX_VALUE});
 
-    /** Both offsets belong to it. */
-    public record Range(long earliest, long latest) {
-        static final Range NONE = new Range(0, -1);
+    /**
+     * A consumer whose offset is from before a renumbering has lost a record if that is below {@code least}, and none if it is {@code most}
+     * or above. The counts that would tell of those between are gone. No such offset is above {@code latest}.
+     */
+    public record Former(long least, long most, long latest) {
+        static final Former NONE = new Former(0, 0, -1);
     }
 
     /** Two extents with equal schemes put every record into the same partition, at the same offset. */
     public record Scheme(long created, int partitions, Numbering numbering) {}
 
     PartitionExtent(@Nullable Topic topic, Numbering numbering, long logStart, Place start, Place end, Place found) {
-        this(topic, numbering, logStart, start, end, found, Numbering.DENSE, Range.NONE, 0, true);
+        this(topic, numbering, logStart, start, end, found, Numbering.DENSE, Former.NONE, 0, true);
     }
 
     static PartitionExtent counted(Topic topic, int partition, Answer answer, Place start, Place end, Place found) {
-        Range former = formerRange(topic, answer, start, end.messages() - start.messages());
+        Former former = former(topic, answer, start, end.messages() - start.messages());
         return new PartitionExtent(
                 topic,
                 answer.numbering(),
@@ -72,20 +75,26 @@ public record PartitionExtent(
                         .reduce(from, Math::max);
     }
 
-    private static Range formerRange(Topic topic, Answer answer, Place start, long kept) {
+    private static Former former(Topic topic, Answer answer, Place start, long kept) {
         long lastLost = start.lastEnd() - 1;
-        boolean isCounted = topic.firstCreated() >= answer.countedFrom();
-        if (start.formerOffset() != 0) {
-            long earliest = Math.max(0, start.formerOffset());
-            return new Range(earliest, earliest + kept);
-        } else if (!answer.numbering().isByPosition(lastLost)) {
-            return Range.NONE;
+        long range = answer.numbering().startOfRange(lastLost);
+        // Where nothing was counted, the worst is assumed of the last lost record.
+        boolean isAssumed = start.lastEnd() == answer.countedFrom() && start.offsetAfterLast() == start.lastEnd();
+        // Before release 0.4, offsets were positions from the first.
+        boolean wasByPosition =
+                range == 0 && topic.firstCreated() == 0 && topic.base() > 0 && topic.renumbered() == null;
+        if (start.formerOffset() == 0 && (wasByPosition || (range < 0 && !isAssumed))) {
+            return Former.NONE;
+        }
+        long base = Math.max(topic.base(), answer.numbering().baseAt(lastLost));
+        long afterBase = lastLost >= answer.countedFrom() ? Math.min(lastLost, base) + 1 : 0;
+        long least = Math.max(start.messages(), Math.max(afterBase, topic.forgottenEnd()));
+        if (start.formerOffset() == 0 && (base > 0 || topic.firstCreated() < answer.countedFrom())) {
+            return new Former(least, start.offsetAfterLast(), start.offsetAfterLast());
         }
         // Before a topic's first range, its offsets counted its records, and any that have been given up since.
-        long earliest = start.messages() + answer.givenUp();
-        return isCounted && topic.base() == 0 && answer.numbering().baseAt(lastLost) == 0
-                ? new Range(earliest, earliest + kept)
-                : Range.NONE;
+        long most = start.formerOffset() == 0 ? start.messages() + answer.givenUp() : Math.max(0, start.formerOffset());
+        return new Former(Math.min(most, Math.max(least, most - answer.givenUp())), most, most + kept);
     }
 
     /** One whose offsets are positions, and of which nothing else is known. */
@@ -118,11 +127,19 @@ public record PartitionExtent(
 
     /**
      * Whether it has lost a record at or after an offset. One that a kept record had before it was renumbered is excused, unless a
-     * consumer may have been given the same number since.
+     * consumer may have been given the same number since. So is one that is {@link #isInDoubt in doubt}.
      */
     public boolean hasLostFrom(long offset) {
-        boolean isExcused = offset >= former.earliest && offset <= former.latest && offset < renumberedFrom;
-        return offset < start.offsetAfterLast() && !isExcused;
+        boolean isExcused = offset >= former.most && offset <= former.latest && offset < renumberedFrom;
+        return offset < start.offsetAfterLast() && !isExcused && !isInDoubt(offset);
+    }
+
+    /**
+     * Whether the counts are gone that would tell if an offset has lost a record. It then goes on at the first kept one, since "out of
+     * range" sends a consumer to the end by default.
+     */
+    public boolean isInDoubt(long offset) {
+        return offset >= former.least && offset < Math.min(former.most, start.offsetAfterLast());
     }
 
     /** Whether the offset that was looked up leads to a record from before a forced trim's loss, and passes none that is lost. */

@@ -5,18 +5,19 @@ import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIMESTA
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.testing.kafka.SimFetching.Seen;
+import io.weft.testing.recovery.DamagedArchive;
 import io.weft.testing.sim.SimDisk;
 import io.weft.testing.sim.SimMachine;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A consumer that has lost nothing goes on from its offset after a forced trim or a recovery. */
 class CaughtUpOffsetsTest extends OnRenumberedLog {
-    private static final String OPEN = "journal/bugs/forced-trim-past-every-sample-resets-commits.md";
-
     @Test
     void aRecoveryThatLosesNoMessageChangesNoOffset() {
         start();
@@ -37,19 +38,27 @@ class CaughtUpOffsetsTest extends OnRenumberedLog {
         assertThat(fetch(112).records()).startsWith(inLog.get(12));
     }
 
-    @Test
-    @ExpectedToFail(OPEN)
-    void itsOffsetOutlastsALaterTrimOfWhatItHasRead() {
+    /** After the lower trim, its offset is also one that a lost record has had since. */
+    @ParameterizedTest
+    @ValueSource(longs = {220, 50})
+    void itsOffsetOutlastsALaterTrimOfWhatItHasRead(long forcedTo) {
         publishAmongOthers();
-        cluster.await(log.weft.admin().forceTrim(220));
+        cluster.await(log.weft.admin().forceTrim(forcedTo));
         log.publish("other", 10);
         log.trimAll();
+        listener.expectGaps();
 
         assertThat(fetch(100).error()).isEqualTo(Errors.NONE);
+        log.publish("t", 5);
+        assertThat(consume(100))
+                .extracting(Seen::position)
+                .isEqualTo(positions().subList(100, 105));
+
+        log.trimAll();
+        assertThat(fetch(100).error()).as("now it has lost those").isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
     }
 
     @Test
-    @ExpectedToFail(OPEN)
     void andAForcedTrimWhileNoSampleCanBeStored() {
         publishAmongOthers();
         BROKERS.forEach(id -> cluster.machine(id).kill());
@@ -57,7 +66,47 @@ class CaughtUpOffsetsTest extends OnRenumberedLog {
         BROKERS.forEach(cluster::start);
         cluster.awaitHealthy();
 
-        assertThat(fetch(100).error()).isEqualTo(Errors.NONE);
+        assertThat(consume(100))
+                .extracting(Seen::position)
+                .isEqualTo(positions().subList(20, 100));
+    }
+
+    @Test
+    void andARecoveryAfterWhichNoNodeKnowsTheCounts() {
+        publishAmongOthers();
+        log.trimAll();
+        log.publish("other", 10);
+        cluster.machines().forEach(SimMachine::cutPower);
+        BROKERS.forEach(id -> cluster.machine(id).disk().wipe());
+        cluster.ids().forEach(cluster::start);
+        recover();
+        log.publish("t", 5);
+
+        assertThat(consume(100))
+                .extracting(Seen::position)
+                .isEqualTo(positions().subList(100, 105));
+    }
+
+    @Test
+    void andATrimAfterARecoveryHasGivenUpRecordsOnBothSidesOfIt() throws IOException {
+        start();
+        create(Map.of());
+        DamagedArchive damaged = new DamagedArchive(log);
+        for (String topic : List.of("other", "t", "t", "t")) {
+            log.publish(topic, topic.equals("t") ? 20 : 200);
+            damaged.restartWithout(List.of());
+            cluster.awaitHealthy();
+        }
+        damaged.lose(damaged.batchesOf(log.sent("t").get(10)));
+        damaged.lose(damaged.batchesOf(log.sent("t").get(50)));
+        recover();
+        listener.expectGaps();
+
+        cluster.await(listener.deleteRecords(PARTITION, positions().get(30)));
+
+        assertThat(fetch(30).records())
+                .extracting(Seen::position)
+                .startsWith(positions().get(30));
     }
 
     private void publishAmongOthers() {

@@ -45,7 +45,7 @@ class OffsetsBelowTheDisksTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aConsumerIsToldOfATrimAlthoughARecoveryHasLostTheCounts(boolean indexersForgetToo) {
+    void afterARecoveryAConsumerIsToldOfATrimIfACountIsLeftAndElseGoesOnAtTheStart(boolean indexersForgetToo) {
         SimCluster cluster = new SimCluster(1, 1);
         cluster.ids().forEach(id -> cluster.set(id, "roles", "root,sequencer"));
         List<Integer> brokers = List.of(cluster.addNode("broker"), cluster.addNode("broker"));
@@ -67,6 +67,8 @@ class OffsetsBelowTheDisksTest {
                 .connect()
                 .fetch(Map.of(new TopicPartition("t", 0), 20L), 1 << 20, 100);
 
-        assertThat(cluster.await(fetch).get(0).error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+        SimFetching.Fetched fetched = cluster.await(fetch).get(0);
+        assertThat(fetched.error()).isEqualTo(indexersForgetToo ? Errors.NONE : Errors.OFFSET_OUT_OF_RANGE);
+        assertThat(fetched.next()).isEqualTo(indexersForgetToo ? fetched.earliest() : 20);
     }
 }

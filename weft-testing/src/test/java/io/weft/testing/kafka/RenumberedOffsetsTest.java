@@ -259,7 +259,7 @@ class RenumberedOffsetsTest extends OnRenumberedLog {
     }
 
     @Test
-    void afterARecoveryThatGivesUpItsRecordsAnOlderCommitIsToldOfALaterLoss() throws IOException {
+    void afterARecoveryThatGivesUpItsRecordsAnOlderCommitIsToldOfASureLossAndElseSkipsNothing() throws IOException {
         start();
         create(Map.of());
         DamagedArchive damaged = new DamagedArchive(log);
@@ -273,7 +273,8 @@ class RenumberedOffsetsTest extends OnRenumberedLog {
 
         cluster.await(listener.deleteRecords(PARTITION, positions().get(30)));
 
-        assertThat(fetch(20).error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+        assertThat(fetch(9).error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+        assertThat(consume(20)).extracting(Seen::position).isEqualTo(positions().subList(30, 40));
         assertThat(consume(30)).extracting(Seen::position).isEqualTo(positions().subList(30, 40));
     }
 

@@ -107,6 +107,10 @@ final class KafkaFollower extends Follower {
                 position = isRenumbered ? 0 : position;
             });
         } else if (lastError == Errors.NONE) {
+            if (fetched.from() < fetched.earliest() && book.mayBeUncounted(fetched.earliest())) {
+                // Where the counts are gone, the answer's start is the only sign of a loss.
+                account.onTold(position, Claim.NOTHING, "offset " + fetched.from() + " lies below the earliest");
+            }
             fetched.records().stream().filter(seen -> seen.offset() >= offset).forEach(seen -> onRecord(seen, asked));
             if (fetched.next() != offset) {
                 stage.note("%s goes from offset %d to %d, and is at %d", account, offset, fetched.next(), position);

@@ -19,6 +19,8 @@ final class OffsetBook {
     /** It is odd while offsets may be changing. */
     private int numbering;
 
+    private long renumberedTo;
+
     record Entry(TopicPartition partition, long position, long offset, int numbering) {}
 
     OffsetBook(Stage stage) {
@@ -37,7 +39,13 @@ final class OffsetBook {
     void renumberDuring(Runnable change) {
         numbering++;
         change.run();
+        renumberedTo = Math.max(renumberedTo, stage.ledger.end());
         numbering++;
+    }
+
+    /** Whether all that a partition has lost, given its earliest offset, may have been renumbered. */
+    boolean mayBeUncounted(long earliest) {
+        return numbering % 2 == 1 || earliest <= renumberedTo;
     }
 
     /** For a restore, which may undo a renumbering. */
