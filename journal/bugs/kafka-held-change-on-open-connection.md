@@ -18,7 +18,7 @@ Other clients are not refused on a guess, since [that failed in plain use](secon
 
 | Held call | Unguarded if |
 | --- | --- |
-| A deletion of all records | Its repeat found nothing to delete, and records came afterwards. Or [its topic has `retention.bytes`](fourth-held-purge-with-retention-bytes-erases.md), whose work leaves the same trace as a repeat |
+| A deletion of all records | Its repeat found nothing to delete, and records came afterwards |
 | A change of a setting | Its repeat changed nothing, or the listener learned of the repeat and the later change in one poll |
 | The same from sarama, kafka-python, or a client that does not name itself | Always. They may pick any listener for each call, so the changes in the silence may be their own |
 | A deletion of a topic | The name had been used before, and the topic was deleted and created alike within one poll, while the log stood still |

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -203,14 +204,14 @@ final class TopicEditor {
             ConditionalNames.check(store, topic.name(), changed);
             return fitted(topic.withSettings(changed));
         } else if (change instanceof TopicChange.RaiseFloors raise) {
-            return raiseFloors(topic, raise);
+            return raisedByUser(topic, raiseFloors(topic, raise));
         }
         makeRoomForDeleted(topic);
         if (change instanceof TopicChange.DeleteEmpty empty) {
             long claimed = Math.max(root.view().start(), Math.min(root.end(), empty.emptyBelow()));
             return topic.withDeleted(root.view().hasFormat(5) ? root.end() : claimed);
         }
-        return topic.withFloors(root.end(), new long[0]).withDeleted(root.end());
+        return topic.withFloors(root.end(), new long[0]).withUsersFloors(new long[0]).withDeleted(root.end());
     }
 
     /** Whether a cluster of format 4 would get a change wrong. */
@@ -302,6 +303,15 @@ final class TopicEditor {
                 Reason.FULL,
                 "all topics together may have " + MOST_PARTITIONS_IN_ALL
                         + " partitions: ask for fewer, or delete topics");
+    }
+
+    /** Kafka's listeners must tell a deletion of records from the work of retention. */
+    private Topic raisedByUser(Topic before, Topic after) {
+        return root.view().hasFormat(6)
+                ? after.withUsersFloors(IntStream.range(0, Math.max(after.floors().length, before.usersFloors().length))
+                        .mapToLong(i -> after.floor(i) > Math.max(before.floor(i), after.floor()) ? after.floor(i) : before.usersFloor(i))
+                        .toArray())
+                : after;
     }
 
     private Topic raiseFloors(Topic topic, TopicChange.RaiseFloors raise) {

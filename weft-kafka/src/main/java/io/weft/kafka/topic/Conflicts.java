@@ -124,7 +124,7 @@ public final class Conflicts {
         return request instanceof AlterConfigsRequestData || request instanceof IncrementalAlterConfigsRequestData;
     }
 
-    /** Retention by size can hide that such a deletion has been repeated. */
+    /** A repeat of such a deletion that found no record leaves no sure trace. */
     private static boolean deletesToEnd(ApiMessage request) {
         return request instanceof DeleteRecordsRequestData delete
                 && delete.topics().stream()

@@ -119,8 +119,13 @@ final class RecentChanges {
         if (before.partitions() != after.partitions()) {
             note(after.name(), new Grown());
         }
-        if (!raised.isEmpty() && after.settings().retentionBytes() == TopicSettings.UNLIMITED) {
-            note(after.name(), new RecordsDeleted(raised));
+        // Before format 6 the record does not say who raised a floor. Without retention by size, only users do.
+        BitSet purged = after.settings().retentionBytes() == TopicSettings.UNLIMITED ? raised : new BitSet();
+        IntStream.range(0, after.usersFloors().length)
+                .filter(partition -> after.usersFloor(partition) > before.usersFloor(partition))
+                .forEach(purged::set);
+        if (!purged.isEmpty()) {
+            note(after.name(), new RecordsDeleted(purged));
         }
     }
 

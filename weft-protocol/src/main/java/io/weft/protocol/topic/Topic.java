@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param deleted {@link #NOT_DELETED}, or the position below which its deletion knew every message. A later one brings it back
  * @param renumbered null unless a recovery or a forced trim has renumbered messages that were gone by then
  * @param reach null unless some floors do not apply in full to Weft's readers yet
+ * @param usersFloors the floors of single partitions as users have last raised them, from format 6 on. Retention leaves these alone
  */
 @Sized
 public record Topic(
@@ -37,7 +38,8 @@ public record Topic(
         TopicSettings settings,
         long deleted,
         @Added @Nullable Renumbered renumbered,
-        @Added @Nullable Reach reach) {
+        @Added @Nullable Reach reach,
+        @Added long[] usersFloors) {
     public static final int MAX_PARTITIONS = 4096;
     public static final long NO_BASE = Long.MAX_VALUE;
     public static final long NOT_DELETED = -1;
@@ -74,12 +76,13 @@ public record Topic(
         spans = List.copyOf(spans);
         earlierSpans = List.copyOf(earlierSpans);
         floors = floors.length == 0 ? NO_FLOORS : floors;
+        usersFloors = usersFloors.length == 0 ? NO_FLOORS : usersFloors;
         settings = settings.equals(TopicSettings.NONE) ? TopicSettings.NONE : settings;
     }
 
     public static Topic of(String name, long created, long base, int partitions, TopicSettings settings) {
         List<Span> spans = List.of(new Span(0, partitions));
-        return new Topic(name, 0, created, base, spans, List.of(), 0, new long[0], settings, NOT_DELETED, null, null);
+        return new Topic(name, 0, created, base, spans, List.of(), 0, new long[0], settings, NOT_DELETED, null, null, NO_FLOORS);
     }
 
     /** As the successor of a deleted topic of its name, whose counts and offsets go on in it. */
@@ -91,7 +94,7 @@ public record Topic(
             }
         }
         return new Topic(
-                name, version, created, earlier.base, spans, all, floor, floors, settings, deleted, renumbered, reach);
+                name, version, created, earlier.base, spans, all, floor, floors, settings, deleted, renumbered, reach, usersFloors);
     }
 
     /** The position from which the messages of its name are counted. */
@@ -154,6 +157,11 @@ public record Topic(
     /** A partition's messages below this position are hidden. */
     public long floor(int partition) {
         return partition < floors.length ? Math.max(floor, floors[partition]) : floor;
+    }
+
+    /** Where a user, and not retention, has last raised a partition's floor to, or 0. */
+    public long usersFloor(int partition) {
+        return partition < usersFloors.length ? usersFloors[partition] : 0;
     }
 
     /** A partition's floor when the range that begins at a position was first numbered by position, or 0 if that is not known. */
@@ -240,7 +248,7 @@ public record Topic(
                 settings,
                 deleted,
                 renumbered,
-                reach);
+                reach, usersFloors);
     }
 
     public Topic withSpans(List<Span> newSpans) {
@@ -256,7 +264,7 @@ public record Topic(
                 settings,
                 deleted,
                 renumbered,
-                reach);
+                reach, usersFloors);
     }
 
     public Topic withFloors(long newFloor, long[] newFloors) {
@@ -272,7 +280,7 @@ public record Topic(
                 settings,
                 deleted,
                 renumbered,
-                reach);
+                reach, usersFloors);
     }
 
     public Topic withSettings(TopicSettings newSettings) {
@@ -288,18 +296,22 @@ public record Topic(
                 newSettings,
                 deleted,
                 renumbered,
-                reach);
+                reach, usersFloors);
     }
 
     public Topic renumberedFrom(long from, long start) {
         Renumbered now = new Renumbered(from, Math.max(floor, start), floors);
         return new Topic(
-                name, version, created, base, spans, earlierSpans, floor, floors, settings, deleted, now, reach);
+                name, version, created, base, spans, earlierSpans, floor, floors, settings, deleted, now, reach, usersFloors);
     }
 
     public Topic withReach(@Nullable Reach next) {
         return new Topic(
-                name, version, created, base, spans, earlierSpans, floor, floors, settings, deleted, renumbered, next);
+                name, version, created, base, spans, earlierSpans, floor, floors, settings, deleted, renumbered, next, usersFloors);
+    }
+
+    public Topic withUsersFloors(long[] next) {
+        return new Topic(name, version, created, base, spans, earlierSpans, floor, floors, settings, deleted, renumbered, reach, next);
     }
 
     public Topic withDeleted(long position) {
@@ -315,6 +327,6 @@ public record Topic(
                 settings,
                 position,
                 renumbered,
-                reach);
+                reach, usersFloors);
     }
 }

@@ -158,7 +158,6 @@ class KafkaTimelyChangesTest extends OnThreeListeners {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/fourth-held-purge-with-retention-bytes-erases.md")
     void aHeldPurgeThatWasRepeatedSparesNewerRecordsUnderRetentionBySize() throws Exception {
         cluster.create("sized", 2);
         topics().set("sized", Map.of("retention.bytes", "1000000000")).join();
@@ -173,6 +172,24 @@ class KafkaTimelyChangesTest extends OnThreeListeners {
             }
         }
         assertThat(cluster.values("sized")).containsExactly("new");
+    }
+
+    @Test
+    void aPurgeIsNotRefusedForWhatRetentionBySizeHasTaken() throws Exception {
+        cluster.create("shrunk", 1);
+        try (KafkaProducer<String, String> producer = cluster.producer();
+                Line tool = idle(1, "librdkafka")) {
+            for (int i = 0; i < 20; i++) {
+                producer.send(new ProducerRecord<>("shrunk", 0, null, "x".repeat(1000))).get();
+            }
+            topics().set("shrunk", Map.of("retention.bytes", "1")).join();
+            while (topics().records(List.of("shrunk")).join().get(0).highestFloor() == 0) {
+                Thread.sleep(50);
+            }
+            Thread.sleep(IDLE_MS);
+            assertThat(AdminCalls.purge(tool, "shrunk", 0)).isEqualTo(Errors.NONE);
+        }
+        assertThat(cluster.values("shrunk")).isEmpty();
     }
 
     @Test
