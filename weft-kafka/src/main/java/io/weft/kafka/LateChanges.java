@@ -6,16 +6,15 @@ import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.Software;
 import io.weft.kafka.topic.Conflicts;
 import io.weft.protocol.time.Times;
-import java.util.EnumSet;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.AlterConfigsRequestData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
-import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 
 /**
- * Lets one connection's change of a topic or group begin only while its sender still waits for it. Such a request names no
+ * Lets a request that deletes or overwrites begin only while its sender still waits for it. Such a request names no
  * revision, so one that was held up would undo whatever has been done since.
  *
  * <p>One that may have waited out a pause of this listener is refused. One that ends a silence may have been held by the network.
@@ -23,16 +22,6 @@ import org.apache.kafka.common.requests.AbstractRequest;
  * refused if it {@link Conflicts conflicts} with what was done to its topic during the silence. A group checks that by itself.
  */
 final class LateChanges {
-    private static final Set<ApiKeys> CHANGES = EnumSet.of(
-            ApiKeys.CREATE_TOPICS,
-            ApiKeys.CREATE_PARTITIONS,
-            ApiKeys.DELETE_TOPICS,
-            ApiKeys.DELETE_RECORDS,
-            ApiKeys.ALTER_CONFIGS,
-            ApiKeys.INCREMENTAL_ALTER_CONFIGS,
-            ApiKeys.DELETE_GROUPS,
-            ApiKeys.OFFSET_DELETE);
-
     private final Lane lane;
     private final Peer peer;
     private long passedNs;
@@ -49,7 +38,7 @@ final class LateChanges {
 
     /** Completes on the lane when the request may begin. It throws or fails if it may not. */
     CompletableFuture<Void> screen(Caller caller, AbstractRequest request) {
-        if (!CHANGES.contains(request.apiKey())) {
+        if (!destroys(request)) {
             // A commit must not wait. Its group orders it, but that may have been deleted during a pause.
             boolean mayCreateGroup =
                     request.data() instanceof OffsetCommitRequestData commit && commit.generationIdOrMemberEpoch() < 0;
@@ -72,6 +61,15 @@ final class LateChanges {
                         throw refusal(caller);
                     }
                 });
+    }
+
+    private static boolean destroys(AbstractRequest request) {
+        return switch (request.apiKey()) {
+            case DELETE_TOPICS, DELETE_RECORDS, DELETE_GROUPS, OFFSET_DELETE -> true;
+            case ALTER_CONFIGS -> !((AlterConfigsRequestData) request.data()).validateOnly();
+            case INCREMENTAL_ALTER_CONFIGS -> !((IncrementalAlterConfigsRequestData) request.data()).validateOnly();
+            default -> false;
+        };
     }
 
     /** Java's client repeats any call after a close. Others need their connection, and some repeat a deletion after this error. */

@@ -17,8 +17,6 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
-import org.apache.kafka.common.message.CreatePartitionsRequestData;
-import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTopic;
@@ -82,16 +80,8 @@ public final class Conflicts {
                         resource.configs().stream().map(config -> config.name()).collect(toSet());
                 return ofSettings(resource.resourceName(), keys::contains);
             });
-        } else if (request instanceof CreateTopicsRequestData create) {
-            return create.topics().stream().map(topic -> ofGrowth(topic.name()));
-        } else if (request instanceof CreatePartitionsRequestData add) {
-            return add.topics().stream().map(topic -> ofGrowth(topic.name()));
         }
         return Stream.of();
-    }
-
-    private static Part ofGrowth(String topic) {
-        return new Part(topic, events -> false, event -> false);
     }
 
     /** A deletion below a given offset takes no newer record, however late it comes. */

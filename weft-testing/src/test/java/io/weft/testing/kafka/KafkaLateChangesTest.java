@@ -197,21 +197,27 @@ class KafkaLateChangesTest extends OnThreeListeners {
 
     @Test
     void javasClientMustRepeatOtherCallsThatCouldUndoAChange() throws Exception {
-        cluster.create("dropped", 1);
         cluster.create("tuned", 1);
-        try (Line creator = named(1, "apache-kafka-java", "4");
-                Line changer = named(1, "apache-kafka-java", "4");
+        try (Line changer = named(1, "apache-kafka-java", "4");
                 Line purger = named(1, "apache-kafka-java", "4")) {
             Thread.sleep(HELD_MS);
-            topics().delete("dropped").join();
             topics().set("tuned", Map.of("retention.time", "30d")).join();
-            assertThatIOException()
-                    .isThrownBy(() -> creator.call(creation("dropped"), 4, CreateTopicsResponseData.class));
             assertThatIOException().isThrownBy(() -> retain(changer, "tuned", 3_600_000));
             assertThatIOException().isThrownBy(() -> purge(purger, "purged", 0));
         }
-        assertThat(exists("dropped")).isFalse();
         assertThat(topics().describe("tuned").join().settings()).containsEntry("retention.time", "30d");
+    }
+
+    @Test
+    void aCreationDestroysNothingAndIsMadeAfterAnySilence() throws Exception {
+        cluster.create("dropped", 1);
+        try (Line creator = named(1, "apache-kafka-java", "4")) {
+            Thread.sleep(HELD_MS);
+            topics().delete("dropped").join();
+            assertThat(creator.call(creation("dropped"), 4, CreateTopicsResponseData.class).topics())
+                    .allMatch(made -> made.errorCode() == 0);
+        }
+        assertThat(exists("dropped")).isTrue();
     }
 
     private static boolean survivesRepeatAt(int node, String software, long afterMs, String topic) throws Exception {
