@@ -35,7 +35,9 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicCollection;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -70,6 +72,7 @@ public final class Script {
         script.addPartitions();
         script.deleteRecords();
         script.deleteTopics();
+        script.useIds();
         System.exit(0);
     }
 
@@ -221,6 +224,21 @@ public final class Script {
                         + records("orders", 0, earliest).stream().map(record -> record.offset() - earliest + ":" + record.value()).toList();
             });
         }
+    }
+
+    private void useIds() throws Exception {
+        Callable<Uuid> create = () -> {
+            Uuid id = get(admin.createTopics(List.of(new NewTopic("by-id", 1, (short) 1))).topicId("by-id"));
+            Thread.sleep(SETTLE_MS);
+            return id;
+        };
+        var first = TopicCollection.ofTopicIds(List.of(create.call()));
+        step("describe by id", () -> get(admin.describeTopics(first).allTopicIds()).values().iterator().next().name());
+        change("delete by id", () -> get(admin.deleteTopics(first).all()));
+        Uuid second = create.call();
+        step("describe by a former id", () -> get(admin.describeTopics(first).allTopicIds()));
+        step("delete by a former id", () -> get(admin.deleteTopics(first).all()));
+        step("list the new id", () -> get(admin.listTopics().namesToListings()).get("by-id").topicId().equals(second));
     }
 
     private static void step(String name, Callable<?> call) {

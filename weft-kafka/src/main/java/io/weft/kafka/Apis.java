@@ -32,12 +32,12 @@ import org.apache.kafka.common.requests.ResponseHeader;
 /** The requests that a listener takes. Any other is not advertised, and closes its connection. */
 final class Apis {
     private static final int MAX_OTHER_BYTES = 4 << 20;
-    /** Each stops short of the version that names topics by their ids, or brings batched lookups, or a feature that Weft lacks. */
+    /** Each stops short of the version that names partitions by their topics' ids, or brings batched lookups, or a feature that Weft lacks. */
     private static final Map<ApiKeys, Integer> NEWEST = new EnumMap<>(Map.ofEntries(
             Map.entry(ApiKeys.PRODUCE, 11),
             Map.entry(ApiKeys.FETCH, 12),
             Map.entry(ApiKeys.LIST_OFFSETS, 7),
-            Map.entry(ApiKeys.METADATA, 10),
+            Map.entry(ApiKeys.METADATA, 12),
             Map.entry(ApiKeys.OFFSET_FOR_LEADER_EPOCH, 4),
             Map.entry(ApiKeys.OFFSET_COMMIT, 8),
             Map.entry(ApiKeys.OFFSET_FETCH, 7),
@@ -51,8 +51,8 @@ final class Apis {
             Map.entry(ApiKeys.LIST_GROUPS, 4),
             Map.entry(ApiKeys.SASL_HANDSHAKE, 1),
             Map.entry(ApiKeys.API_VERSIONS, 4),
-            Map.entry(ApiKeys.CREATE_TOPICS, 6),
-            Map.entry(ApiKeys.DELETE_TOPICS, 5),
+            Map.entry(ApiKeys.CREATE_TOPICS, 7),
+            Map.entry(ApiKeys.DELETE_TOPICS, 6),
             Map.entry(ApiKeys.DELETE_RECORDS, 2),
             Map.entry(ApiKeys.CREATE_PARTITIONS, 3),
             Map.entry(ApiKeys.ALTER_CONFIGS, 2),

@@ -16,6 +16,7 @@ import io.weft.kafka.topic.ConfigRequests;
 import io.weft.kafka.topic.Conflicts;
 import io.weft.kafka.topic.Discovery;
 import io.weft.kafka.topic.RecordDeletion;
+import io.weft.kafka.topic.TopicIds;
 import io.weft.kafka.topic.TopicRequests;
 import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.memory.MemoryUse;
@@ -27,7 +28,6 @@ import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
-import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
@@ -43,6 +43,7 @@ import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.DeleteTopicsRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
 
 /** The loop that keeps topics and groups, apart from those that move records, so that load does not delay heartbeats. */
@@ -69,8 +70,9 @@ final class Control {
         this.loop = loop;
         topics = new TopicTable(loop, weft, options.nodeId());
         conflicts = new Conflicts(topics);
-        discovery = new Discovery(options.clusterId(), options.epochs(), listeners, topics);
-        topicRequests = new TopicRequests(topics, options.shared());
+        TopicIds ids = new TopicIds(topics, options.epochs());
+        discovery = new Discovery(options.clusterId(), options.epochs(), listeners, topics, ids);
+        topicRequests = new TopicRequests(topics, ids, options.shared());
         records = new RecordDeletion(topics, weft.log());
         configs = new ConfigRequests(topics, options.shared());
         coordinator = new KafkaCoordinator(
@@ -103,7 +105,7 @@ final class Control {
             case FIND_COORDINATOR -> completedFuture(discovery.coordinator(caller, (FindCoordinatorRequestData) data));
             case CREATE_TOPICS -> topicRequests.create(caller, (CreateTopicsRequestData) data);
             case CREATE_PARTITIONS -> topicRequests.addPartitions(caller, (CreatePartitionsRequestData) data);
-            case DELETE_TOPICS -> topicRequests.delete(caller, (DeleteTopicsRequestData) data);
+            case DELETE_TOPICS -> topicRequests.delete(caller, (DeleteTopicsRequest) request);
             case DELETE_RECORDS -> records.delete(caller, (DeleteRecordsRequestData) data);
             case ALTER_CONFIGS -> configs.replace(caller, (AlterConfigsRequestData) data);
             case INCREMENTAL_ALTER_CONFIGS -> configs.alter(caller, (IncrementalAlterConfigsRequestData) data);

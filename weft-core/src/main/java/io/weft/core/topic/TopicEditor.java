@@ -166,7 +166,9 @@ final class TopicEditor {
         return inUse + partitions <= MOST_PARTITIONS_IN_ALL ? partitions : 1;
     }
 
-    void put(Topic topic) {
+    void put(Topic record) {
+        boolean begins = root.view().hasFormat(6) && !record.isDeleted() && !store.isLive(record.name());
+        Topic topic = begins ? record.withBorn(store.nextVersion()) : record;
         Topic before = store.find(topic.name());
         store.put(topic.withReach(before == null ? null : reachOf(before, topic)));
         if (before == null
@@ -195,7 +197,7 @@ final class TopicEditor {
             return create(create);
         }
         Topic topic = store.find(change.topic());
-        if (topic == null || topic.isDeleted()) {
+        if (topic == null || topic.isDeleted() || (change instanceof TopicChange.DeleteExactly exact && exact.born() != topic.born())) {
             throw new TopicChangeRefused(Reason.NOT_FOUND, "there is no topic " + change.topic());
         } else if (change instanceof TopicChange.AddPartitions add) {
             return fitted(addPartitions(topic, add.partitions()));

@@ -211,6 +211,11 @@ final class TopicStore {
         observer.accept(before, topic);
     }
 
+    /** That of the next record that is stored. */
+    long nextVersion() {
+        return version + 1;
+    }
+
     /** Just before the deleted record is stored. */
     void beginDeletion(String name, long viewVersion, boolean asEmpty) {
         note(new Deletion(name, version + 1, viewVersion, asEmpty, Long.MAX_VALUE));

@@ -1,6 +1,6 @@
 package io.weft.kafka.topic;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toSet;
 
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.LeaderEpochs;
@@ -15,7 +15,8 @@ import java.util.AbstractList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
-import java.util.UUID;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.apache.kafka.common.Node;
@@ -25,6 +26,7 @@ import org.apache.kafka.common.message.DescribeClusterResponseData.DescribeClust
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
@@ -38,16 +40,20 @@ import org.jspecify.annotations.Nullable;
 public final class Discovery {
     public static final String NO_TRANSACTIONS = "Weft does not offer transactions: leave transactional.id unset";
 
+    private static final int FIRST_BY_ID = 12;
+
     private final String clusterId;
     private final Supplier<LeaderEpochs> epochs;
     private final Listeners listeners;
     private final TopicTable table;
+    private final TopicIds ids;
 
-    public Discovery(String clusterId, Supplier<LeaderEpochs> epochs, Listeners listeners, TopicTable table) {
+    public Discovery(String clusterId, Supplier<LeaderEpochs> epochs, Listeners listeners, TopicTable table, TopicIds ids) {
         this.epochs = epochs;
         this.clusterId = clusterId;
         this.listeners = listeners;
         this.table = table;
+        this.ids = ids;
     }
 
     public CompletableFuture<MetadataResponseData> metadata(Caller caller, MetadataRequest request) {
@@ -57,9 +63,16 @@ public final class Discovery {
                     .thenApply(fresh -> describe(
                             caller, request.data(), table.names(principal), Errors.UNKNOWN_TOPIC_OR_PARTITION));
         }
+        Set<Uuid> wanted = request.data().topics().stream()
+                .map(MetadataRequestTopic::topicId)
+                .filter(id -> request.version() >= FIRST_BY_ID && !id.equals(Uuid.ZERO_UUID))
+                .collect(toSet());
+        if (!wanted.isEmpty()) {
+            return table.refresh().thenApply(fresh -> describeById(caller, request.data(), wanted));
+        }
         List<String> topics = request.topics().stream().distinct().toList();
         MalformedException.require(
-                topics.stream().allMatch(Objects::nonNull), "Weft finds topics by name, and not by id");
+                topics.stream().allMatch(Objects::nonNull), "a topic needs a name, or from version 12 on an id");
         List<String> creatable = topics.stream()
                 .filter(topic -> request.allowAutoTopicCreation()
                         && principal.may(Right.PUBLISH, topic)
@@ -136,19 +149,26 @@ public final class Discovery {
         return epoch > 0 ? clusterId + "." + epoch : clusterId;
     }
 
-    /** Only with a new id does Java's client take a lower epoch, and librdkafka fewer partitions. */
-    private static Uuid topicId(int epoch, Topic topic) {
-        String identity = epoch + "/" + topic.name() + "/"
-                + topic.spans().get(0).partitions() + (topic.created() > 0 ? "/" + topic.created() : "");
-        UUID id = UUID.nameUUIDFromBytes(identity.getBytes(UTF_8));
-        return new Uuid(id.getMostSignificantBits(), id.getLeastSignificantBits());
-    }
-
     private static MetadataResponseBroker broker(Node node) {
         return new MetadataResponseBroker()
                 .setNodeId(node.id())
                 .setHost(node.host())
                 .setPort(node.port());
+    }
+
+    /** As in Kafka, a request that has an id is not searched for names. */
+    private MetadataResponseData describeById(Caller caller, MetadataRequestData request, Set<Uuid> wanted) {
+        Map<Uuid, Topic> found = ids.find(caller.principal(), wanted);
+        MetadataResponseData response = describe(
+                caller, request, found.values().stream().map(Topic::name).toList(), Errors.UNKNOWN_TOPIC_ID);
+        wanted.stream()
+                .filter(id -> !found.containsKey(id))
+                .forEach(id -> response.topics()
+                        .add(new MetadataResponseTopic()
+                                .setName(null)
+                                .setTopicId(id)
+                                .setErrorCode(Errors.UNKNOWN_TOPIC_ID.code())));
+        return response;
     }
 
     private MetadataResponseData describe(
@@ -192,14 +212,11 @@ public final class Discovery {
                     .setName(topic)
                     .setErrorCode(error.code())
                     .setIsInternal(topic.equals(TopicTable.WHOLE_LOG));
-            if (error == Errors.NONE && found != null && epoch >= 0) {
-                described.setTopicId(topicId(epoch, found));
-            }
             if (request.includeTopicAuthorizedOperations()) {
                 described.setTopicAuthorizedOperations(Operations.onTopic(principal, topic));
             }
             if (error == Errors.NONE) {
-                described.setPartitions(partitions(nodes, home, epoch, topic, partitions));
+                described.setTopicId(TopicIds.of(epoch, found)).setPartitions(partitions(nodes, home, epoch, topic, partitions));
             }
             response.topics().add(described);
         }

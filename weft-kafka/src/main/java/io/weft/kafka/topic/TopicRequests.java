@@ -1,6 +1,8 @@
 package io.weft.kafka.topic;
 
 import static io.weft.kafka.topic.Changes.check;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.apache.kafka.common.internals.Topic.isInternal;
 
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.SharedSettings;
@@ -8,18 +10,20 @@ import io.weft.protocol.admin.SettingsMessages.SettingText;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Principal.Right;
+import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topic.TopicChange;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import org.apache.kafka.common.internals.Topic;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
 import org.apache.kafka.common.message.CreatePartitionsResponseData;
@@ -30,26 +34,31 @@ import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicCon
 import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicConfigs;
 import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResult;
-import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsRequestData.DeleteTopicState;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResult;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ApiError;
+import org.apache.kafka.common.requests.DeleteTopicsRequest;
+import org.jspecify.annotations.Nullable;
 
 /** Creates and deletes topics and adds partitions for Kafka's clients, on the control loop. */
 public final class TopicRequests {
     private static final String OWN_PLACEMENT = "Weft places copies itself: give only a number of partitions";
 
     private final TopicTable table;
+    private final TopicIds ids;
     private final Supplier<SharedSettings> shared;
 
-    public TopicRequests(TopicTable table, Supplier<SharedSettings> shared) {
+    public TopicRequests(TopicTable table, TopicIds ids, Supplier<SharedSettings> shared) {
         this.table = table;
+        this.ids = ids;
         this.shared = shared;
     }
 
     /** Kafka fills these itself. An empty one would tell a monitor that there are no groups. */
     static boolean isKafkasOwn(String topic) {
-        return Topic.isInternal(topic);
+        return isInternal(topic);
     }
 
     public CompletableFuture<CreateTopicsResponseData> create(Caller caller, CreateTopicsRequestData request) {
@@ -63,7 +72,7 @@ public final class TopicRequests {
                         changes.add(() -> creation(caller.principal(), only(topics)), outcome -> {
                             result.setErrorCode(outcome.error().code()).setErrorMessage(outcome.message());
                             if (outcome.isSuccess()) {
-                                describe(topics.get(0), result);
+                                describe(topics.get(0), result.setTopicId(ids.of(name)));
                             }
                         });
                     });
@@ -96,26 +105,53 @@ public final class TopicRequests {
         return changes.submit(request.validateOnly()).thenApply(done -> response);
     }
 
-    public CompletableFuture<DeleteTopicsResponseData> delete(Caller caller, DeleteTopicsRequestData request) {
+    public CompletableFuture<DeleteTopicsResponseData> delete(Caller caller, DeleteTopicsRequest request) {
         DeleteTopicsResponseData response = new DeleteTopicsResponseData();
-        Changes changes = new Changes(table, caller);
-        byName(request.topicNames(), Function.identity())
-                .forEach((name, topics) -> changes.add(
-                        () -> {
-                            Changes.checkAdmin(caller.principal(), name);
-                            return new TopicChange.Delete(only(topics));
-                        },
-                        outcome -> {
-                            if (outcome.is(Errors.UNKNOWN_TOPIC_OR_PARTITION) && Topics.isValid(name)) {
-                                table.recentChanges().onNothingToDelete(name);
-                            }
-                            response.responses()
-                                    .add(new DeletableTopicResult()
-                                            .setName(name)
-                                            .setErrorCode(outcome.error().code())
-                                            .setErrorMessage(outcome.message()));
-                        }));
-        return changes.submit(false).thenApply(done -> response);
+        Set<Uuid> wanted = request.topics().stream()
+                .filter(topic -> topic.name() == null)
+                .map(DeleteTopicState::topicId)
+                .collect(Collectors.toSet());
+        return (wanted.isEmpty() ? completedFuture(null) : table.refresh())
+                .thenCompose(fresh -> {
+                    Map<Uuid, Topic> found = ids.find(caller.principal(), wanted);
+                    Changes changes = new Changes(table, caller);
+                    byName(request.topics(), Function.identity()).forEach((asked, same) -> {
+                        Topic topic = found.get(asked.topicId());
+                        changes.add(
+                                () -> deletion(caller.principal(), only(same), topic),
+                                outcome -> response.responses().add(onDeleted(asked, topic, outcome)));
+                    });
+                    return changes.submit(false);
+                })
+                .thenApply(done -> response);
+    }
+
+    /** {@code found} is the topic that has its id. */
+    private static TopicChange deletion(Principal principal, DeleteTopicState asked, @Nullable Topic found) {
+        check(
+                (asked.name() == null) != asked.topicId().equals(Uuid.ZERO_UUID),
+                Errors.INVALID_REQUEST,
+                "give either a topic's name or its id");
+        if (asked.name() != null) {
+            Changes.checkAdmin(principal, asked.name());
+            return new TopicChange.Delete(asked.name());
+        } else if (found == null) {
+            throw Errors.UNKNOWN_TOPIC_ID.exception();
+        }
+        Changes.checkAdmin(principal, found.name());
+        return new TopicChange.DeleteExactly(found.name(), found.born());
+    }
+
+    private DeletableTopicResult onDeleted(DeleteTopicState asked, @Nullable Topic found, ApiError outcome) {
+        boolean isMissing = outcome.is(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+        if (isMissing && asked.name() != null && Topics.isValid(asked.name())) {
+            table.recentChanges().onNothingToDelete(asked.name());
+        }
+        return new DeletableTopicResult()
+                .setName(found == null ? asked.name() : found.name())
+                .setTopicId(asked.topicId())
+                .setErrorCode((isMissing && asked.name() == null ? Errors.UNKNOWN_TOPIC_ID : outcome.error()).code())
+                .setErrorMessage(outcome.message());
     }
 
     /** As in Kafka, a topic that exists is reported before anything else that is wrong with it. */

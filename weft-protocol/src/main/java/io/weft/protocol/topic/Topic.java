@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param renumbered null unless a recovery or a forced trim has renumbered messages that were gone by then
  * @param reach null unless some floors do not apply in full to Weft's readers yet
  * @param usersFloors the floors of single partitions as users have last raised them, from format 6 on. Retention leaves these alone
+ * @param born the table's version when it was created or came back, or 0 if that was before format 6. Unlike {@code created}, it differs from
+ *     a forebear's even if the log has stood still
  */
 @Sized
 public record Topic(
@@ -39,7 +41,8 @@ public record Topic(
         long deleted,
         @Added @Nullable Renumbered renumbered,
         @Added @Nullable Reach reach,
-        @Added long[] usersFloors) {
+        @Added long[] usersFloors,
+        @Added long born) {
     public static final int MAX_PARTITIONS = 4096;
     public static final long NO_BASE = Long.MAX_VALUE;
     public static final long NOT_DELETED = -1;
@@ -82,7 +85,7 @@ public record Topic(
 
     public static Topic of(String name, long created, long base, int partitions, TopicSettings settings) {
         List<Span> spans = List.of(new Span(0, partitions));
-        return new Topic(name, 0, created, base, spans, List.of(), 0, new long[0], settings, NOT_DELETED, null, null, NO_FLOORS);
+        return new Topic(name, 0, created, base, spans, List.of(), 0, new long[0], settings, NOT_DELETED, null, null, NO_FLOORS, 0);
     }
 
     /** As the successor of a deleted topic of its name, whose counts and offsets go on in it. */
@@ -94,7 +97,7 @@ public record Topic(
             }
         }
         return new Topic(
-                name, version, created, earlier.base, spans, all, floor, floors, settings, deleted, renumbered, reach, usersFloors);
+                name, version, created, earlier.base, spans, all, floor, floors, settings, deleted, renumbered, reach, usersFloors, born);
     }
 
     /** The position from which the messages of its name are counted. */
@@ -248,7 +251,7 @@ public record Topic(
                 settings,
                 deleted,
                 renumbered,
-                reach, usersFloors);
+                reach, usersFloors, born);
     }
 
     public Topic withSpans(List<Span> newSpans) {
@@ -264,7 +267,7 @@ public record Topic(
                 settings,
                 deleted,
                 renumbered,
-                reach, usersFloors);
+                reach, usersFloors, born);
     }
 
     public Topic withFloors(long newFloor, long[] newFloors) {
@@ -280,7 +283,7 @@ public record Topic(
                 settings,
                 deleted,
                 renumbered,
-                reach, usersFloors);
+                reach, usersFloors, born);
     }
 
     public Topic withSettings(TopicSettings newSettings) {
@@ -296,22 +299,26 @@ public record Topic(
                 newSettings,
                 deleted,
                 renumbered,
-                reach, usersFloors);
+                reach, usersFloors, born);
     }
 
     public Topic renumberedFrom(long from, long start) {
         Renumbered now = new Renumbered(from, Math.max(floor, start), floors);
         return new Topic(
-                name, version, created, base, spans, earlierSpans, floor, floors, settings, deleted, now, reach, usersFloors);
+                name, version, created, base, spans, earlierSpans, floor, floors, settings, deleted, now, reach, usersFloors, born);
     }
 
     public Topic withReach(@Nullable Reach next) {
         return new Topic(
-                name, version, created, base, spans, earlierSpans, floor, floors, settings, deleted, renumbered, next, usersFloors);
+                name, version, created, base, spans, earlierSpans, floor, floors, settings, deleted, renumbered, next, usersFloors, born);
     }
 
     public Topic withUsersFloors(long[] next) {
-        return new Topic(name, version, created, base, spans, earlierSpans, floor, floors, settings, deleted, renumbered, reach, next);
+        return new Topic(name, version, created, base, spans, earlierSpans, floor, floors, settings, deleted, renumbered, reach, next, born);
+    }
+
+    public Topic withBorn(long next) {
+        return new Topic(name, version, created, base, spans, earlierSpans, floor, floors, settings, deleted, renumbered, reach, usersFloors, next);
     }
 
     public Topic withDeleted(long position) {
@@ -327,6 +334,6 @@ public record Topic(
                 settings,
                 position,
                 renumbered,
-                reach, usersFloors);
+                reach, usersFloors, born);
     }
 }

@@ -2,6 +2,7 @@ package io.weft.protocol.topic;
 
 import io.weft.protocol.admin.SettingsMessages.SettingText;
 import io.weft.protocol.wire.Added;
+import io.weft.protocol.wire.Since;
 import io.weft.protocol.wire.Sized;
 import io.weft.protocol.wire.Tag;
 import java.util.List;
@@ -62,6 +63,12 @@ public sealed interface TopicChange {
     @Sized
     @Tag(0x70C1A004)
     record Delete(String topic) implements TopicChange {}
+
+    /** The same for the one topic of the name that has this {@link Topic#born}. */
+    @Sized
+    @Since(6)
+    @Tag(0x70C1A007)
+    record DeleteExactly(String topic, long born) implements TopicChange {}
 
     /** Deletes a topic that the sender takes to keep no message. It hides none: any that the root then finds brings the topic back. Only format 4 heeds {@code emptyBelow}. */
     @Sized

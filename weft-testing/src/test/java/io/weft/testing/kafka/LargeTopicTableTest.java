@@ -6,6 +6,8 @@ import io.weft.client.Weft;
 import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.Futures;
 import io.weft.kafka.common.SharedSettings;
+import io.weft.kafka.common.LeaderEpochs;
+import io.weft.kafka.topic.TopicIds;
 import io.weft.kafka.topic.TopicRequests;
 import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.net.Loop;
@@ -36,7 +38,8 @@ class LargeTopicTableTest {
     @Test
     void oneRequestCreatesTopicsUpToTheLimit() {
         start();
-        TopicRequests admin = new TopicRequests(startListener(), () -> SETTINGS);
+        TopicTable own = startListener();
+        TopicRequests admin = new TopicRequests(own, new TopicIds(own, () -> LeaderEpochs.NONE), () -> SETTINGS);
         CreateTopicsRequestData request = new CreateTopicsRequestData();
         names(0, MOST + 7)
                 .forEach(name -> request.topics()

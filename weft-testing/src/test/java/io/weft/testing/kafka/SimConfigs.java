@@ -7,6 +7,8 @@ import io.weft.kafka.common.Caller;
 import io.weft.kafka.common.Futures;
 import io.weft.kafka.common.SharedSettings;
 import io.weft.kafka.topic.ConfigRequests;
+import io.weft.kafka.common.LeaderEpochs;
+import io.weft.kafka.topic.TopicIds;
 import io.weft.kafka.topic.TopicRequests;
 import io.weft.kafka.topic.TopicTable;
 import io.weft.protocol.net.Loop;
@@ -44,7 +46,7 @@ final class SimConfigs {
         this.loop = Objects.requireNonNull(cluster.machine(node).host()).newLoop("kafka");
         Weft weft = Weft.on(List.of(loop), List.of(cluster.machine(node).address()));
         TopicTable table = new TopicTable(loop, weft, node);
-        this.topics = new TopicRequests(table, () -> settings);
+        this.topics = new TopicRequests(table, new TopicIds(table, () -> LeaderEpochs.NONE), () -> settings);
         this.configs = new ConfigRequests(table, () -> settings);
         cluster.world().run(Duration.ofSeconds(1));
     }
