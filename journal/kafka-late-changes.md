@@ -2,11 +2,53 @@
 
 Kafka's admin calls name no revision. One that the network held can land after its client has given it up, and erase a newer topic.
 
-## What a listener can know
+## No exact guard exists for a client that does not retry
 
-Take two runs, in which a connection is silent from the same moment and others do the same things. In one, its client sends a request early, gives it up, and the network holds it.
-In the other, the client sends it just before it arrives. If the connection stays open, every node sees the same bytes at the same times. So a listener must treat both alike, unless it can ask the client again.
-Java's client answers that question by default. librdkafka's admin client repeats nothing.
+Call a guard exact if it makes every call whose client still waits, and none that its client gave up before some later change.
+Take two runs. In both a connection falls silent at time 0, someone else creates the topic `t` at time 2, and "delete `t`" arrives at time 3.
+
+| Run | The client | An exact guard must |
+| --- | --- | --- |
+| Held | Sends at 0 and gives up at 1. The network holds the request, and all that follows it | Refuse |
+| Timely | Sends just before 3, and waits | Delete |
+
+1. The requests are the same bytes. None has a time of sending or a revision. Its timeout is a duration, and its correlation id counts only that connection's requests.
+2. Giving up sends nothing that must arrive. librdkafka keeps the connection, and the end of another client's can be held as the request was.
+3. So up to time 3 every node has had the same input in both runs.
+4. Waiting adds nothing, unless the client speaks. Kafka's protocol lets a broker only answer, and the answer is final for a client that does not retry. TCP's acknowledgements and timestamps come from a kernel or a proxy, which knows nothing of the call.
+5. So the listener does the same in both runs, and is wrong in one.
+
+The proof holds for any call whose meaning depends on when it is made: a setting, a deletion of records up to -1, or a reset of a group. It leaves two ways out.
+
+| Way | Verdict |
+| --- | --- |
+| The call names what it means, so the runs differ in step 1 | Built: [topics' ids](#topics-ids). An offset in place of -1 always did that |
+| Refuse each first copy, and make the repeat under the revision of that refusal | Exact, since the repeat was sent after the refusal. But librdkafka's admin client, and Java's with `retries=0`, would always fail |
+
+Kafka 4.4 has no guard at all. A proxy held librdkafka's call past its timeout, and delivered it after later work:
+
+| Held call | Kafka | Weft 0.5 |
+| --- | --- | --- |
+| Delete a topic, which is deleted by a repeat and created again | Erases it | Spares it |
+| The same with no repeat | Erases it | Erases it |
+| Delete all records, repeated, and five more are stored | Erases them | Spares them |
+| Set a retention, repeated, and then it is raised | Undoes that | Keeps it |
+| Reset or delete a group, which then commits | Undoes that | Keeps it |
+
+So the guards below are guesses, and can refuse an idle tool's timely call once. To remove them would save about 500 lines, and lose four of those five rows. They stay on what deletes or overwrites, and no further one is added.
+Creating a topic, adding partitions and checking settings destroy nothing, so they are not guarded. In 0.5 a creation after a silence took 0.51 s, and Kafka's took 0.03 s. A held creation can now bring back an empty topic, and held partitions can be added to a newer one.
+
+## Topics' ids
+
+Metadata 12, `CreateTopics` 7 and `DeleteTopics` 6 take or give ids. The id of 0.5 was a hash of the history, the name and the log's end at the creation. That is not enough:
+a topic that is deleted and created while the log stands still would have its forebear's. So from format 6 on the record has the table's version at its birth, which the hash covers.
+A listener finds the topic by its id, and the root deletes it only if that version still holds. Older topics keep their ids. A deletion by id fails, and can be repeated, until an upgrade has ended.
+
+| Option, on paper | Why not |
+| --- | --- |
+| Store a random id | Clients need a new id with a new history, and older topics would need a migration |
+| Keep a map from ids to topics | Memory for 100,000 topics at each listener, for a rare call. A request by id hashes every name once instead |
+| Offer the versions of fetches and produces that name ids | No client needs them for the admin calls |
 
 ## The choice
 

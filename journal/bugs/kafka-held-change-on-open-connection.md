@@ -1,6 +1,6 @@
 # A Kafka admin call that the network holds up, while its connection stays open, can undo a later change if no repeat of it has left a sure trace
 
-**Open.** It is what [the fix for late admin calls](peers-late-kafka-admin-call-erases-topic.md) left, and has been narrowed.
+**No fix is possible** for a client that does not retry: see [the proof](../kafka-late-changes.md#no-exact-guard-exists-for-a-client-that-does-not-retry). Kafka has it too. It is what [the fix for late admin calls](peers-late-kafka-admin-call-erases-topic.md) left, and has been narrowed.
 
 **How it showed.** A deletion was held, and repeated at another listener. The topic was created again, and the first copy deleted it.
 
@@ -21,10 +21,10 @@ Other clients are not refused on a guess, since [that failed in plain use](secon
 | A deletion of all records | Its repeat found nothing to delete, and records came afterwards |
 | A change of a setting | Its repeat changed nothing, or the listener learned of the repeat and the later change in one poll |
 | The same from sarama, kafka-python, or a client that does not name itself | Always. They may pick any listener for each call, so the changes in the silence may be their own |
-| A deletion of a topic | The name had been used before, and the topic was deleted and created alike within one poll, while the log stood still |
+| A deletion of a topic by its name | The name had been used before, and the topic was deleted and created alike within one poll, while the log stood still |
 | A commit without a member | Its group was deleted at another coordinator, and this listener had not held it during the silence. [It may as well be new](second-new-groups-first-commit-fails-after-listener-stops.md) |
 
-**What to do.** Close an admin client whose call has timed out, or use Weft's tools. Java's are exposed only for that second.
+**What to do.** Delete topics by id, and records up to a given offset. Otherwise close an admin client whose call has timed out, or use Weft's tools. Java's are exposed only for that second.
 
 **Test.** `KafkaLateChangesTest`, in which `aHeldDeletionWhoseRepeatFoundNothingElsewhereSparesANewerTopic` and, for Java, `evenIfItWasRepeatedAtOnce` are expected to fail. `anIdleToolChangesAndDeletesWhatOthersHaveCreatedAndChanged` is the first one's twin.
 `KafkaTimelyChangesTest.norDoesLibrdkafkas` is expected to fail for a setting.
