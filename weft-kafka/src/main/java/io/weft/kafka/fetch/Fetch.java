@@ -198,13 +198,12 @@ final class Fetch implements ArchiveWalk.Owner<PartitionResponse> {
         return context.extents().find(principal, queries).thenCompose(extents -> {
             for (int i = 0; i < extents.size(); i++) {
                 Bookmark mark = bookmark(admitted.get(i));
-                if (mark != null
-                        && (!mark.scheme().equals(extents.get(i).scheme())
-                                || extents.get(i)
-                                        .hasLostFrom(admitted.get(i).request().fetchOffset()))) {
+                long offset = admitted.get(i).request().fetchOffset();
+                PartitionExtent extent = extents.get(i);
+                if (mark != null && (!mark.scheme().equals(extent.scheme()) || extent.hasLostFrom(offset) || extent.isInDoubt(offset))) {
                     bookmarks.replace(Map.of());
                     return locate(needsStarts);
-                } else if (!needsStarts && needsStart(admitted.get(i), extents.get(i))) {
+                } else if (!needsStarts && needsStart(admitted.get(i), extent)) {
                     return locate(true);
                 }
             }
@@ -274,9 +273,7 @@ final class Fetch implements ArchiveWalk.Owner<PartitionResponse> {
             partitions.add(resumed);
         } else {
             if (extent.isInDoubt(offset)) {
-                LOG.warn(
-                        "A Kafka consumer of {} goes on at the first kept record. No count is left to tell if it has lost any",
-                        wanted.name());
+                LOG.warn("A Kafka consumer of {} goes on, but no count tells if it has lost records", wanted.name());
             }
             // Where offsets are positions, an offset is its own place. Elsewhere it is never beyond that.
             Place from = extent.from(offset);
@@ -319,7 +316,7 @@ final class Fetch implements ArchiveWalk.Owner<PartitionResponse> {
     private static boolean hasOnlyDroppedAhead(PartitionResponse partition) {
         return !partition.isWholeLog()
                 && partition.isDone()
-                && partition.extent.found().position() >= partition.until;
+                && partition.extent.from(0).position() >= partition.until;
     }
 
     /** A consumer that has left a compacted topic's files stays in the log for as long as that has its records. */

@@ -139,15 +139,17 @@ public record PartitionExtent(
      * range" sends a consumer to the end by default.
      */
     public boolean isInDoubt(long offset) {
-        return offset >= former.least && offset < Math.min(former.most, start.offsetAfterLast());
+        long least = Math.max(former.least, isFoundBeforeLoss() ? found.formerOffset() : 0);
+        return offset >= least && offset < Math.min(former.most, start.offsetAfterLast());
     }
 
-    /** Whether the offset that was looked up leads to a record from before a forced trim's loss, and passes none that is lost. */
+    /** Whether the offset that was looked up leads to a record from before a forced trim's loss, and passes none that is known to be lost. */
     public boolean keepsBeforeLoss(long offset) {
-        return found.position() != Place.BOUND
-                && found.position() < start.position()
-                && found.offsetAfterLast() <= offset
-                && offset <= found.offset();
+        return isFoundBeforeLoss() && (found.offsetAfterLast() <= offset || isInDoubt(offset)) && offset <= found.offset();
+    }
+
+    private boolean isFoundBeforeLoss() {
+        return found.position() != Place.BOUND && found.position() < start.position();
     }
 
     /** One past its last record, or {@link #UNKNOWN}. */

@@ -4,11 +4,13 @@ import static java.time.Duration.ofSeconds;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIMESTAMP;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.testing.kafka.SimFetching.Fetched;
 import io.weft.testing.kafka.SimFetching.Seen;
 import io.weft.testing.recovery.DamagedArchive;
 import io.weft.testing.sim.SimDisk;
 import io.weft.testing.sim.SimMachine;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.protocol.Errors;
@@ -107,6 +109,36 @@ class CaughtUpOffsetsTest extends OnRenumberedLog {
         assertThat(fetch(30).records())
                 .extracting(Seen::position)
                 .startsWith(positions().get(30));
+    }
+
+    @Test
+    void inDoubtItSkipsNoFileFromBeforeAForcedTrimsLoss() {
+        start();
+        create(COPIED_SOON);
+        log.publish("other", 200);
+        log.publish("t", 100);
+        log.world.run(ofSeconds(15));
+        cluster.await(listener.deleteRecords(PARTITION, 5));
+        log.publish("t", 10);
+        log.publish("other", 10);
+        BROKERS.forEach(id -> cluster.machine(id).kill());
+        cluster.await(log.weft.admin().forceTrim(315));
+        BROKERS.forEach(cluster::start);
+        cluster.awaitHealthy();
+        listener.expectGaps();
+
+        SimFetching.Connection connection = listener.connect();
+        List<Seen> got = new ArrayList<>();
+        for (long next = 50; next < 300; ) {
+            Fetched fetched = cluster.await(connection.fetch(Map.of(PARTITION, next), 1, 2000)).get(0);
+            assertThat(fetched.error()).isEqualTo(Errors.NONE);
+            assertThat(fetched.next()).isGreaterThan(next);
+            got.addAll(fetched.records());
+            next = fetched.next();
+        }
+
+        assertThat(got).extracting(Seen::position).containsAll(positions().subList(50, 100));
+        assertThat(fetch(4).error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
     }
 
     private void publishAmongOthers() {
