@@ -197,7 +197,9 @@ final class TopicEditor {
             return create(create);
         }
         Topic topic = store.find(change.topic());
-        if (topic == null || topic.isDeleted() || (change instanceof TopicChange.DeleteExactly exact && exact.born() != topic.born())) {
+        if (topic == null
+                || topic.isDeleted()
+                || (change instanceof TopicChange.DeleteExactly exact && exact.born() != topic.born())) {
             throw new TopicChangeRefused(Reason.NOT_FOUND, "there is no topic " + change.topic());
         } else if (change instanceof TopicChange.AddPartitions add) {
             return fitted(addPartitions(topic, add.partitions()));
@@ -213,7 +215,9 @@ final class TopicEditor {
             long claimed = Math.max(root.view().start(), Math.min(root.end(), empty.emptyBelow()));
             return topic.withDeleted(root.view().hasFormat(5) ? root.end() : claimed);
         }
-        return topic.withFloors(root.end(), new long[0]).withUsersFloors(new long[0]).withDeleted(root.end());
+        return topic.withFloors(root.end(), new long[0])
+                .withUsersFloors(new long[0])
+                .withDeleted(root.end());
     }
 
     /** Whether a cluster of format 4 would get a change wrong. */
@@ -311,7 +315,9 @@ final class TopicEditor {
     private Topic raisedByUser(Topic before, Topic after) {
         return root.view().hasFormat(6)
                 ? after.withUsersFloors(IntStream.range(0, Math.max(after.floors().length, before.usersFloors().length))
-                        .mapToLong(i -> after.floor(i) > Math.max(before.floor(i), after.floor()) ? after.floor(i) : before.usersFloor(i))
+                        .mapToLong(i -> after.floor(i) > Math.max(before.floor(i), after.floor())
+                                ? after.floor(i)
+                                : before.usersFloor(i))
                         .toArray())
                 : after;
     }

@@ -377,7 +377,10 @@ final class TopicStore {
                 + (long) SETTING_BYTES * topic.settings().values().size()
                 + (long) SPAN_BYTES
                         * (topic.spans().size() + topic.earlierSpans().size())
-                + (long) Long.BYTES * (topic.floors().length + topic.usersFloors().length + (then == null ? 0 : then.floors().length));
+                + (long) Long.BYTES
+                        * (topic.floors().length
+                                + topic.usersFloors().length
+                                + (then == null ? 0 : then.floors().length));
     }
 
     private static int hash(String name) {

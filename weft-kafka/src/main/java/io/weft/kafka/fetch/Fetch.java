@@ -200,7 +200,10 @@ final class Fetch implements ArchiveWalk.Owner<PartitionResponse> {
                 Bookmark mark = bookmark(admitted.get(i));
                 long offset = admitted.get(i).request().fetchOffset();
                 PartitionExtent extent = extents.get(i);
-                if (mark != null && (!mark.scheme().equals(extent.scheme()) || extent.hasLostFrom(offset) || extent.isInDoubt(offset))) {
+                if (mark != null
+                        && (!mark.scheme().equals(extent.scheme())
+                                || extent.hasLostFrom(offset)
+                                || extent.isInDoubt(offset))) {
                     bookmarks.replace(Map.of());
                     return locate(needsStarts);
                 } else if (!needsStarts && needsStart(admitted.get(i), extent)) {

@@ -145,7 +145,9 @@ public record PartitionExtent(
 
     /** Whether the offset that was looked up leads to a record from before a forced trim's loss, and passes none that is known to be lost. */
     public boolean keepsBeforeLoss(long offset) {
-        return isFoundBeforeLoss() && (found.offsetAfterLast() <= offset || isInDoubt(offset)) && offset <= found.offset();
+        return isFoundBeforeLoss()
+                && (found.offsetAfterLast() <= offset || isInDoubt(offset))
+                && offset <= found.offset();
     }
 
     private boolean isFoundBeforeLoss() {

@@ -69,7 +69,9 @@ public final class Conflicts {
     private static Stream<Part> parts(ApiMessage request) {
         if (request instanceof DeleteTopicsRequestData delete) {
             // A deletion by id takes no newer topic, however late it comes.
-            return Stream.concat(delete.topicNames().stream(), delete.topics().stream().flatMap(topic -> Stream.ofNullable(topic.name())))
+            return Stream.concat(
+                            delete.topicNames().stream(),
+                            delete.topics().stream().flatMap(topic -> Stream.ofNullable(topic.name())))
                     .map(name -> new Part(name, events -> events.contains(new Deleted()), any -> true));
         } else if (request instanceof DeleteRecordsRequestData delete) {
             return delete.topics().stream().map(Conflicts::ofRecords);

@@ -14,8 +14,8 @@ import io.weft.protocol.wire.MalformedException;
 import java.util.AbstractList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Objects;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -48,7 +48,8 @@ public final class Discovery {
     private final TopicTable table;
     private final TopicIds ids;
 
-    public Discovery(String clusterId, Supplier<LeaderEpochs> epochs, Listeners listeners, TopicTable table, TopicIds ids) {
+    public Discovery(
+            String clusterId, Supplier<LeaderEpochs> epochs, Listeners listeners, TopicTable table, TopicIds ids) {
         this.epochs = epochs;
         this.clusterId = clusterId;
         this.listeners = listeners;
@@ -216,7 +217,9 @@ public final class Discovery {
                 described.setTopicAuthorizedOperations(Operations.onTopic(principal, topic));
             }
             if (error == Errors.NONE) {
-                described.setTopicId(TopicIds.of(epoch, found)).setPartitions(partitions(nodes, home, epoch, topic, partitions));
+                described
+                        .setTopicId(TopicIds.of(epoch, found))
+                        .setPartitions(partitions(nodes, home, epoch, topic, partitions));
             }
             response.topics().add(described);
         }

@@ -85,7 +85,21 @@ public record Topic(
 
     public static Topic of(String name, long created, long base, int partitions, TopicSettings settings) {
         List<Span> spans = List.of(new Span(0, partitions));
-        return new Topic(name, 0, created, base, spans, List.of(), 0, new long[0], settings, NOT_DELETED, null, null, NO_FLOORS, 0);
+        return new Topic(
+                name,
+                0,
+                created,
+                base,
+                spans,
+                List.of(),
+                0,
+                new long[0],
+                settings,
+                NOT_DELETED,
+                null,
+                null,
+                NO_FLOORS,
+                0);
     }
 
     /** As the successor of a deleted topic of its name, whose counts and offsets go on in it. */
@@ -97,7 +111,20 @@ public record Topic(
             }
         }
         return new Topic(
-                name, version, created, earlier.base, spans, all, floor, floors, settings, deleted, renumbered, reach, usersFloors, born);
+                name,
+                version,
+                created,
+                earlier.base,
+                spans,
+                all,
+                floor,
+                floors,
+                settings,
+                deleted,
+                renumbered,
+                reach,
+                usersFloors,
+                born);
     }
 
     /** The position from which the messages of its name are counted. */
@@ -251,7 +278,9 @@ public record Topic(
                 settings,
                 deleted,
                 renumbered,
-                reach, usersFloors, born);
+                reach,
+                usersFloors,
+                born);
     }
 
     public Topic withSpans(List<Span> newSpans) {
@@ -267,7 +296,9 @@ public record Topic(
                 settings,
                 deleted,
                 renumbered,
-                reach, usersFloors, born);
+                reach,
+                usersFloors,
+                born);
     }
 
     public Topic withFloors(long newFloor, long[] newFloors) {
@@ -283,7 +314,9 @@ public record Topic(
                 settings,
                 deleted,
                 renumbered,
-                reach, usersFloors, born);
+                reach,
+                usersFloors,
+                born);
     }
 
     public Topic withSettings(TopicSettings newSettings) {
@@ -299,26 +332,82 @@ public record Topic(
                 newSettings,
                 deleted,
                 renumbered,
-                reach, usersFloors, born);
+                reach,
+                usersFloors,
+                born);
     }
 
     public Topic renumberedFrom(long from, long start) {
         Renumbered now = new Renumbered(from, Math.max(floor, start), floors);
         return new Topic(
-                name, version, created, base, spans, earlierSpans, floor, floors, settings, deleted, now, reach, usersFloors, born);
+                name,
+                version,
+                created,
+                base,
+                spans,
+                earlierSpans,
+                floor,
+                floors,
+                settings,
+                deleted,
+                now,
+                reach,
+                usersFloors,
+                born);
     }
 
     public Topic withReach(@Nullable Reach next) {
         return new Topic(
-                name, version, created, base, spans, earlierSpans, floor, floors, settings, deleted, renumbered, next, usersFloors, born);
+                name,
+                version,
+                created,
+                base,
+                spans,
+                earlierSpans,
+                floor,
+                floors,
+                settings,
+                deleted,
+                renumbered,
+                next,
+                usersFloors,
+                born);
     }
 
     public Topic withUsersFloors(long[] next) {
-        return new Topic(name, version, created, base, spans, earlierSpans, floor, floors, settings, deleted, renumbered, reach, next, born);
+        return new Topic(
+                name,
+                version,
+                created,
+                base,
+                spans,
+                earlierSpans,
+                floor,
+                floors,
+                settings,
+                deleted,
+                renumbered,
+                reach,
+                next,
+                born);
     }
 
     public Topic withBorn(long next) {
-        return new Topic(name, version, created, base, spans, earlierSpans, floor, floors, settings, deleted, renumbered, reach, usersFloors, next);
+        return new Topic(
+                name,
+                version,
+                created,
+                base,
+                spans,
+                earlierSpans,
+                floor,
+                floors,
+                settings,
+                deleted,
+                renumbered,
+                reach,
+                usersFloors,
+                next);
     }
 
     public Topic withDeleted(long position) {
@@ -334,6 +423,8 @@ public record Topic(
                 settings,
                 position,
                 renumbered,
-                reach, usersFloors, born);
+                reach,
+                usersFloors,
+                born);
     }
 }

@@ -130,7 +130,8 @@ class CaughtUpOffsetsTest extends OnRenumberedLog {
         SimFetching.Connection connection = listener.connect();
         List<Seen> got = new ArrayList<>();
         for (long next = 50; next < 300; ) {
-            Fetched fetched = cluster.await(connection.fetch(Map.of(PARTITION, next), 1, 2000)).get(0);
+            Fetched fetched = cluster.await(connection.fetch(Map.of(PARTITION, next), 1, 2000))
+                    .get(0);
             assertThat(fetched.error()).isEqualTo(Errors.NONE);
             assertThat(fetched.next()).isGreaterThan(next);
             got.addAll(fetched.records());

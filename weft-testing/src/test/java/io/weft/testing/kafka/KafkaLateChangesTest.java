@@ -214,7 +214,8 @@ class KafkaLateChangesTest extends OnThreeListeners {
         try (Line creator = named(1, "apache-kafka-java", "4")) {
             Thread.sleep(HELD_MS);
             topics().delete("dropped").join();
-            assertThat(creator.call(creation("dropped"), 4, CreateTopicsResponseData.class).topics())
+            assertThat(creator.call(creation("dropped"), 4, CreateTopicsResponseData.class)
+                            .topics())
                     .allMatch(made -> made.errorCode() == 0);
         }
         assertThat(exists("dropped")).isTrue();

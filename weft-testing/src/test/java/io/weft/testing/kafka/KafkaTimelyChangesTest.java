@@ -180,7 +180,8 @@ class KafkaTimelyChangesTest extends OnThreeListeners {
         try (KafkaProducer<String, String> producer = cluster.producer();
                 Line tool = idle(1, "librdkafka")) {
             for (int i = 0; i < 20; i++) {
-                producer.send(new ProducerRecord<>("shrunk", 0, null, "x".repeat(1000))).get();
+                producer.send(new ProducerRecord<>("shrunk", 0, null, "x".repeat(1000)))
+                        .get();
             }
             topics().set("shrunk", Map.of("retention.bytes", "1")).join();
             while (topics().records(List.of("shrunk")).join().get(0).highestFloor() == 0) {

@@ -76,7 +76,8 @@ class KafkaTopicIdsTest extends OnThreeListeners {
         topics().delete("raced").join();
         topics().create("raced", Map.of()).join();
 
-        assertThat(topics().change(List.of(new TopicChange.DeleteExactly("raced", first.born())), false).join())
+        assertThat(topics().change(List.of(new TopicChange.DeleteExactly("raced", first.born())), false)
+                        .join())
                 .extracting(Refused::change, Refused::reason)
                 .containsExactly(tuple(0, Reason.NOT_FOUND));
         assertThat(record("raced").isDeleted()).isFalse();
@@ -106,7 +107,9 @@ class KafkaTopicIdsTest extends OnThreeListeners {
     }
 
     private static Uuid create(Admin admin, String name) throws Exception {
-        return admin.createTopics(List.of(new NewTopic(name, 1, (short) 1))).topicId(name).get();
+        return admin.createTopics(List.of(new NewTopic(name, 1, (short) 1)))
+                .topicId(name)
+                .get();
     }
 
     private static DeleteTopicState byId(Uuid id) {
@@ -114,11 +117,12 @@ class KafkaTopicIdsTest extends OnThreeListeners {
     }
 
     private static Errors delete(Line line, DeleteTopicState topic) throws IOException {
-        return Errors.forCode(line.call(new DeleteTopicsRequestData().setTopics(List.of(topic)), 6, DeleteTopicsResponseData.class)
-                .responses()
-                .iterator()
-                .next()
-                .errorCode());
+        return Errors.forCode(
+                line.call(new DeleteTopicsRequestData().setTopics(List.of(topic)), 6, DeleteTopicsResponseData.class)
+                        .responses()
+                        .iterator()
+                        .next()
+                        .errorCode());
     }
 
     private static Topic record(String name) {
