@@ -1,5 +1,5 @@
 /*
- * Stripes: a log of N messages with two keys, a head, a copy, and a reader that merges what they send.
+ * Stripes (journal/stripes.md): a log of N messages with two keys, a head, a copy, and a reader that merges what they send.
  *
  * A piece, a block and an answer each name the positions and the keys that they cover. Nobody here agrees on a cut. The head begins a
  * block anywhere and for any keys, so it stands for every head in turn, and for a rebuilding. The copy keeps what an earlier head sealed.
