@@ -133,6 +133,7 @@ public final class ProductSimulation {
 
     private void audit() {
         stage.cluster.awaitHealthy();
+        stage.cluster.awaitStatus("all is in two racks", report -> report.segmentsInTooFewRacks() == 0);
         stage.note("an audit begins");
         audience.audit();
         watch.awaitFloors();

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weft.core.archive.ArchiveCover;
 import io.weft.core.archive.ArchiveRegistry;
 import io.weft.core.archive.FileEntry;
+import io.weft.core.cluster.RackRule;
 import io.weft.core.root.RootPart;
 import io.weft.core.root.RootState;
 import io.weft.core.topic.TopicRegistry;
 import io.weft.core.view.ArchiveBounds;
+import io.weft.core.view.ClusterView;
 import io.weft.protocol.topic.Topic;
 import java.time.Duration;
 import java.util.HashMap;
@@ -64,6 +66,8 @@ final class RootWatch {
         private final Map<String, Topic> topics = new HashMap<>();
         private Map<String, Long> copiedEnds = Map.of();
         private long start;
+        private long nextSegment = Long.MAX_VALUE;
+        private long version;
 
         Voter(RootState root) {
             this.root = root;
@@ -71,6 +75,7 @@ final class RootWatch {
 
         void check(List<RootPart> parts) {
             commands++;
+            checkRacks(root.view());
             checkStart(ArchiveBounds.logStart(root.view()));
             ArchiveRegistry archive = part(parts, ArchiveRegistry.class);
             for (Topic topic : part(parts, TopicRegistry.class).all()) {
@@ -79,6 +84,23 @@ final class RootWatch {
             }
             cover.check(archive).stream().filter(gaps::add).forEach(removals::onGap);
             copiedEnds = ArchiveCover.copiedEnds(archive);
+        }
+
+        /** A command that registers a segment makes one change. A snapshot may bring older segments. */
+        private void checkRacks(ClusterView view) {
+            if (view.version() == version + 1 && RackRule.twoCount(view, root.faults() + 1)) {
+                view.unclosedSegments().values().stream()
+                        .filter(segment -> segment.id() >= nextSegment)
+                        .forEach(segment -> assertThat(segment.replicas().stream()
+                                        .map(replica -> view.members()
+                                                .get(replica.node())
+                                                .rack())
+                                        .distinct())
+                                .as("the racks of %s", segment)
+                                .hasSizeGreaterThan(1));
+            }
+            nextSegment = view.nextSegment();
+            version = view.version();
         }
 
         private void checkStart(long next) {

@@ -56,6 +56,9 @@ final class Stage implements SimClients {
         if (random.nextInt(3) == 0) {
             cluster.addNode(oneOf("archiver", "broker", "broker,sequencer"));
         }
+        if (seed % 3 == 0) {
+            cluster.ids().forEach(node -> cluster.set(node, "rack", node < 3 ? "a" : "b"));
+        }
         cluster.machines().forEach(machine -> machine.limitMemory(MemoryUse.ARCHIVE_WRITES, 2 << 20));
     }
 
