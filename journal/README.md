@@ -36,6 +36,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [Can the stall of a new owner, leader or restarted node be warmed away?](cold-code.md) | Not by enough. Preloading, a class archive and a rehearsal were all left out |
 | [How does a running cluster change its formats?](upgrades.md) | By one committed switch, once every member runs the new release |
 | [How does a cluster go on after a loss beyond f?](recovery.md) | By a recovery that names its loss first, or from a backup. Both begin a new history, to which clients are bound |
+| [When must copies be in two racks?](two-racks.md) | Whenever two racks count, hedges included |
 
 ## Storage
 
@@ -78,6 +79,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [Can a recovery keep what only a topic's file has?](substitutes.md) | Yes: it stores new batches, which fill the holes |
 | [What goes on while the object store is away?](store-away.md) | All that does not need it. A node that alone is cut off reads through others |
 | [What does a failed disk call prove?](failed-disk-calls.md) | Nothing. Rival copies stay until one has been read back |
+| [How can floors and partitions leave a compacted key one history?](one-history.md) | A cleaning flags what another partition replaces, floors reach only as far as it has come, and what a reader passes over comes from files |
 
 ## Publishing
 
@@ -109,6 +111,8 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [How does ordering stay cheap with 48 brokers and single messages?](ordering-rounds.md) | Its rounds slow down as the cluster grows, and index servers fetch slices further ahead |
 | [What do nodes allocate?](allocation.md) | Little, since slices and epochs are encoded once and passed on as bytes |
 | [How do bytes cross sockets with few copies?](transport.md) | On Netty, with a loop and a frame decoder of our own |
+| [Why did the same build peak at 500,000 one day and a million the next?](size-of-the-files.md) | The test disk halves once the files pass about 5 GB. Every system now gets the same size |
+| [What would a redesign of the write path gain?](write-path-bounds.md) | A fifth of the cores, from one loop for a lane. No quick change raised the rate that holds 20 ms |
 
 ## Reading
 
@@ -166,6 +170,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [What became of the faults in the project's own records?](records.md) | A verdict on each of 82 |
 | [Which runs gave the figures of release 0.4?](runs-of-0.4.md) | Each run, with 0.3 and BookKeeper beside it |
 | [What breaks on hundreds of machines?](many-machines.md) | Uneven brokers, cold code, resends after a failure, and nodes that crowd the root |
+| [Which tests did release 0.6 replace?](replaced-tests-0.6.md) | Each with its reason, and a verdict from someone who did not write it |
 
 ## Bugs
 

@@ -4,16 +4,11 @@ Each file says how the bug showed, its cause, its fix, its test and what the fix
 
 ## Open, in whole or in part
 
-Each has an `@ExpectedToFail` test, and a line under the [known issues](../../README.md#known-issues).
+Each has a line under the [known issues](../../docs/known-issues.md), and an `@ExpectedToFail` test unless its file says otherwise.
 
 | Bug | What happened |
 | --- | --- |
 | [backup-refused-in-upgrade-with-bucket](backup-refused-in-upgrade-with-bucket.md) | During an upgrade from 0.4, this release's command does not back up a cluster that has an object store |
-| [bucket-device-clone-deletes-objects](bucket-device-clone-deletes-objects.md) | A clone of an idle cluster's whole machines, at the same addresses, can delete that cluster's objects |
-| [fifth-kafka-tombstone-of-moved-key-dropped-untold](fifth-kafka-tombstone-of-moved-key-dropped-untold.md) | A reader can keep a moved key, untold, if its hidden tombstone names a partition and follows a newer value |
-| [floor-hides-tombstone-in-other-partition](floor-hides-tombstone-in-other-partition.md) | A deleted key comes back when a size or `DeleteRecords` hides its tombstone, and its value is in another partition |
-| [forced-trim-past-every-sample-resets-commits](forced-trim-past-every-sample-resets-commits.md) | A forced trim almost to the log's end, or a recovery that lost all stored counts, put Kafka commits out of range that had lost nothing |
-| [fourth-held-purge-with-retention-bytes-erases](fourth-held-purge-with-retention-bytes-erases.md) | If a topic has `retention.bytes`, librdkafka's held deletion of all records erases newer ones, although it was repeated meanwhile |
 | [fourth-own-purge-refused-after-listener-stops](fourth-own-purge-refused-after-listener-stops.md) | After a partition's leader has moved, librdkafka's deletion of all its records can fail once because of the client's own earlier one |
 | [groups-key-or-until-reader-told-falsely](groups-key-or-until-reader-told-falsely.md) | A reader of one key, or with an end, can be stopped by a trim of messages that it would never return |
 | [groups-share-told-of-message-hidden-before](groups-share-told-of-message-hidden-before.md) | A reader of a share of the keys gets `TrimmedException` for a message that was hidden before it began |
@@ -23,21 +18,20 @@ Each has an `@ExpectedToFail` test, and a line under the [known issues](../../RE
 | [kafka-java-admin-a-second-away-never-deletes](kafka-java-admin-a-second-away-never-deletes.md) | Over a link with a round trip of a second or more, Java's Kafka admin client cannot make some deletions |
 | [kafka-short-lived-producers-use-up-names](kafka-short-lived-producers-use-up-names.md) | Thirty runs of a short job with an idempotent Kafka producer use up the names, and new producers are refused for hours |
 | [kafka-topic-listing-repeats-nodes](kafka-topic-listing-repeats-nodes.md) | After listeners change, librdkafka's next listing of topics can repeat brokers, some at another's address |
-| [ledger-repeat-stored-twice-after-topic-recreated](ledger-repeat-stored-twice-after-topic-recreated.md) | A conditional POST with an Idempotency-Key is stored twice if its topic is deleted and created again |
-| [model-hidden-tombstone-shown](model-hidden-tombstone-shown.md) | A reader that has got over eight moved keys can get a hidden tombstone of another key |
 | [old-conditions-stall-after-takeover](publishing/old-conditions-stall-after-takeover.md) | After a takeover, conditions with old positions wait for seconds |
 | [order-even-overload-moves-roles](order-even-overload-moves-roles.md) | On equally thin links that ordering itself fills, the lead and shards move, and running nodes are declared dead |
-| [overwritten-value-returns-in-the-log](overwritten-value-returns-in-the-log.md) | A reader of the log ends on a key's older value, if the newer one is hidden in a partition that was added |
 | [probe-kept-reset-false-loss-again](probe-kept-reset-false-loss-again.md) | After a reset to `kept:0`, a group can be told of dropped tombstones in a topic that it adds and has never read |
 | [recovery-reader-told-of-false-loss](recovery-reader-told-of-false-loss.md) | After a recovery, a reader below the brokers' first position was told of a loss that it did not have |
 | [retention-lags-through-constant-restarts](retention-lags-through-constant-restarts.md) | Retention lags by several seconds while reads are slow and the leader restarts every second |
 | [retest-java-admin-without-retries-fails](retest-java-admin-without-retries-fails.md) | Java's Kafka admin client with `retries=0` fails a change on a connection that was idle while its topic or group changed |
-| [rights-kafka-flood-fails-stored-records](rights-kafka-flood-fails-stored-records.md) | Under a lasting flood over its quota, Kafka's producer reports many stored records as failed |
-| [second-bookmark-in-files-excuses-tombstone-of-log-value](second-bookmark-in-files-excuses-tombstone-of-log-value.md) | A program that read on into the log, and then resumes from a bookmark in the archive, can miss a deletion untold |
 | [second-first-bookmark-false-loss](second-first-bookmark-false-loss.md) | A bookmark from before the first poll, at a position before its topic's creation, is told of tombstones that had already gone |
 | [slow-reader-told-of-losses-for-ever](slow-reader-told-of-losses-for-ever.md) | A reader in the archive gets nowhere while each `seek(e.start())` is overtaken by a further loss |
 | [small-reads-get-reader-cut-off](small-reads-get-reader-cut-off.md) | A slow reader is disconnected when the memory for answers fills while its small reads are on the disk |
-| [third-substitutes-make-retention-trim-log](third-substitutes-make-retention-trim-log.md) | What a recovery puts back can be larger than what was lost, so `retention.bytes` trims intact messages |
+| [report-blocked-log-output-hangs-shard](report-blocked-log-output-hangs-shard.md) | A node whose log output is blocked takes shards and never serves them |
+| [report-drained-listener-keeps-its-producers](report-drained-listener-keeps-its-producers.md) | A drained listener keeps its Kafka producers, and they hang when it stops |
+| [report-expired-node-keeps-kafka-partitions](report-expired-node-keeps-kafka-partitions.md) | A node whose certificate has expired keeps its Kafka partitions, and status shows nothing |
+| [report-reader-waits-20-s-on-dead-connections](report-reader-waits-20-s-on-dead-connections.md) | A reader whose connections die silently waits 20 s, though new ones would work |
+| [use-hung-member-blocks-standby](use-hung-member-blocks-standby.md) | A member whose work hangs keeps its keys without limit, and its standby never takes over |
 
 ## Limits, and other programs' behaviour
 
@@ -51,8 +45,6 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [kafkajs-equal-sends-lost-at-restart](kafkajs/kafkajs-equal-sends-lost-at-restart.md) | An idempotent kafkajs lost an acknowledged record after a restart, if its records were equal | [kafkajs](../../docs/kafka-limits.md#kafkajs). The loss is fixed, but a retry can fail |
 | [kafkajs-stays-at-hung-home](kafkajs/kafkajs-stays-at-hung-home.md) | kafkajs stays at a home that hangs | [kafkajs](../../docs/kafka-limits.md#kafkajs) |
 | [kafka-producers-use-up-names](kafka/kafka-producers-use-up-names.md) | Kafka producers that had gone used up the names that Weft's own publishers need | [Forgotten producers](../../docs/kafka-limits.md#forgotten-producers) |
-| [absent-node-keeps-replaced-keys-good](rights/absent-node-keeps-replaced-keys-good.md) | After a restore, one absent node kept the others' replaced keys good | [Keys of nodes](../../docs/security.md#keys-of-nodes) |
-| [restore-on-new-host-revokes-voters-key](rights/restore-on-new-host-revokes-voters-key.md) | A restore with one node on a new host revoked a key that another node had | [Keys of nodes](../../docs/security.md#keys-of-nodes) |
 
 ## Not reproduced
 
@@ -63,6 +55,38 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [restore-revokes-shared-key](rights/restore-revokes-shared-key.md) | A restore was suspected of revoking a shared key that an absent node still needs |
 | [sealed-copies-differ](storage/sealed-copies-differ.md) | Sealed copies of a segment differed between nodes |
 | [seek-after-trim-keeps-position-past-end](reading/seek-after-trim-keeps-position-past-end.md) | The seek that follows a trim was suspected of keeping a position past the end of the log |
+
+## Fixed in 0.6
+
+| Bug | What happened |
+| --- | --- |
+| [absent-node-keeps-replaced-keys-good](rights/absent-node-keeps-replaced-keys-good.md) | After a restore, one absent node kept the others' replaced keys good |
+| [bucket-device-clone-deletes-objects](bucket-device-clone-deletes-objects.md) | A clone of an idle cluster's whole machines, at the same addresses, can delete that cluster's objects |
+| [fifth-kafka-tombstone-of-moved-key-dropped-untold](fifth-kafka-tombstone-of-moved-key-dropped-untold.md) | A reader can keep a moved key, untold, if its hidden tombstone names a partition and follows a newer value |
+| [floor-hides-tombstone-in-other-partition](floor-hides-tombstone-in-other-partition.md) | A deleted key comes back when a size or `DeleteRecords` hides its tombstone, and its value is in another partition |
+| [forced-trim-past-every-sample-resets-commits](forced-trim-past-every-sample-resets-commits.md) | A forced trim almost to the log's end, or a recovery that lost all stored counts, put Kafka commits out of range that had lost nothing |
+| [fourth-held-purge-with-retention-bytes-erases](fourth-held-purge-with-retention-bytes-erases.md) | If a topic has `retention.bytes`, librdkafka's held deletion of all records erases newer ones, although it was repeated meanwhile |
+| [ledger-repeat-stored-twice-after-topic-recreated](ledger-repeat-stored-twice-after-topic-recreated.md) | A conditional POST with an Idempotency-Key is stored twice if its topic is deleted and created again |
+| [model-hidden-tombstone-shown](model-hidden-tombstone-shown.md) | A reader that has got over eight moved keys can get a hidden tombstone of another key |
+| [model-plan-for-lost-object-never-ends](model-plan-for-lost-object-never-ends.md) | A recovery's plan for a lost object never ends |
+| [outside-403-hides-missing-object](outside-403-hides-missing-object.md) | Where a missing object gave 403, one lost object stopped the whole archive |
+| [outside-empty-listing-gives-up-archive](outside-empty-listing-gives-up-archive.md) | One blank answer to a listing made a recovery give up the whole archived log |
+| [outside-kubernetes-rollout-stops-cluster](outside-kubernetes-rollout-stops-cluster.md) | A Kubernetes rollout stopped a second node while one was down |
+| [outside-noexec-tmp-read-stops-nodes](outside-noexec-tmp-read-stops-nodes.md) | With a noexec temporary folder, reading a zstd message over HTTP stops the node |
+| [outside-uring-eagain-stops-node](outside-uring-eagain-stops-node.md) | One EAGAIN from io_uring stops a voter |
+| [overwritten-value-returns-in-the-log](overwritten-value-returns-in-the-log.md) | A reader of the log ends on a key's older value, if the newer one is hidden in a partition that was added |
+| [refused-objects-delay-later-deletions](refused-objects-delay-later-deletions.md) | Objects that the store refused to delete delayed the deletion of later ones |
+| [report-ready-before-copies-are-back](report-ready-before-copies-are-back.md) | `/ready` let the next node go before the copies were back |
+| [report-silent-first-server-stalls-commands](report-silent-first-server-stalls-commands.md) | `weft status` takes over 20 s if the first of its servers is silent |
+| [restore-on-new-host-revokes-voters-key](rights/restore-on-new-host-revokes-voters-key.md) | A restore with one node on a new host revoked a key that another node had |
+| [review-floor-past-value-drops-tombstone](review-floor-past-value-drops-tombstone.md) | A group kept a deleted key, untold, once a floor passed the key's value in another partition |
+| [rights-kafka-flood-fails-stored-records](rights-kafka-flood-fails-stored-records.md) | Under a lasting flood over its quota, Kafka's producer reports many stored records as failed |
+| [scale-lost-zone-loses-acknowledged](scale-lost-zone-loses-acknowledged.md) | After congestion, one zone held every copy, and status said that all was well |
+| [second-bookmark-in-files-excuses-tombstone-of-log-value](second-bookmark-in-files-excuses-tombstone-of-log-value.md) | A program that read on into the log, and then resumes from a bookmark in the archive, can miss a deletion untold |
+| [stress-emptied-compacted-topic-cannot-be-deleted](stress-emptied-compacted-topic-cannot-be-deleted.md) | `weft topics delete` never takes a topic that compaction has emptied |
+| [stress-recover-with-both-flags-fails](stress-recover-with-both-flags-fails.md) | `weft admin recover --accept-data-loss --accept-repeats` recovered, then failed, and accepted no repeats |
+| [third-substitutes-make-retention-trim-log](third-substitutes-make-retention-trim-log.md) | What a recovery puts back can be larger than what was lost, so `retention.bytes` trims intact messages |
+| [use-describe-lag-on-wrong-member](use-describe-lag-on-wrong-member.md) | `groups describe` showed lag on a member that had no slots |
 
 ## Fixed in 0.5
 
