@@ -127,6 +127,9 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [How does a commit say which work is done?](receipts.md) | By a receipt that names the pass. A call that could mean two things is refused |
 | [Who knows which losses a reader has accepted?](accepted-losses.md) | Each slot's position, which a group commits with its marks |
 | [Where does a reset to the start lead?](pending-resets.md) | The next member works that out for its own topics |
+| [What does a delivered byte cost in 0.5?](cost-of-readers.md) | Several times what TCP takes, since work is done for each reader that could be done once |
+| [Why do late readers lose ground?](late-readers.md) | They share one budget, which goes by the age of the bytes |
+| [How do hundreds of groups follow the log for the cost of its bytes?](stripes.md) | Heads sort it once into blocks, and whatever is sent names what it covers. Designed and modelled, not built |
 
 ## Kafka's clients
 

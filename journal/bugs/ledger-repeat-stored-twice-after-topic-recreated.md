@@ -13,6 +13,9 @@ also reaches into a trimmed part that may be younger than `name.expiry`, the ans
 The age comes from the clock of topics' retention, which is running time and errs on the young side. It now also runs while the cluster has a conditional name and messages that have not expired.
 So nothing new is stored, and a log that keeps `name.expiry` or more refuses nobody.
 
+An independent test then found the race that this left: the topic is deleted and created between the search and the publish. Through a paused node, 5 of 150 requests were stored twice, and others got 404.
+The client raises a condition past a deleted topic by itself, so the gateway now tells it how far it has searched. If the topic begins later, or is gone, the gateway searches again.
+
 **Tests.** In `HttpRepeatsTest`, `norIsItStoredAgainOnceTheLogHasTrimmedThatAttempt` fails without the fix. Its neighbours cover a partial trim, and the expiry.
 
 **Cost.** Each conditional POST with a key asks the root for its topic first. One whose position lies before a deletion also reads its key's slot in the old topic, or asks the root for the age.

@@ -22,6 +22,7 @@ public final class ConditionalBatch {
     final byte[] key;
     final long unchangedSince;
     int tag;
+    long deletedEnd = Long.MAX_VALUE;
     long timeoutNs = TimeUnit.SECONDS.toNanos(30);
     private final List<Entry> entries = new ArrayList<>(1);
     private int bytes = Batches.HEADER_BYTES;
@@ -74,6 +75,12 @@ public final class ConditionalBatch {
     /** For Weft's own use: has its messages' sequences show a number, which no copy of a message can carry along. */
     public ConditionalBatch tag(int number) {
         tag = tagOf(number);
+        return this;
+    }
+
+    /** For Weft's own use: the call passes over deleted topics of its name only below this position, and else fails as {@code FENCED}. */
+    public ConditionalBatch passDeletedBelow(long position) {
+        deletedEnd = position;
         return this;
     }
 

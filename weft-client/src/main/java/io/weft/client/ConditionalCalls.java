@@ -201,6 +201,7 @@ final class ConditionalCalls {
         private final String topic;
         private final byte[] key;
         private final int reservedBytes;
+        private final long deletedEnd;
         private final KeyedBatch batch;
         private long unchangedSince;
 
@@ -224,6 +225,7 @@ final class ConditionalCalls {
             this.key = messages.key.clone();
             this.unchangedSince = messages.unchangedSince;
             this.timeoutNs = messages.timeoutNs;
+            this.deletedEnd = messages.deletedEnd;
             this.reservedBytes = reservedBytes;
             int routing = Routing.ofKey(key);
             this.batch = new KeyedBatch(messages.encode(loop, routing), routing, startNs, this);
@@ -264,6 +266,14 @@ final class ConditionalCalls {
                 fail(new Failure(
                         Failure.Code.INVALID,
                         "position " + unchangedSince + " is past the end of the log: use one up to " + sentAfter));
+            } else {
+                sendPast(origin);
+            }
+        }
+
+        private void sendPast(long origin) {
+            if (origin > Math.max(unchangedSince, deletedEnd)) {
+                refuse(new Failure(Failure.Code.FENCED, "the topic " + topic + " has been created again"));
             } else {
                 send(origin);
             }
@@ -352,7 +362,7 @@ final class ConditionalCalls {
                     startNs,
                     () -> {
                         if (origin.get() > position) {
-                            send(origin.get());
+                            sendPast(origin.get());
                         } else {
                             refuse.run();
                         }

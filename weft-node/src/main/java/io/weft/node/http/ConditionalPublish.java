@@ -21,6 +21,7 @@ import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -65,12 +66,33 @@ final class ConditionalPublish {
 
     /** Gives the position of the first message. */
     CompletableFuture<Long> start() {
-        return mark == null
-                ? publish()
-                : records()
-                        .thenComposeAsync(this::ownInDeleted, loop)
-                        .thenCompose(own ->
-                                own.map(CompletableFuture::completedFuture).orElseGet(this::publish));
+        return mark == null ? publish(Long.MAX_VALUE) : unlessInDeleted(this::publishOnce);
+    }
+
+    private CompletableFuture<Long> unlessInDeleted(Function<List<Topic>, CompletableFuture<Long>> otherwise) {
+        return records()
+                .thenComposeAsync(
+                        records -> ownInDeleted(records)
+                                .thenComposeAsync(
+                                        own -> own.map(CompletableFuture::completedFuture)
+                                                .orElseGet(() -> otherwise.apply(records)),
+                                        loop),
+                        loop);
+    }
+
+    /** Its condition passes only over what has been searched. If the topic is deleted meanwhile, that one is searched too. */
+    private CompletableFuture<Long> publishOnce(List<Topic> searched) {
+        long searchedEnd = searched.stream()
+                .mapToLong(record -> record.isDeleted() ? record.deleted() : record.origin())
+                .reduce(0, Math::max);
+        return publish(searchedEnd).exceptionallyCompose(thrown -> {
+            if (hasCode(thrown, Failure.Code.FENCED)) {
+                return start();
+            }
+            return hasCode(thrown, Failure.Code.NOT_FOUND)
+                    ? unlessInDeleted(records -> failedFuture(thrown))
+                    : failedFuture(thrown);
+        });
     }
 
     /** A deleted topic's messages conflict with nothing, so an attempt among them is sought for as long as the log has them. */
@@ -114,8 +136,8 @@ final class ConditionalPublish {
         return weft.admin().topics().records(List.of(topic));
     }
 
-    private CompletableFuture<Long> publish() {
-        ConditionalBatch batch = new ConditionalBatch(topic, key, unchangedSince);
+    private CompletableFuture<Long> publish(long deletedEnd) {
+        ConditionalBatch batch = new ConditionalBatch(topic, key, unchangedSince).passDeletedBelow(deletedEnd);
         if (mark != null) {
             batch.tag(tag());
         }
@@ -136,7 +158,11 @@ final class ConditionalPublish {
     }
 
     private static boolean isTooOld(Throwable thrown) {
-        return ApiException.unwrap(thrown) instanceof WeftException failure && failure.code() == Failure.Code.TRIMMED;
+        return hasCode(thrown, Failure.Code.TRIMMED);
+    }
+
+    private static boolean hasCode(Throwable thrown, Failure.Code code) {
+        return ApiException.unwrap(thrown) instanceof WeftException failure && failure.code() == code;
     }
 
     /** An earlier attempt may be among the messages that are gone. */

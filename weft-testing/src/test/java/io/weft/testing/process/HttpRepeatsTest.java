@@ -3,9 +3,11 @@ package io.weft.testing.process;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.cli.local.Layout;
 import io.weft.cli.local.LocalCluster;
+import io.weft.client.ConditionalBatch;
 import io.weft.client.Weft;
 import java.io.IOException;
 import java.net.http.HttpResponse;
@@ -145,6 +147,42 @@ class HttpRepeatsTest {
 
         assertThat(post("k").body()).isEqualTo(answer);
         assertThat(post("old").statusCode()).isEqualTo(504);
+    }
+
+    @Test
+    void repeatsThatRaceWithDeletionsAndCreationsAllGetTheFirstAnswer() {
+        weft.admin().topics().create("t", Map.of("conditional", "true")).join();
+        for (int round = 0; round < 10; round++) {
+            String key = "k" + round;
+            String answer = post(key).body();
+            CompletableFuture<Void> created = weft.admin()
+                    .topics()
+                    .delete("t")
+                    .thenCompose(deleted -> weft.admin().topics().create("t", Map.of("conditional", "true")));
+            IntStream.range(0, 4).parallel().forEach(sender -> {
+                while (!created.isDone()) {
+                    HttpResponse<String> repeat = post(key);
+                    assertThat(repeat.statusCode()).as(repeat.body()).isIn(200, 504);
+                    assertThat(repeat.statusCode() == 504 ? answer : repeat.body())
+                            .isEqualTo(answer);
+                }
+            });
+            created.join();
+        }
+
+        assertThat(weft.log().bounds().end()).isEqualTo(10);
+    }
+
+    @Test
+    void aCallPassesOverNoDeletedTopicThatItsSenderHasNotSearched() {
+        weft.admin().topics().create("t", Map.of("conditional", "true")).join();
+        post("k");
+        weft.admin().topics().delete("t").join();
+        weft.admin().topics().create("t", Map.of("conditional", "true")).join();
+        ConditionalBatch batch = new ConditionalBatch("t", new byte[] {'k'}, 0).add(new byte[1]);
+
+        assertThatThrownBy(weft.publishIf(batch.passDeletedBelow(0))::join).hasMessageContaining("created again");
+        assertThat(weft.publishIf(batch.passDeletedBelow(1)).join().position()).isOne();
     }
 
     @Test
