@@ -37,8 +37,9 @@ class HiddenTombstonesTest extends OnKeptLog {
 
         Got first = consume(member(topics.split(" ")), 1);
         run(20);
+        long last = sendLast();
 
-        assertThat(stateAfter(first, read(member(topics.split(" "))))).isEmpty();
+        assertThat(stateAfter(first, read(member(topics.split(" "))))).isEqualTo(Map.of("last", last));
     }
 
     @ParameterizedTest
@@ -49,9 +50,10 @@ class HiddenTombstonesTest extends OnKeptLog {
         Got first = consume(member(topics.split(" ")), 1);
         hideAll("t");
         run(20);
+        long last = sendLast();
 
-        assertThat(stateAfter(first, read(member(topics.split(" "))))).isEmpty();
-        read(reader(topics.split(" "))).assertIs(List.of());
+        assertThat(stateAfter(first, read(member(topics.split(" "))))).isEqualTo(Map.of("last", last));
+        read(reader(topics.split(" "))).assertIs(List.of(last));
     }
 
     @ParameterizedTest
@@ -104,10 +106,11 @@ class HiddenTombstonesTest extends OnKeptLog {
             await(log.weft.admin().topics().setPartitions("t", 5));
         }
         hide("t", 0, 0, 0, 2);
+        long last = sendLast();
 
-        assertThat(stateAfter(read(reader("t", "plain")))).isEmpty();
+        assertThat(stateAfter(read(reader("t", "plain")))).isEqualTo(Map.of("last", last));
         assertThat(stateAfter(consume(member("t", "plain"), 1), read(member("t", "plain"))))
-                .isEmpty();
+                .isEqualTo(Map.of("last", last));
     }
 
     @ParameterizedTest
@@ -188,9 +191,10 @@ class HiddenTombstonesTest extends OnKeptLog {
         log.send("t", MOVES, 10);
         run(30);
         hide("t", 0, 0, 0, 2);
+        long last = sendLast();
 
-        read(reader("t", "plain")).assertIs(List.of());
-        read(reader("t")).assertIs(List.of());
+        read(reader("t", "plain")).assertIs(List.of(last));
+        read(reader("t")).assertIs(List.of(last));
     }
 
     @Test
@@ -249,6 +253,13 @@ class HiddenTombstonesTest extends OnKeptLog {
         log.send("t", 0, key, 10);
         log.send("t", 1, key, 0);
         run(5);
+    }
+
+    /** Without it, a reader that waits for ever would end on the right state too. */
+    private long sendLast() {
+        log.send("t", "last", 10);
+        run(1);
+        return await(log.weft.log().boundsAsync()).end() - 1;
     }
 
     private void addPartition() {
