@@ -1,7 +1,56 @@
 # Tests that release 0.6 replaced
 
-A fault test that fails is replaced only if the test itself is wrong, and someone who did not write the change checks that the new one is as strict.
+A fault test that fails is replaced only if the test itself is wrong, or a design decision has changed its promise. Someone who did not write the change checks that the new one is as strict.
+These are all such changes since c8f3c50e, apart from new arguments, new format numbers, added checks, and expected failures that now pass unchanged.
+A verdict comes from reading both versions, unless it names a run.
 
-| Test | What was wrong, and what it asks now | Checked |
+## The old test was wrong
+
+| Test | What was wrong, and what it asks now | Verdict |
 | --- | --- | --- |
-| `RepairRoomTest.repairThatLacksRoomIsShownAndGoesOnAsRoomComes` | Its last step gave 600 KiB, and expected every copy to be made. Repair leaves a sixteenth of what a broker holds, so the last copy needs 635 KiB. On c8f3c50e it passed by 911 bytes, because the broker's count of what it held was four copies behind (2,186,100 bytes for 2,435,940). With format 6 the count is renewed in between. The step is now 664 KiB | Not yet |
+| `RepairRoomTest.repairThatLacksRoomIsShownAndGoesOnAsRoomComes` | Its last step gave 600 KiB, and expected every copy. Repair leaves a sixteenth of what a broker holds, so the last copy needs 615 to 635 KiB, by the run. It passed by 911 bytes whenever the broker's count was four copies behind (2,186,100 bytes for 2,435,940) | Wrong, as a trace of each copy confirmed. The first replacement gave 664 KiB, which is more than needed. It now gives 640 |
+| `RestoredKeysTest.theOldKeyEndsWhileAVoterStaysAway` | It was expected to fail, and contradicts `aLateVoterMayTakeTheOldHost`. Now the operator is asked about exactly that key, and revokes it | As strict as both allow. The key no longer ends by itself |
+
+## [A key has one history](one-history.md)
+
+| Test | What it asks now | Verdict |
+| --- | --- | --- |
+| `HiddenTombstonesTest` | The reader's final state, and not which tombstones arrive. Three expected failures have successors that pass | Four tests had become weaker: they expected nothing, which a stalled reader gets too. **Mended:** a later message must arrive |
+| `CompactionTest`, two tests | Neither value nor tombstone arrives, where both did | As strict. One now checks the state every second |
+| `ArchiveReadTest.aReaderThatGotAValueFromTheLogIsToldThatItsTombstoneHasGone` | It takes the value before the cleaning, since no reader gets it afterwards | As strict. `DroppedTombstonesTest` has the old order |
+| `ArchiveReadTest.soIsOneThatTurnedToTheLogWhenTheFilesFailed` | Merged into the group's test: any reader waits for the files, and never gets the deleted value | Stricter on the answer. Reading on while the store is away is given up by design |
+| `DroppedTombstonesTest`, two tests of groups that turn to the log | They get no deleted value and no notice, where they got both | Stricter |
+| `DroppedTombstonesTest.soDoesOneWhoseMemberSpokeTheReleaseBefore` | It reaches the log by a seek | As strict. Run: it fails if `OlderMarks.lapsedBy` ends no mark |
+| `SlotsAroundLogStartTest` | All five cases end on the true state, where two were told. A new test keeps the notice, for values taken before the cleaning | Stricter |
+| `ResumedBookmarksTest`, one test | The true state, in place of a notice that was expected to fail | Stricter |
+| `HoleInTheLogTest.aReaderOfTheLogIsToldOnceInTheHoleThatTombstonesWereDropped` | It no longer gets the tombstone whose loss it has accepted | As strict: one notice, and all 28 values |
+| `MovedKeysTest` | Deleted with the marks that it tested | `manyMovedKeysBringNoHiddenTombstoneAndLeaveABookmarkShort` keeps both of its promises |
+| The product simulation's [rules](product-simulation.md#keys-in-several-partitions) | Final states, Kafka's partitions and hidden tombstones are judged more strictly. A floor of some partitions may reach Weft's readers late | The one weaker rule is the design's, and is bounded from both sides |
+| Its workload | Scattered keys, more readers, and racks. So its twelve seeds are other runs | A superset of the old one. The mutations' seeds are from before |
+
+## A start from disks proves no ownership
+
+| Test | What it asks now | Verdict |
+| --- | --- | --- |
+| `StoreFaultsTest.aClockThatWasAheadDoesNotPutOffSweeps` | It releases the hold of its full stop, and then asks the same in the same time | As strict. Run: it fails if `JobPlanner.isDue` goes by the clock alone |
+| `SharedBucketTest.votersThatMoveOneAtATimeAreNoCopy` | Its full restart is a test of its own, which names the objects that stay. Folders are no longer told apart, so the voters only restart | As strict, under the new promise |
+| `SharedBucketTest`, two tests of copied folders | They copy whole devices | Stricter: 0.5 did not notice those |
+| `StoredArchiveTest.theHoldOfAnEarlierReleaseStaysWithTheOriginal` | The old hold, and the new one of the full stop | As strict |
+
+## Kafka's clients
+
+| Test | What it asks now | Verdict |
+| --- | --- | --- |
+| `OffsetsBelowTheDisksTest`, with no count left | A consumer that has lost 80 records goes on at the start, where it was out of range | **Weaker by design:** [it cannot be told from one that lost nothing](renumbered-offsets.md#where-the-counts-are-gone). The case with a count is unchanged |
+| `RenumberedOffsetsTest`, after a recovery gives up records | A commit that has lost ten records goes on at the first kept one. One whose loss is sure is told | **Weaker by design,** for the same reason |
+| The product simulation's `KafkaFollower` | A fetch that goes on from below the earliest offset counts as a notice, if all that its partition has lost is from before a renumbering | **Weaker, and wider than the design:** it also excuses a missing error where the counts are known. Only `RenumberedOffsetsTest` guards that. A kept record may still not be skipped |
+| `CaughtUpOffsetsTest` | Two expected failures pass, and check the records too | Stricter |
+| `KafkaLateChangesTest.javasClientMustRepeatOtherCallsThatCouldUndoAChange` | A held creation is made, where it was refused. The other two calls are unchanged | **Weaker by design:** a call that destroys nothing waits for nothing. A late one can bring back a deleted topic's name |
+
+## Others
+
+| Test | What it asks now | Verdict |
+| --- | --- | --- |
+| `HttpRepeatsTest`, `SubstituteSizeTest` | Expected failures pass, and check the answer and the plan's bytes too | Stricter |
+| `ArchiveFileTest` | Rows carry the new flag, and keys may be scattered | Stricter |
+| The mutations `deletion-check` and `moved-keys` | The same faults, in the new code | Both apply |
