@@ -111,8 +111,8 @@ class RepairRoomTest {
         filled.destroy(6);
 
         List<Long> lacking = new ArrayList<>();
-        // The last is what all copies take, with the sixteenth that repair leaves for publishers, and half a segment.
-        for (long kibibytes : List.of(100, 300, 664)) {
+        // The last is what all copies take, with the sixteenth that repair leaves for publishers: 615 to 635 KiB.
+        for (long kibibytes : List.of(100, 300, 640)) {
             BROKERS.forEach(node -> filled.disk(node).setCapacity(fullBytes + (kibibytes << 10)));
             filled.run(30);
             lacking.add(filled.cluster.status().underReplicatedSegments());
