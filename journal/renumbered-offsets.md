@@ -46,4 +46,4 @@ So `PartitionExtent.Former` has two bounds for the offset that the first kept re
 the end of a deleted forebear, and the base of the last lost record's numbering. Between the bounds a consumer goes on. Once a record from after the renumbering is lost, every older offset is told again.
 
 The cost is that [a trim can pass untold](bugs/model-recovery-hides-trim-from-kafka.md) there, also to a consumer that has a new offset.
-Where the counts are known, a number that is both a kept record's old offset and a lost one's new offset is still out of range. The two fetches are the same bytes. A stamp on each commit would part them for groups, and has not been built.
+Where the counts are known, a number that is both a kept record's old offset and a lost one's new offset is [still out of range](bugs/reused-offset-resets-commit.md).
