@@ -67,7 +67,9 @@ public final class NodeProcess {
 
     /** Starts the node on daemon threads. On SIGTERM it hands its work over, and the process ends with status 0. */
     public static void start(Configuration configuration) throws IOException {
-        Compression.ZSTD.requireUsable();
+        if (configuration.settings().get(NodeSettings.ROLES).contains(NodeSettings.Role.ARCHIVER)) {
+            Compression.ZSTD.requireUsable();
+        }
         touchHeap();
         ProcessHost host = new ProcessHost(configuration);
         Node node = new Node(host);

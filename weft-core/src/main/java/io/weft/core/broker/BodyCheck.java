@@ -22,6 +22,10 @@ final class BodyCheck {
 
     private static boolean digestAndParse(BatchReader batch, DigestWriter digests) {
         digests.digest(batch);
-        return batch.areReadable();
+        try {
+            return batch.areReadable();
+        } catch (LinkageError e) {
+            return true; // A node that cannot load a codec still stores and serves its batches, and cannot tell.
+        }
     }
 }

@@ -400,6 +400,9 @@ public final class FetchLane {
                     servedBytes.increment(frame.readableBytes() - Connection.HEADER_BYTES - Integer.BYTES);
                     quotas.spend(user, frame.readableBytes());
                     connection.send(frame);
+                } else if (failure != null && failure.getCause() instanceof LinkageError) {
+                    frame.release();
+                    session.tell(new FetchMessages.FetchDenied(String.valueOf(failure.getMessage())));
                 } else {
                     frame.release();
                     sendNotHere(fetch);

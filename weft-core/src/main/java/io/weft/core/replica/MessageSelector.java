@@ -66,7 +66,14 @@ public final class MessageSelector {
      */
     public boolean writeChosen(ByteBuf out) throws IOException {
         int index = out.writerIndex();
-        batch.copySelected(wanted, out);
+        try {
+            batch.copySelected(wanted, out);
+        } catch (LinkageError e) {
+            throw new IOException(
+                    "a node cannot load " + batch.compression() + " from its temporary folder, so it cannot filter"
+                            + " such batches. Name another folder with WEFT_JAVA_OPTS=-Djava.io.tmpdir=DIR",
+                    e);
+        }
         selection.wrap(out, index, out.writerIndex() - index);
         boolean corrected = false;
         for (int message = 0; message < selection.messages(); message++) {

@@ -130,6 +130,8 @@ final class Exchange {
             }
         } catch (RuntimeException e) {
             fail(e);
+        } catch (LinkageError e) {
+            fail(Problem.UNAVAILABLE.because("this node cannot load a library (" + e + "): ask another node"));
         }
     }
 

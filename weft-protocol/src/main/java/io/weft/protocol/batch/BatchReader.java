@@ -161,6 +161,16 @@ public final class BatchReader {
         return bodyBytes(message) > Long.BYTES ? bodies().getLong(bodiesIndex() + bodyStart(message)) : 0;
     }
 
+    /** Expands the batch if need be, and returns false if this process cannot load the library for that. */
+    public boolean canExpand() {
+        try {
+            bodies();
+            return true;
+        } catch (LinkageError e) {
+            return false;
+        }
+    }
+
     /** What to add to the original batch's first position, or first sequence, to get this message's. */
     public int place(int message) {
         return isSelection() ? bytes.getInt(row(message) + Batches.ROW_BYTES) : message;

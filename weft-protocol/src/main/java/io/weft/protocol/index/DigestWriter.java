@@ -26,16 +26,17 @@ public final class DigestWriter {
 
     /** Takes a whole batch, and expands it if it is compressed. */
     public void digest(BatchReader batch) {
+        boolean timed = batch.canExpand();
         rows = rows.capacity() > KEPT_BYTES ? Unpooled.buffer() : rows.clear();
         header.clear();
         header.flags = DigestHeader.KNOWN;
         header.topic = batch.topicId(0);
         header.routing = routing(batch, 0);
-        header.latestMs = batch.timestampMs(0);
+        header.latestMs = timed ? batch.timestampMs(0) : Long.MAX_VALUE;
         header.bodyBytes = batch.bodyBytes();
         if (batch.messages() > 1) {
             writeTopics(batch);
-            writeRows(batch);
+            writeRows(batch, timed);
             header.rowsBytes = Records.HEADER_BYTES + rows.writerIndex();
         }
     }
@@ -54,12 +55,12 @@ public final class DigestWriter {
         }
     }
 
-    private void writeRows(BatchReader batch) {
+    private void writeRows(BatchReader batch, boolean timed) {
         int firstPartitioning = DigestRows.partitioning(header.routing);
         long previousMs = 0;
         for (int message = 0; message < batch.messages(); message++) {
             int routing = routing(batch, message);
-            long timestampMs = batch.timestampMs(message);
+            long timestampMs = timed ? batch.timestampMs(message) : Long.MAX_VALUE;
             if (batch.topicCount() > 1) {
                 Varints.write(rows, batch.topicNumber(message));
             }

@@ -12,6 +12,7 @@ import io.weft.client.Weft;
 import io.weft.client.WeftException;
 import io.weft.protocol.batch.Compression;
 import java.io.IOException;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -46,6 +47,9 @@ class MissingCodecTest {
                         .hasMessageContaining("cannot load ZSTD");
                 assertThat(count(weft.reader().useRelays(relayed))).isEqualTo(MESSAGES);
             }
+            HttpResponse<String> refused = new HttpUser(cluster.node(1), "").get("topic=packed&count=1");
+            assertThat(refused.statusCode()).isEqualTo(503);
+            assertThat(refused.body()).contains("cannot load");
             assertThat(cluster.node(1).isRunning()).isTrue();
         }
     }
