@@ -28,6 +28,9 @@ import java.util.stream.Stream;
 public final class BrokerRoom {
     private static final long ANSWER_NS = 300_000_000L;
 
+    /** Each question takes a file descriptor. */
+    private static final int ASKED_AT_ONCE = 64;
+
     private final Loop loop;
     private final ReplicaPlacement placement;
     private final List<Member> brokers;
@@ -104,12 +107,27 @@ public final class BrokerRoom {
             int lane,
             Request<Done> question,
             Consumer<SortedMap<Integer, Failure>> onDone) {
-        SortedMap<Integer, Failure> failures = new TreeMap<>();
-        Set<Member> unanswered = new HashSet<>(brokers);
-        for (Member broker : brokers) {
+        askFrom(0, new TreeMap<>(), loop, brokers, lane, question, onDone);
+    }
+
+    private static void askFrom(
+            int first,
+            SortedMap<Integer, Failure> failures,
+            Loop loop,
+            List<Member> brokers,
+            int lane,
+            Request<Done> question,
+            Consumer<SortedMap<Integer, Failure>> onDone) {
+        if (first == brokers.size()) {
+            onDone.accept(failures);
+            return;
+        }
+        int end = Math.min(brokers.size(), first + ASKED_AT_ONCE);
+        Set<Member> unanswered = new HashSet<>(brokers.subList(first, end));
+        for (Member broker : brokers.subList(first, end)) {
             Runnable onEnded = () -> {
                 if (unanswered.remove(broker) && unanswered.isEmpty()) {
-                    onDone.accept(failures);
+                    askFrom(end, failures, loop, brokers, lane, question, onDone);
                 }
             };
             Endpoint store = new Endpoint(broker.address(), Service.STORE, lane);
@@ -117,9 +135,6 @@ public final class BrokerRoom {
                 failures.put(broker.id(), failure);
                 onEnded.run();
             });
-        }
-        if (brokers.isEmpty()) {
-            onDone.accept(failures);
         }
     }
 }
