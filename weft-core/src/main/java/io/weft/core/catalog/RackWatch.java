@@ -6,13 +6,15 @@ import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.membership.BrokerRoom;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.RootState;
+import io.weft.core.segment.StoreMessages;
 import io.weft.core.view.Member;
 import io.weft.core.view.OneRackStores;
 import io.weft.protocol.time.Times;
+import io.weft.protocol.wire.Failure;
 import java.util.List;
 import java.util.Set;
 
-/** The leader's work of finding out whether two racks can store. Only a broker's own refusal counts against it, and never silence. */
+/** The leader's work of finding out whether two racks can store. Only a full or failed disk counts against a broker, and never silence or a slow start. */
 final class RackWatch {
     private final Leadership leadership;
     private final RootState root;
@@ -32,6 +34,9 @@ final class RackWatch {
                 asking = true;
                 BrokerRoom.findShortage(leadership.loop(), root.view().members().values(), copies, true, barred -> {
                     asking = false;
+                    barred.values()
+                            .removeIf(refusal -> refusal.code() != Failure.Code.FULL
+                                    && !refusal.message().startsWith(StoreMessages.DISK_FAILED));
                     declare(leavesOneRack(barred.keySet()));
                 });
             }

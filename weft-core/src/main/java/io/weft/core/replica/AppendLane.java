@@ -77,7 +77,7 @@ public final class AppendLane {
     public static Failure failure(IOException cause) {
         return cause instanceof SegmentStore.FullException
                 ? new Failure(Failure.Code.FULL, String.valueOf(cause.getMessage()))
-                : new Failure(Failure.Code.UNAVAILABLE, "the disk failed: " + cause.getMessage());
+                : new Failure(Failure.Code.UNAVAILABLE, StoreMessages.DISK_FAILED + cause.getMessage());
     }
 
     private void onAppend(Session session, ByteBuf body) {

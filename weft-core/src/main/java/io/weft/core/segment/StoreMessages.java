@@ -15,6 +15,9 @@ import io.weft.protocol.wire.Tag;
  * offset (4), and whole records. A {@code SYNCED} frame is a segment (8) and the offset below which all is synced (4).
  */
 public final class StoreMessages {
+    /** How a broker's refusal begins if its disk has failed. One that is still starting is unavailable too. */
+    public static final String DISK_FAILED = "the disk failed: ";
+
     /** The lane for all but batches, so that small records never wait behind bulk syncs. Repair orders use it too. */
     public static final int SYSTEM_LANE = 1 << Records.LANE_BITS;
 

@@ -67,6 +67,23 @@ class RacksTest {
     }
 
     @Test
+    void aBrokerThatIsStillStartingDoesNotCostItsRack() {
+        FilledCluster filled = new FilledCluster(cluster).publish(40);
+        FAR.forEach(filled::destroy);
+        cluster.awaitStatus("one rack is left", Status.Report::oneRackLeft);
+
+        cluster.start(6);
+        filled.disk(6).stall(ofSeconds(4));
+        cluster.awaitStatus(
+                "the other is back", report -> report.nodes().stream().anyMatch(node -> node.id() == 6 && node.up()));
+
+        for (int i = 0; i < 30; i++) {
+            assertThat(cluster.status().oneRackLeft()).isFalse();
+            cluster.world().run(ofMillis(100));
+        }
+    }
+
+    @Test
     void aRackWhoseDisksAreFullStopsNoPublishAndGetsItsCopiesLater() {
         FilledCluster filled = new FilledCluster(cluster).publish(40);
 
