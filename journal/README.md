@@ -35,6 +35,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [What does a writer do about a slow replica?](slow-replicas.md) | It writes what is overdue to a spare segment too, and leaves a replica that keeps losing |
 | [Can the stall of a new owner, leader or restarted node be warmed away?](cold-code.md) | Not by enough. Preloading, a class archive and a rehearsal were all left out |
 | [How does a running cluster change its formats?](upgrades.md) | By one committed switch, once every member runs the new release |
+| [What does it take to refuse releases 0.3 and 0.4?](refusing-0.3-and-0.4.md) | Two steps, which wait as patches |
 | [How does a cluster go on after a loss beyond f?](recovery.md) | By a recovery that names its loss first, or from a backup. Both begin a new history, to which clients are bound |
 | [When must copies be in two racks?](two-racks.md) | Whenever two racks count, hedges included |
 
@@ -128,7 +129,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [Who knows which losses a reader has accepted?](accepted-losses.md) | Each slot's position, which a group commits with its marks |
 | [Where does a reset to the start lead?](pending-resets.md) | The next member works that out for its own topics |
 | [What does a delivered byte cost in 0.5?](cost-of-readers.md) | Several times what TCP takes, since work is done for each reader that could be done once |
-| [Why do late readers lose ground?](late-readers.md) | They share one budget, which goes by the age of the bytes |
+| [Why do late readers lose ground?](late-readers.md) | Their budget yields to any delay, charges what is scanned, and judges the bytes' age |
 | [How do hundreds of groups follow the log for the cost of its bytes?](stripes.md) | Heads sort it once into blocks, and whatever is sent names what it covers. Designed and modelled, not built |
 
 ## Kafka's clients

@@ -32,6 +32,11 @@ Each has a line under the [known issues](../../docs/known-issues.md), and an `@E
 | [report-expired-node-keeps-kafka-partitions](report-expired-node-keeps-kafka-partitions.md) | A node whose certificate has expired keeps its Kafka partitions, and status shows nothing |
 | [report-reader-waits-20-s-on-dead-connections](report-reader-waits-20-s-on-dead-connections.md) | A reader whose connections die silently waits 20 s, though new ones would work |
 | [use-hung-member-blocks-standby](use-hung-member-blocks-standby.md) | A member whose work hangs keeps its keys without limit, and its standby never takes over |
+| [survives-ignores-racks-min](survives-ignores-racks-min.md) | With `racks.min=2`, status says that the cluster survives a failure that would stop publishing |
+| [ready-waits-for-repair-without-room](ready-waits-for-repair-without-room.md) | A restarted broker's `/ready` stays 503 while a small rack has no room for repair |
+| [replaced-value-from-before-upgrade-stays](replaced-value-from-before-upgrade-stays.md) | If a floor hid a key's newer value before format 6, an older value in another partition stays |
+| [reused-offset-resets-commit](reused-offset-resets-commit.md) | After a forced trim or a recovery, a Kafka commit that has lost nothing is out of range if a lost record has taken its number |
+| [late-readers-are-paced-into-a-trap](late-readers-are-paced-into-a-trap.md) | Late readers can lose ground on an idle cluster, and readers at the tail are held when a gap closes |
 
 ## Limits, and other programs' behaviour
 
@@ -87,6 +92,8 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [stress-recover-with-both-flags-fails](stress-recover-with-both-flags-fails.md) | `weft admin recover --accept-data-loss --accept-repeats` recovered, then failed, and accepted no repeats |
 | [third-substitutes-make-retention-trim-log](third-substitutes-make-retention-trim-log.md) | What a recovery puts back can be larger than what was lost, so `retention.bytes` trims intact messages |
 | [use-describe-lag-on-wrong-member](use-describe-lag-on-wrong-member.md) | `groups describe` showed lag on a member that had no slots |
+| [starting-broker-costs-its-rack](starting-broker-costs-its-rack.md) | A broker that is still starting makes its rack stop counting, and `/ready` opens too early |
+| [status-asks-every-broker-at-once](status-asks-every-broker-at-once.md) | A question for the status opens a connection to every broker at once |
 
 ## Fixed in 0.5
 

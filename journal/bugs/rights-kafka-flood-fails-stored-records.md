@@ -23,6 +23,9 @@ Only bytes that have come are charged, which is where paying ahead went wrong. T
 | With turns that lasted | 16,718 | 80 |
 | With turns as they are now | 16,845 | 0 |
 
+An independent test with buffers far larger than the timeout covers, on saturated cores, still had 6% of Java's stored records and 2% of librdkafka's reported as failed.
+In one run, two flooding librdkafka producers also kept their user's three HTTP posts waiting until they got 429 after 30 s, where 0.5 answered after 21 to 27 s.
+
 **Wrong guesses.**
 
 - At first a turn lasted for five requests whenever they came. Then 200 connections with one request under way each ran far ahead of their quota, and `UserGateTest` failed. A turn now ends when its requests are answered.
