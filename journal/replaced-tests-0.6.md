@@ -26,7 +26,7 @@ A verdict comes from reading both versions, unless it names a run.
 | `HoleInTheLogTest.aReaderOfTheLogIsToldOnceInTheHoleThatTombstonesWereDropped` | It no longer gets the tombstone whose loss it has accepted | As strict: one notice, and all 28 values |
 | `MovedKeysTest` | Deleted with the marks that it tested | `manyMovedKeysBringNoHiddenTombstoneAndLeaveABookmarkShort` keeps both of its promises |
 | The product simulation's [rules](product-simulation.md#keys-in-several-partitions) | Final states, Kafka's partitions and hidden tombstones are judged more strictly. A floor of some partitions may reach Weft's readers late | The one weaker rule is the design's, and is bounded from both sides |
-| Its workload | Scattered keys, more readers, and racks. So its twelve seeds are other runs | A superset of the old one. The mutations' seeds are from before |
+| Its workload | Scattered keys, more readers, and racks. So its twelve seeds are other runs | As strict. Run: they pass, and still catch all eleven mutations that the old twelve caught |
 
 ## A start from disks proves no ownership
 
@@ -53,4 +53,4 @@ A verdict comes from reading both versions, unless it names a run.
 | --- | --- | --- |
 | `HttpRepeatsTest`, `SubstituteSizeTest` | Expected failures pass, and check the answer and the plan's bytes too | Stricter |
 | `ArchiveFileTest` | Rows carry the new flag, and keys may be scattered | Stricter |
-| The mutations `deletion-check` and `moved-keys` | The same faults, in the new code | Both apply |
+| The mutations `deletion-check` and `moved-keys` | The same faults, in the new code | Run: seeds 4 and 6 catch them |
