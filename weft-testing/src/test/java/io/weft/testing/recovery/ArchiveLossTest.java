@@ -88,8 +88,9 @@ class ArchiveLossTest {
                 .noneMatch(sent -> sent.key().equals("split"));
     }
 
-    @Test
-    void aLostPageOfTheManifestCostsNoFile() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLostPageOfTheManifestCostsNoFile(boolean isHead) throws IOException {
         start(false);
         String[] topics = IntStream.range(0, 260).mapToObj(i -> "kept-" + i).toArray(String[]::new);
         Stream.of(topics).forEach(topic -> log.create(topic, KeptLog.FOR_EVER));
@@ -98,11 +99,17 @@ class ArchiveLossTest {
         log.world.run(ofSeconds(10));
 
         List<Long> pages = damaged.pages();
-        damaged.lose(List.of(Collections.max(pages)));
+        List<Long> leaves = damaged.leaves();
+        List<Long> head = pages.stream().filter(page -> !leaves.contains(page)).toList();
+        assertThat(head).hasSize(1);
+        assertThat(leaves).hasSizeGreaterThan(1);
+        damaged.lose(isHead ? head : List.of(Collections.max(leaves)));
         damaged.recover();
 
         assertThat(log.read(topics).size()).isEqualTo(260);
-        assertThat(damaged.pages()).as("those below it are freed").doesNotContainAnyElementsOf(pages);
+        assertThat(damaged.pages())
+                .as("those above and below it are freed")
+                .doesNotContainAnyElementsOf(isHead ? pages : head);
     }
 
     @Test

@@ -25,6 +25,7 @@ public final class DamagedArchive {
     private static final Pattern COMPRESSED = Pattern.compile("(?s)^.{0,200}\\x28\\xb5\\x2f\\xfd");
     private static final Pattern ZSTD_BATCH = Pattern.compile("(?s)\\x01\\x00{3}.{8}\\x01\\x02\\x00[\\x01\\x02]");
     private static final Pattern NAMING_A_FILE = Pattern.compile("(?s)^(?!.*WEFTNAME).*[0-9a-f]{24}/[0-9a-f]{12}-");
+    private static final Pattern NAMING_A_LABEL = Pattern.compile("[0-9a-f]{24}/[0-9a-f]{12}-\\d+\\.");
 
     private final KeptLog log;
     private final Site site;
@@ -60,6 +61,11 @@ public final class DamagedArchive {
 
     public List<Long> pages() throws IOException {
         return segmentsWith(NAMING_A_FILE);
+    }
+
+    /** The pages that list files. The others list pages, whose names have no label. */
+    List<Long> leaves() throws IOException {
+        return pages().stream().filter(segmentsWith(NAMING_A_LABEL)::contains).toList();
     }
 
     /** The segments of the log that have a message. */
