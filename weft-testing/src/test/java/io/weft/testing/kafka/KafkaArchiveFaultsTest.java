@@ -229,7 +229,19 @@ class KafkaArchiveFaultsTest {
                 .forEach(shard -> log.cluster.await(log.weft.admin().move(shard.id(), 3)));
         log.world.run(ofSeconds(10));
 
-        assertThat(topicsWithRecords(TOPICS)).containsAll(TOPICS);
+        SimFetching.Connection consumer =
+                new SimFetching(log.cluster, 1).expectGaps().connect();
+        Map<TopicPartition, Long> offsets = fromZero(TOPICS);
+        while (offsets.containsValue(0L)) {
+            List<SimFetching.Fetched> got = log.cluster.await(consumer.fetch(offsets, 30_000, 100));
+            assertThat(got)
+                    .as("the fetch from %s", offsets)
+                    .allMatch(fetched -> fetched.error() == Errors.NONE)
+                    .anyMatch(fetched -> !fetched.records().isEmpty());
+            got.stream()
+                    .filter(fetched -> !fetched.records().isEmpty())
+                    .forEach(fetched -> offsets.put(fetched.partition(), fetched.next()));
+        }
     }
 
     private SimFetching.Connection consumerBesideANewTopic() {
