@@ -13,6 +13,9 @@ final class Credit {
     long lastBatchNs = Long.MIN_VALUE;
     /** Whether its last two batches came close together. */
     boolean isBusy;
+
+    /** Whether its last two batches were only some seconds apart. */
+    boolean isSteady;
     /** What it was last told that it may send. */
     int told;
     /** The most that it may be sending on credit that was given ahead, since it hears late when that is taken back. */
