@@ -37,6 +37,8 @@ Each has a line under the [known issues](../../docs/known-issues.md), and an `@E
 | [replaced-value-from-before-upgrade-stays](replaced-value-from-before-upgrade-stays.md) | If a floor hid a key's newer value before format 6, an older value in another partition stays |
 | [reused-offset-resets-commit](reused-offset-resets-commit.md) | After a forced trim or a recovery, a Kafka commit that has lost nothing is out of range if a lost record has taken its number |
 | [late-readers-are-paced-into-a-trap](late-readers-are-paced-into-a-trap.md) | Late readers can lose ground on an idle cluster, and readers at the tail are held when a gap closes |
+| [ready-ignores-replacement-under-new-id](ready-ignores-replacement-under-new-id.md) | Replacing brokers under new ids behind `/ready` loses messages |
+| [model-notice-names-later-position](model-notice-names-later-position.md) | A group far behind a compacted topic's floor is told of a later position than it has lost from |
 
 ## Limits, and other programs' behaviour
 
@@ -94,6 +96,8 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [use-describe-lag-on-wrong-member](use-describe-lag-on-wrong-member.md) | `groups describe` showed lag on a member that had no slots |
 | [starting-broker-costs-its-rack](starting-broker-costs-its-rack.md) | A broker that is still starting makes its rack stop counting, and `/ready` opens too early |
 | [status-asks-every-broker-at-once](status-asks-every-broker-at-once.md) | A question for the status opens a connection to every broker at once |
+| [steady-crowd-asks-at-a-quiet-broker](steady-crowd-asks-at-a-quiet-broker.md) | A steady crowd asks for credit before each batch at a broker with little of the load |
+| [test-took-a-leaf-for-the-manifests-head](test-took-a-leaf-for-the-manifests-head.md) | A test took a leaf for the manifest's head |
 
 ## Fixed in 0.5
 

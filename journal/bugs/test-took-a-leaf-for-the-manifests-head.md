@@ -9,3 +9,5 @@ But ids do not follow the order in which pages are stored. Under another schedul
 The fold replaced that leaf and the head, and rightly kept the other two leaves, which the new head lists.
 
 **Fix.** The test tells the head from the leaves by what they list, and loses the head in one case and a leaf in another.
+
+**Checked** by someone who did not write it, and who had traced the same cause. The case of the head asks all that the old test did.
