@@ -98,6 +98,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [status-asks-every-broker-at-once](status-asks-every-broker-at-once.md) | A question for the status opens a connection to every broker at once |
 | [steady-crowd-asks-at-a-quiet-broker](steady-crowd-asks-at-a-quiet-broker.md) | A steady crowd asks for credit before each batch at a broker with little of the load |
 | [test-took-a-leaf-for-the-manifests-head](test-took-a-leaf-for-the-manifests-head.md) | A test took a leaf for the manifest's head |
+| [test-of-a-cut-off-node-raced-the-store](test-of-a-cut-off-node-raced-the-store.md) | The test of a node that is cut off from the store raced one read of the store |
 
 ## Fixed in 0.5
 

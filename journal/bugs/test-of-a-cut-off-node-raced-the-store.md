@@ -13,3 +13,5 @@ So the three read for 90 ms in all. A trace showed one read of the store, on a n
 It fails if `RelayedReads` asks no other node.
 
 **Not chosen.** A fetch that waits for all its partitions would let a slow store [hold up the others](bucket-away-stalls-kafkas-other-partitions.md).
+
+**Checked** by reading, by someone who did not write it. It no longer bounds the number of fetches, but a topic that is held up ends in an empty fetch once the others are read, and that fails.
