@@ -391,7 +391,8 @@ final class CreditPool {
         int share = Math.max(1, OVERCOMMIT * freeUnits(1) / Math.max(OVERCOMMIT, ring.writers() + 1));
         double ofAll = Math.max(IDLE_OVERCOMMIT * poolUnits(), loop.nowNs() - recentAtNs < RECENT_NS ? recentUnits : 0);
         int ofCrowd = (int) Math.max(leastAheadUnits, ofAll / Math.max(1, queue.connections()));
-        // Most connections may send elsewhere. The last batches of those that send here add up to no more than the recent ones.
+        // Most connections may send elsewhere. The last batches of those that send here add up to no more than the
+        // recent ones.
         int ofSteady = credit.isSteady ? Math.min(credit.lastBatch, idleUnits) : 0;
         int whenIdle = Math.min(idleUnits + 2 * credit.lastBatch, Math.max(ofCrowd, ofSteady));
         return Math.min(Math.min(share, allowedUnits(credit)), whenIdle + 2 * credit.client.unansweredUnits());
