@@ -32,6 +32,7 @@ import io.weft.protocol.topic.TopicMessages.ChangeTopics;
 import io.weft.protocol.topic.TopicMessages.DescribeTopics;
 import io.weft.protocol.topic.TopicMessages.Refusals;
 import io.weft.protocol.topic.TopicSettings;
+import io.weft.protocol.topicindex.Rebased;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
@@ -207,7 +208,10 @@ public final class TopicRegistry implements RootPart {
         requests.command(ReviveTopic.class, this::revive);
         requests.command(SettleDeletions.class, this::settle);
         requests.query(ListTopics.class, this::list);
-        requests.query(AskTopics.class, ask -> store().page(ask, root.end(), root.nextEpoch()));
+        requests.query(
+                AskTopics.class,
+                ask -> store().page(
+                                ask, root.end(), root.nextEpoch(), root.view().fact(Rebased.class)));
         requests.routes().onRequest(DescribeTopics.class, waiters::await);
     }
 

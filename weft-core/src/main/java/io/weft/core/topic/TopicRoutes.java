@@ -144,7 +144,9 @@ public final class TopicRoutes {
             }
         };
         Consumer<List<Topic>> unlessAdopted = topics -> cluster.askRoot(
-                new ListTopics(true), listed -> onPage.accept(new Page(true, topics, false, 0, 0, 0, 0)), onRefused);
+                new ListTopics(true),
+                listed -> onPage.accept(new Page(true, topics, false, 0, 0, 0, 0, null)),
+                onRefused);
         OldTopics.readEntries(
                 router(cluster),
                 entries -> cluster.askRoot(

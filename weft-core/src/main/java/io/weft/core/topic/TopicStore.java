@@ -5,6 +5,7 @@ import io.weft.protocol.topic.SharedTopics;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topic.TopicMessages.AskTopics;
 import io.weft.protocol.topic.TopicMessages.Page;
+import io.weft.protocol.topicindex.Rebased;
 import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Sized;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -319,7 +320,7 @@ final class TopicStore {
     }
 
     /** A follower starts again if a record has been dropped before it saw that topic's deletion. */
-    Page page(AskTopics ask, long end, long nextEpoch) {
+    Page page(AskTopics ask, long end, long nextEpoch, @Nullable Rebased rebased) {
         boolean restart =
                 ask.version() == 0 || ask.version() > version || (ask.version() < dropped && ask.dropped() != dropped);
         Iterator<Topic> changed =
@@ -330,7 +331,7 @@ final class TopicStore {
             size += bytes(topics.get(topics.size() - 1));
         }
         long reached = changed.hasNext() ? topics.get(topics.size() - 1).version() : version;
-        return new Page(restart, topics, changed.hasNext(), reached, dropped, end, nextEpoch);
+        return new Page(restart, topics, changed.hasNext(), reached, dropped, end, nextEpoch, rebased);
     }
 
     private void add(Topic record) {

@@ -23,6 +23,7 @@ import io.weft.protocol.batch.Topics;
 import io.weft.protocol.segment.RecordRef;
 import io.weft.protocol.topicindex.AskIndexers;
 import io.weft.protocol.topicindex.Numbering;
+import io.weft.protocol.topicindex.Rebased;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
@@ -387,6 +388,11 @@ public final class TopicIndex implements RootPart {
         }
         if (numbering.ranges().length > 2 * MAX_RANGES) {
             numbering = numbering.plus(numbering.ranges()[1], numbering.ranges()[2]);
+        }
+        if (root.view().hasFormat(6)) {
+            Rebased earlier = root.view().fact(Rebased.class);
+            long first = earlier == null ? plan.numbering().base() : earlier.first();
+            root.change(ViewChange.FactSet.of(new Rebased(first, numbering.base())));
         }
         set(next.withNumbering(numbering).inNextGeneration());
         release();

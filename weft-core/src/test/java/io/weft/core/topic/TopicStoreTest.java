@@ -37,7 +37,7 @@ class TopicStoreTest {
                 onFailure.accept(new Failure(Failure.Code.UNAVAILABLE, "no leader"));
                 return;
             }
-            var page = store.page(ask, 0, 0);
+            var page = store.page(ask, 0, 0, null);
             pagesWithMore += page.more() ? 1 : 0;
             restarts += page.restart() ? 1 : 0;
             onPage.accept(page);

@@ -77,7 +77,11 @@ public final class Offsets {
     }
 
     /** One partition's commit. {@code fork} is where the history in which its offset was reached parts from this one. */
-    private record Row(Fork fork, Committed committed, OffsetCommitResponsePartition answer) {}
+    private record Row(Fork fork, Committed committed, OffsetCommitResponsePartition answer) {
+        boolean isAdmitted() {
+            return answer.errorCode() == Errors.NONE.code();
+        }
+    }
 
     public CompletableFuture<OffsetCommitResponseData> commit(Caller caller, OffsetCommitRequestData request) {
         coordinator.checkHistory(request.memberId());
@@ -86,8 +90,9 @@ public final class Offsets {
         List<Row> foreign = rows.stream()
                 .filter(row -> row.fork.position() != Long.MAX_VALUE)
                 .toList();
-        return extents.offsetsAt(
-                        caller.principal(), foreign.stream().map(Row::fork).toList())
+        return topics.refresh()
+                .thenCompose(fresh -> extents.offsetsAt(
+                        caller.principal(), foreign.stream().map(Row::fork).toList()))
                 .thenCompose(shared -> {
                     for (int i = 0; i < shared.length; i++) {
                         if (foreign.get(i).committed.offset() > shared[i]) {
@@ -98,11 +103,15 @@ public final class Offsets {
                     return store(
                             caller,
                             request,
-                            rows.stream()
-                                    .filter(row -> row.answer.errorCode() == 0)
-                                    .toList());
+                            rows.stream().filter(Row::isAdmitted).toList());
                 })
-                .thenApply(stored -> response);
+                .handle((stored, thrown) -> {
+                    if (thrown != null) {
+                        short error = commitError(caller, thrown).code();
+                        rows.stream().filter(Row::isAdmitted).forEach(row -> row.answer.setErrorCode(error));
+                    }
+                    return response;
+                });
     }
 
     private List<Row> admit(Caller caller, OffsetCommitRequestData request, OffsetCommitResponseData response) {
@@ -132,18 +141,12 @@ public final class Offsets {
     private CompletableFuture<Void> store(Caller caller, OffsetCommitRequestData request, List<Row> rows) {
         Map<String, Offset> offsets = new HashMap<>();
         rows.forEach(row -> offsets.put(
-                row.fork.partition().topic() + "/" + row.fork.partition().partition(), row.committed.toStored()));
-        return coordinator
-                .with(
-                        caller,
-                        request.groupId(),
-                        request.generationIdOrMemberEpoch() < 0,
-                        group -> group.commit(caller, request, offsets))
-                .exceptionally(thrown -> {
-                    short error = commitError(caller, thrown).code();
-                    rows.forEach(row -> row.answer.setErrorCode(error));
-                    return null;
-                });
+                name(row.fork.partition()), CommitStamps.stamp(row.committed.toStored(), topics.rebased())));
+        return coordinator.with(
+                caller,
+                request.groupId(),
+                request.generationIdOrMemberEpoch() < 0,
+                group -> group.commit(caller, request, offsets));
     }
 
     /**
@@ -154,10 +157,45 @@ public final class Offsets {
         // Taken before the read, since a newer epoch would vouch for an offset of the history before it.
         int epoch = epochs.get().current();
         return KafkaCoordinator.read(store, caller, request.groupId())
-                .handle((group, thrown) -> thrown == null
-                        ? answer(caller, request, group.map(GroupInfo::offsets).orElse(Map.of()), epoch, Errors.NONE)
+                .thenCompose(group ->
+                        renumbered(caller, group.map(GroupInfo::offsets).orElse(Map.of())))
+                .handle((offsets, thrown) -> thrown == null
+                        ? answer(caller, request, offsets, epoch, Errors.NONE)
                         : answer(caller, request, Map.of(), epoch, fetchError(thrown)))
                 .thenCompose(response -> lowerToLatest(caller, response));
+    }
+
+    /** A commit whose number a lost record has taken becomes the earliest offset, so that its group repeats records and skips none. */
+    private CompletableFuture<Map<String, Offset>> renumbered(Caller caller, Map<String, Offset> stored) {
+        return topics.refresh().thenCompose(fresh -> {
+            List<TopicPartition> outdated = stored(caller, stored).stream()
+                    .flatMap(topic ->
+                            topic.partitionIndexes().stream().map(index -> new TopicPartition(topic.name(), index)))
+                    .filter(partition -> CommitStamps.isOutdated(stored.get(name(partition)), topics.rebased())
+                            && topics.check(caller.principal(), Right.READ, partition.topic(), partition.partition())
+                                    == Errors.NONE)
+                    .toList();
+            List<Query> queries = outdated.stream()
+                    .map(partition -> new Query(partition, null))
+                    .toList();
+            return extents.find(caller.principal(), queries).thenApply(found -> {
+                Map<String, Offset> offsets = new HashMap<>(stored);
+                offsets.replaceAll((name, offset) -> CommitStamps.withoutStamp(offset));
+                for (int i = 0; i < found.size(); i++) {
+                    PartitionExtent extent = found.get(i);
+                    offsets.computeIfPresent(
+                            name(outdated.get(i)),
+                            (name, old) -> extent.isTakenByLostRecord(old.offset())
+                                    ? new Offset(extent.earliest(), old.note())
+                                    : old);
+                }
+                return offsets;
+            });
+        });
+    }
+
+    private static String name(TopicPartition partition) {
+        return partition.topic() + "/" + partition.partition();
     }
 
     /**

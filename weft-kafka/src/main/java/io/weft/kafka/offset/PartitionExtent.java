@@ -130,8 +130,17 @@ public record PartitionExtent(
      * consumer may have been given the same number since. So is one that is {@link #isInDoubt in doubt}.
      */
     public boolean hasLostFrom(long offset) {
-        boolean isExcused = offset >= former.most && offset <= former.latest && offset < renumberedFrom;
+        boolean isExcused = wasKeptRecords(offset) && offset < renumberedFrom;
         return offset < start.offsetAfterLast() && !isExcused && !isInDoubt(offset);
+    }
+
+    /** Whether an offset from before the renumbering has lost nothing, but would be taken for a lost record's new one. */
+    public boolean isTakenByLostRecord(long earlierOffset) {
+        return wasKeptRecords(earlierOffset) && hasLostFrom(earlierOffset);
+    }
+
+    private boolean wasKeptRecords(long offset) {
+        return offset >= former.most && offset <= former.latest;
     }
 
     /**

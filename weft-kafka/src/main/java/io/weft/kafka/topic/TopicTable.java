@@ -15,6 +15,7 @@ import io.weft.protocol.time.Times;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topic.TopicFollower;
 import io.weft.protocol.topic.TopicSettings;
+import io.weft.protocol.topicindex.Rebased;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -73,6 +74,11 @@ public final class TopicTable {
     /** The root's records by name, with the deleted ones. */
     public Collection<Topic> all() {
         return follower.all();
+    }
+
+    /** As of the last {@link #refresh}. */
+    public @Nullable Rebased rebased() {
+        return follower.rebased();
     }
 
     /** Whether a request for a topic can be handled without a {@link #refresh}. */

@@ -3,6 +3,7 @@ package io.weft.protocol.topic;
 import io.weft.protocol.net.SharedQuestion;
 import io.weft.protocol.topic.TopicMessages.AskTopics;
 import io.weft.protocol.topic.TopicMessages.Page;
+import io.weft.protocol.topicindex.Rebased;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -48,6 +49,7 @@ public final class TopicFollower {
     private volatile long version;
     private volatile long end;
     private volatile long nextEpoch;
+    private volatile @Nullable Rebased rebased;
 
     public TopicFollower(Source source) {
         this.source = source;
@@ -102,6 +104,11 @@ public final class TopicFollower {
         return nextEpoch;
     }
 
+    /** As of the last sync. */
+    public @Nullable Rebased rebased() {
+        return rebased;
+    }
+
     private void fetch(Consumer<Optional<Failure>> onOutcome) {
         source.ask(
                 next,
@@ -135,6 +142,7 @@ public final class TopicFollower {
             version = page.version();
             end = page.end();
             nextEpoch = page.nextEpoch();
+            rebased = page.rebased();
         }
     }
 

@@ -1,12 +1,14 @@
 package io.weft.protocol.topic;
 
 import io.weft.protocol.admin.AdminChange;
+import io.weft.protocol.topicindex.Rebased;
 import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Sized;
 import io.weft.protocol.wire.Tag;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** How any node's {@code FRONT} service shows and changes topics. */
 public final class TopicMessages {
@@ -120,7 +122,15 @@ public final class TopicMessages {
      * @param dropped the records of deleted topics up to this version are gone
      * @param end the log's. Every later change is made at or above this position
      * @param nextEpoch every later change is followed by an epoch of at least this number
+     * @param rebased the view's fact
      */
     public record Page(
-            boolean restart, List<Topic> topics, boolean more, long version, long dropped, long end, long nextEpoch) {}
+            boolean restart,
+            List<Topic> topics,
+            boolean more,
+            long version,
+            long dropped,
+            long end,
+            long nextEpoch,
+            @Added @Nullable Rebased rebased) {}
 }

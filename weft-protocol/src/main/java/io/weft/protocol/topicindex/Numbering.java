@@ -51,6 +51,11 @@ public record Numbering(long[] ranges) {
         return 0;
     }
 
+    /** The end of the last range, or 0. */
+    public long base() {
+        return baseAt(Long.MAX_VALUE);
+    }
+
     /** With one more range, which is joined to those that it touches. */
     public Numbering plus(long from, long to) {
         return from >= to ? this : joining(from, to);

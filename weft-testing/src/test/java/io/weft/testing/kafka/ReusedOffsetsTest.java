@@ -7,7 +7,6 @@ import io.weft.testing.kafka.SimFetching.Seen;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A renumbering gives a record the offset that a later one had. Then the earlier record is deleted, and the later one kept. */
 class ReusedOffsetsTest extends OnRenumberedLog {
@@ -42,7 +41,6 @@ class ReusedOffsetsTest extends OnRenumberedLog {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/reused-offset-resets-commit.md", withExceptions = AssertionError.class)
     void aGroupThatCommittedBeforeTheRenumberingSkipsNothing() {
         assertThat(consume(cluster.await(listener.committed("g", PARTITION))))
                 .extracting(Seen::position)
