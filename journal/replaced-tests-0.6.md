@@ -9,6 +9,7 @@ A verdict comes from reading both versions, unless it names a run.
 | Test | What was wrong, and what it asks now | Verdict |
 | --- | --- | --- |
 | `RepairRoomTest.repairThatLacksRoomIsShownAndGoesOnAsRoomComes` | Its last step gave 600 KiB, and expected every copy. Repair leaves a sixteenth of what a broker holds, so the last copy needs 615 to 635 KiB, by the run. It passed by 911 bytes whenever the broker's count was four copies behind (2,186,100 bytes for 2,435,940) | Wrong, as a trace of each copy confirmed. The first replacement gave 664 KiB, which is more than needed. It now gives 640 |
+| `ReturnGateTest.aNodeThatIsDownKeepsNoOtherUnreadyNotEvenOneThatRestarts` | It asked for 200 from a broker that restarts while a dead one's copies are being repaired, which [loses data](bugs/ready-ignores-replacement-under-new-id.md). Now running nodes stay ready, the restarted one waits for the repair, and after a full restart only one waits | Not yet checked |
 | `RestoredKeysTest.theOldKeyEndsWhileAVoterStaysAway` | It was expected to fail, and contradicts `aLateVoterMayTakeTheOldHost`. Now the operator is asked about exactly that key, and revokes it | As strict as both allow. The key no longer ends by itself |
 
 ## [A key has one history](one-history.md)

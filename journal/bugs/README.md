@@ -32,12 +32,9 @@ Each has a line under the [known issues](../../docs/known-issues.md), and an `@E
 | [report-expired-node-keeps-kafka-partitions](report-expired-node-keeps-kafka-partitions.md) | A node whose certificate has expired keeps its Kafka partitions, and status shows nothing |
 | [report-reader-waits-20-s-on-dead-connections](report-reader-waits-20-s-on-dead-connections.md) | A reader whose connections die silently waits 20 s, though new ones would work |
 | [use-hung-member-blocks-standby](use-hung-member-blocks-standby.md) | A member whose work hangs keeps its keys without limit, and its standby never takes over |
-| [survives-ignores-racks-min](survives-ignores-racks-min.md) | With `racks.min=2`, status says that the cluster survives a failure that would stop publishing |
-| [ready-waits-for-repair-without-room](ready-waits-for-repair-without-room.md) | A restarted broker's `/ready` stays 503 while a small rack has no room for repair |
 | [replaced-value-from-before-upgrade-stays](replaced-value-from-before-upgrade-stays.md) | If a floor hid a key's newer value before format 6, an older value in another partition stays |
 | [reused-offset-resets-commit](reused-offset-resets-commit.md) | After a forced trim or a recovery, a Kafka commit that has lost nothing is out of range if a lost record has taken its number |
 | [late-readers-are-paced-into-a-trap](late-readers-are-paced-into-a-trap.md) | Late readers can lose ground on an idle cluster, and readers at the tail are held when a gap closes |
-| [ready-ignores-replacement-under-new-id](ready-ignores-replacement-under-new-id.md) | Replacing brokers under new ids behind `/ready` loses messages |
 | [model-notice-names-later-position](model-notice-names-later-position.md) | A group far behind a compacted topic's floor is told of a later position than it has lost from |
 
 ## Limits, and other programs' behaviour
@@ -82,10 +79,13 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [outside-noexec-tmp-read-stops-nodes](outside-noexec-tmp-read-stops-nodes.md) | With a noexec temporary folder, reading a zstd message over HTTP stops the node |
 | [outside-uring-eagain-stops-node](outside-uring-eagain-stops-node.md) | One EAGAIN from io_uring stops a voter |
 | [overwritten-value-returns-in-the-log](overwritten-value-returns-in-the-log.md) | A reader of the log ends on a key's older value, if the newer one is hidden in a partition that was added |
+| [ready-ignores-replacement-under-new-id](ready-ignores-replacement-under-new-id.md) | Replacing brokers under new ids behind `/ready` loses messages |
+| [ready-waits-for-repair-without-room](ready-waits-for-repair-without-room.md) | A restarted broker's `/ready` stays 503 while a small rack has no room for repair |
 | [refused-objects-delay-later-deletions](refused-objects-delay-later-deletions.md) | Objects that the store refused to delete delayed the deletion of later ones |
 | [report-ready-before-copies-are-back](report-ready-before-copies-are-back.md) | `/ready` let the next node go before the copies were back |
 | [report-silent-first-server-stalls-commands](report-silent-first-server-stalls-commands.md) | `weft status` takes over 20 s if the first of its servers is silent |
 | [restore-on-new-host-revokes-voters-key](rights/restore-on-new-host-revokes-voters-key.md) | A restore with one node on a new host revoked a key that another node had |
+| [survives-ignores-racks-min](survives-ignores-racks-min.md) | With `racks.min=2`, status says that the cluster survives a failure that would stop publishing |
 | [review-floor-past-value-drops-tombstone](review-floor-past-value-drops-tombstone.md) | A group kept a deleted key, untold, once a floor passed the key's value in another partition |
 | [rights-kafka-flood-fails-stored-records](rights-kafka-flood-fails-stored-records.md) | Under a lasting flood over its quota, Kafka's producer reports many stored records as failed |
 | [scale-lost-zone-loses-acknowledged](scale-lost-zone-loses-acknowledged.md) | After congestion, one zone held every copy, and status said that all was well |

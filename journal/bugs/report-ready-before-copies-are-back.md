@@ -15,6 +15,8 @@
 | The new node waits until nothing is under-replicated | After a full restart with one node down, all would be unready for the whole repair |
 | **It waits for all but the copies on nodes that are down** | Those nodes are unready themselves, and hold the budget |
 
+That was [not enough](ready-ignores-replacement-under-new-id.md) for a replacement under a new id.
+
 The node asks by itself until its gate has opened. Otherwise a first probe that came during another node's repair would find it unready too.
 
 **Test.** `ReturnGateTest`.

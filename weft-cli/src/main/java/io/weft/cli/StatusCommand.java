@@ -41,7 +41,7 @@ final class StatusCommand implements Callable<Integer> {
 
     /** {@code history} is empty at a node that has not joined, and what is not known, as without a leader, is -1 or null. */
     private record Shown(
-            @JsonUnwrapped @JsonIgnoreProperties("copies_back_up_to")
+            @JsonUnwrapped @JsonIgnoreProperties("latest_incarnation")
             Status.Report report,
 
             long localStart,
@@ -155,6 +155,7 @@ final class StatusCommand implements Callable<Integer> {
                     "Log from %d to %d (%,d messages). Segments short of copies: %d%n",
                     report.start(), report.end(), report.end() - report.start(), report.underReplicatedSegments());
             Survival.rackWarnings(report).forEach(System.out::println);
+            report.startWaits().forEach(StatusCommand::print);
         }
         Optional.ofNullable(report.archive()).ifPresent(StatusCommand::print);
         if (!report.lateIndexers().isEmpty()) {
@@ -195,6 +196,11 @@ final class StatusCommand implements Callable<Integer> {
                                 shard.standby() == 0 ? "none" : shard.standby(),
                                 shard.firstBucket() + "-" + (shard.endBucket() - 1)))
                         .toList());
+    }
+
+    private static void print(Status.StartWait wait) {
+        String who = wait.node() == Status.StartWait.EVERY_BROKER ? "a broker" : "node " + wait.node();
+        System.out.println("If " + who + " has just started, its /ready waits for " + wait.reason());
     }
 
     private static void print(Status.Archive archive) {

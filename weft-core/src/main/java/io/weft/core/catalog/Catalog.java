@@ -41,6 +41,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -77,6 +78,9 @@ public final class Catalog implements RootPart {
     private final ExcessWatch excess;
     /** Each guess at a segment's holders names other brokers. It is no part of the replicated state. */
     private int guesses;
+
+    /** What the leader's repair has found out. */
+    private Predicate<Member> refusesCopies = broker -> false;
 
     /** Only the leader's work reads the settings and the memory. */
     public Catalog(RootState root, Settings settings, MemoryShare memory) {
@@ -282,8 +286,8 @@ public final class Catalog implements RootPart {
     }
 
     @Override
-    public boolean hasCopiesBack() {
-        return census.lacksOnlyWhatIsDown();
+    public long repairableSegments(boolean countsDown) {
+        return census.repairable(countsDown, refusesCopies);
     }
 
     @Override
@@ -309,6 +313,7 @@ public final class Catalog implements RootPart {
         new RetentionClock(leadership, root, retention.clockMs()).start();
         new RackWatch(leadership, root).start();
         Repairs repairs = new Repairs(leadership, settings, root, closed, copies, retention);
+        refusesCopies = repairs::refusesCopies;
         excess.beginTerm(repairs::isSettled);
         repairs.start(this::lossMessage);
         CopyOrders moves = new CopyOrders(leadership.loop(), settings, repairs::storeOf);

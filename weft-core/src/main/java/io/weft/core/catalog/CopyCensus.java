@@ -21,40 +21,50 @@ final class CopyCensus {
         this.copies = copies;
     }
 
+    /** The brokers that the catalog lists for a segment, and those of them whose copies count. */
+    private record Listing(List<Member> listed, List<Member> counting) {
+        List<Member> withDown() {
+            return listed.stream()
+                    .filter(holder -> !holder.up() || counting.contains(holder))
+                    .toList();
+        }
+    }
+
     long underReplicated() {
-        return count(Predicate.not(copies.placement()::hasCopies), false);
+        return count(segment -> !copies.placement().hasCopies(segment.counting));
     }
 
     long inTooFewRacks() {
         return RackRule.isWanted(root.view().members().values(), root.faults() + 1)
-                ? count(holders -> ReplicaPlacement.racks(holders) < 2, false)
+                ? count(segment -> ReplicaPlacement.racks(segment.counting) < 2)
                 : 0;
     }
 
-    /** Whether every segment would have enough copies, if the holders that are down came back with theirs. */
-    boolean lacksOnlyWhatIsDown() {
-        return count(Predicate.not(copies.placement()::isEnough), true) == 0;
+    /** Those that lack a copy which one broker could send and another take. One that is still checking its disk could do either. */
+    long repairable(boolean countsDown, Predicate<Member> refusesCopies) {
+        ReplicaPlacement placement = copies.placement();
+        return count(segment -> !placement.isEnough(countsDown ? segment.withDown() : segment.counting)
+                && segment.listed.stream().anyMatch(holder -> copies.serves(holder.id()))
+                && placement.next(segment.counting, 0, refusesCopies.negate()) != null);
     }
 
-    private long count(Predicate<List<Member>> fallsShort, boolean withDown) {
+    private long count(Predicate<Listing> fallsShort) {
         long open = root.view().unclosedSegments().values().stream()
                 .filter(segment -> segment.closing() || unclosed.soFar(segment).length() > 0)
-                .filter(segment -> fallsShort.test(holders(segment, withDown)))
+                .map(this::listing)
+                .filter(fallsShort)
                 .count();
         return open
-                + copies.segmentsWhere(nodes -> fallsShort.test(nodes.intStream()
-                        .mapToObj(this::member)
-                        .filter(holder -> copies.counts(holder.id()) || (withDown && !holder.up()))
-                        .toList()));
+                + copies.segmentsWhere(nodes -> fallsShort.test(
+                        new Listing(nodes.intStream().mapToObj(this::member).toList(), copies.counting(nodes))));
     }
 
-    private List<Member> holders(SegmentInfo segment, boolean withDown) {
-        return segment.replicas().stream()
-                .filter(replica -> root.view().members().containsKey(replica.node()))
-                .filter(replica -> root.view().isUp(replica.node(), replica.incarnation())
-                        || (withDown && !member(replica.node()).up()))
-                .map(replica -> member(replica.node()))
-                .toList();
+    private Listing listing(SegmentInfo segment) {
+        return new Listing(
+                copies.membersOf(segment.replicas()),
+                copies.membersOf(segment.replicas().stream()
+                        .filter(replica -> root.view().isUp(replica.node(), replica.incarnation()))
+                        .toList()));
     }
 
     private Member member(int node) {

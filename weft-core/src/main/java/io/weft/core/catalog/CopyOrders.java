@@ -2,6 +2,7 @@ package io.weft.core.catalog;
 
 import io.weft.core.catalog.CatalogMessages.Closed;
 import io.weft.core.host.Settings;
+import io.weft.core.membership.BrokerRoom;
 import io.weft.core.segment.StoreMessages;
 import io.weft.core.segment.StoreSettings;
 import io.weft.core.view.Member;
@@ -9,8 +10,11 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Session;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -31,6 +35,8 @@ final class CopyOrders {
     private final Function<Member, Session> stores;
     private final long bytesPerSecond;
     private final Set<Member> resting = new HashSet<>();
+    /** The incarnation of each broker whose last answer was that its disk is full or has failed. */
+    private final Map<Integer, Long> refusing = new HashMap<>();
 
     /** {@code replaces} is the holder that gives up its copy for the new one, or 0 in a repair. */
     record Order(Member target, Holders group, Closed segment, int replaces) {}
@@ -46,10 +52,32 @@ final class CopyOrders {
         return resting.contains(broker);
     }
 
+    /** Whether a broker had no room or no disk for its last order, and has not been given another. */
+    boolean refuses(Member broker) {
+        return Objects.equals(refusing.get(broker.id()), broker.incarnation());
+    }
+
+    /** Finds out the same of a broker that gets no orders. */
+    void askForRoom(Member broker) {
+        stores.apply(broker)
+                .call(
+                        new StoreMessages.AskRoom(),
+                        Repairs.PLAN_NS,
+                        done -> refusing.remove(broker.id()),
+                        failure -> noteRefusal(broker, failure));
+    }
+
+    private void noteRefusal(Member broker, Failure failure) {
+        if (BrokerRoom.isFullOrFailed(failure)) {
+            refusing.put(broker.id(), broker.incarnation());
+        }
+    }
+
     void send(Order order, Runnable onDone) {
         Member target = order.target;
         Closed segment = order.segment;
         underWay.add(order);
+        refusing.remove(target.id());
         stores.apply(target)
                 .call(
                         new StoreMessages.Repair(
@@ -61,6 +89,7 @@ final class CopyOrders {
                         },
                         failure -> {
                             underWay.remove(order);
+                            noteRefusal(target, failure);
                             if (failure.code() != Failure.Code.TRIMMED && resting.add(target)) {
                                 LOG.atLevel(order.replaces == 0 ? Level.INFO : Level.DEBUG)
                                         .log(
@@ -68,7 +97,9 @@ final class CopyOrders {
                                                 target.id(),
                                                 segment.id(),
                                                 failure.message());
-                                loop.schedule(REST_NS, () -> resting.remove(target));
+                                // However many refuse, the next one gets its turn before the first has another.
+                                long restNs = Math.max(REST_NS, (refusing.size() + 1) * Repairs.PLAN_NS);
+                                loop.schedule(restNs, () -> resting.remove(target));
                             }
                         });
     }

@@ -6,11 +6,9 @@ import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.membership.BrokerRoom;
 import io.weft.core.root.Leadership;
 import io.weft.core.root.RootState;
-import io.weft.core.segment.StoreMessages;
 import io.weft.core.view.Member;
 import io.weft.core.view.OneRackStores;
 import io.weft.protocol.time.Times;
-import io.weft.protocol.wire.Failure;
 import java.util.List;
 import java.util.Set;
 
@@ -34,9 +32,7 @@ final class RackWatch {
                 asking = true;
                 BrokerRoom.findShortage(leadership.loop(), root.view().members().values(), copies, true, barred -> {
                     asking = false;
-                    barred.values()
-                            .removeIf(refusal -> refusal.code() != Failure.Code.FULL
-                                    && !refusal.message().startsWith(StoreMessages.DISK_FAILED));
+                    barred.values().removeIf(refusal -> !BrokerRoom.isFullOrFailed(refusal));
                     declare(leavesOneRack(barred.keySet()));
                 });
             }

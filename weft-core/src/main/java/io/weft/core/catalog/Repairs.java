@@ -111,6 +111,7 @@ final class Repairs {
             }
             lossReported = closed.orphans() > 0;
             plan();
+            askUncounted();
         });
         copies.observe((holder, segment) -> {
             if (copies.serves(holder.id())) {
@@ -121,6 +122,19 @@ final class Repairs {
             copies.observe((holder, segment) -> {});
             sessions.close();
         });
+    }
+
+    /** Once a broker has refused a copy, it matters whether those that do not count are starting or have lost their disks. */
+    private void askUncounted() {
+        if (members.values().stream().anyMatch(member -> isPresent(member) && orders.refuses(member))) {
+            members.values().stream()
+                    .filter(member -> copies.serves(member.id()) && !copies.counts(member.id()))
+                    .forEach(orders::askForRoom);
+        }
+    }
+
+    boolean refusesCopies(Member broker) {
+        return orders.refuses(broker);
     }
 
     /** Only closed segments are repaired. */

@@ -130,16 +130,16 @@ public final class Front implements FrontRoutes {
         joined.askRoot(request, unfit -> addBarred(joined, unfit, reply), reply::fail);
     }
 
-    /** It takes 2f+1 brokers with room to go on after f failures. */
     private void addBarred(Cluster joined, UnfitBrokers unfit, Reply<UnfitBrokers> reply) {
         List<Member> fit = joined.view().members().values().stream()
                 .filter(member -> !unfit.includes(member.id()))
                 .toList();
-        BrokerRoom.findShortage(
+        int faults = host.settings().get(NodeSettings.FAULTS);
+        BrokerRoom.findShortageAfter(
+                faults,
                 loop(),
                 fit,
-                2 * host.settings().get(NodeSettings.FAULTS) + 1,
-                false,
+                RackRule.isInsisted(joined.view(), faults + 1),
                 barred -> reply.send(new UnfitBrokers(
                         unfit.nodes(), List.copyOf(barred.keySet()), unfit.nodesKnown(), unfit.failedDisks())));
     }

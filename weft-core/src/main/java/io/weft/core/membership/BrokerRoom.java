@@ -5,6 +5,7 @@ import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.segment.StoreMessages;
 import io.weft.core.segment.StoreMessages.AskRoom;
 import io.weft.core.view.Member;
+import io.weft.protocol.front.Survival;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OneCall;
@@ -19,6 +20,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -34,6 +36,9 @@ public final class BrokerRoom {
     private final Loop loop;
     private final ReplicaPlacement placement;
     private final List<Member> brokers;
+    /** What the brokers with room must meet besides the placement. */
+    private final Predicate<List<Member>> suffice;
+
     private final Consumer<SortedMap<Integer, Failure>> onDone;
 
     private BrokerRoom(
@@ -41,8 +46,10 @@ public final class BrokerRoom {
             Collection<Member> members,
             int copies,
             boolean twoRacks,
+            Predicate<List<Member>> suffice,
             Consumer<SortedMap<Integer, Failure>> onDone) {
         this.loop = loop;
+        this.suffice = suffice;
         this.placement = new ReplicaPlacement(members, copies, twoRacks);
         this.brokers = Stream.concat(
                         placement.extend(List.of(), 0, member -> true).stream(),
@@ -59,7 +66,19 @@ public final class BrokerRoom {
             int copies,
             boolean twoRacks,
             Consumer<SortedMap<Integer, Failure>> onDone) {
-        new BrokerRoom(loop, members, copies, twoRacks, onDone).ask(copies);
+        new BrokerRoom(loop, members, copies, twoRacks, withRoom -> true, onDone).ask(copies);
+    }
+
+    /** The same, where the others must still be enough after so many failures. */
+    public static void findShortageAfter(
+            int faults,
+            Loop loop,
+            Collection<Member> members,
+            boolean twoRacks,
+            Consumer<SortedMap<Integer, Failure>> onDone) {
+        Predicate<List<Member>> keepTwoRacks =
+                withRoom -> !twoRacks || Survival.outsideAnyRack(withRoom, Member::rack, Member::machine) > faults;
+        new BrokerRoom(loop, members, 2 * faults + 1, false, keepTwoRacks, onDone).ask(2 * faults + 1);
     }
 
     private void ask(int most) {
@@ -73,7 +92,7 @@ public final class BrokerRoom {
                     List<Member> withRoom = asked.stream()
                             .filter(broker -> !barred.containsKey(broker.id()))
                             .toList();
-                    if (barred.isEmpty() || placement.isEnough(withRoom)) {
+                    if ((barred.isEmpty() || placement.isEnough(withRoom)) && suffice.test(withRoom)) {
                         onDone.accept(new TreeMap<>());
                     } else if (asked.size() == brokers.size()) {
                         onDone.accept(barred);
@@ -94,6 +113,11 @@ public final class BrokerRoom {
             failures.values().removeIf(BrokerRoom::isSilence);
             onBarred.accept(failures);
         });
+    }
+
+    /** Whether a broker's refusal comes from its disk, and not from silence or a slow start. */
+    public static boolean isFullOrFailed(Failure refusal) {
+        return refusal.code() == Failure.Code.FULL || refusal.message().startsWith(StoreMessages.DISK_FAILED);
     }
 
     private static boolean isSilence(Failure failure) {

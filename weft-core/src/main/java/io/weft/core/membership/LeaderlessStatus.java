@@ -94,7 +94,9 @@ final class LeaderlessStatus {
                 List.of(),
                 -1,
                 false,
-                -1);
+                -1,
+                List.of(),
+                false);
     }
 
     private static Status.Node withUp(Status.Node node, boolean up) {

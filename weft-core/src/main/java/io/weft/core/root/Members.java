@@ -422,10 +422,13 @@ final class Members implements RootPart {
             String shortfall = new ReplicaPlacement(left.values(), copies, RackRule.isInsisted(machine.view(), copies))
                     .shortfall();
             if (!shortfall.isEmpty()) {
+                boolean someAreDown = machine.view().members().values().stream()
+                        .anyMatch(other -> other.staysAs(Role.BROKER) && !other.takes(Role.BROKER));
+                String advice = someAreDown ? "Start the brokers that are down, or drain those first" : "Add one first";
                 throw new Refusal(
                         Failure.Code.INVALID,
-                        "without node " + member.id() + " publishers would wait for " + shortfall
-                                + ". Start the brokers that are down, or drain those first" + hint);
+                        "without node " + member.id() + " publishers would wait for " + shortfall + ". " + advice
+                                + hint);
             }
         }
     }

@@ -110,9 +110,9 @@ public interface RootPart {
         return 0;
     }
 
-    /** Whether no copy is missing but those on nodes that are down. */
-    default boolean hasCopiesBack() {
-        return true;
+    /** On the leader: how many segments lack a copy that repair can make, with the copies on nodes that are down counted or not. */
+    default long repairableSegments(boolean countsDown) {
+        return 0;
     }
 
     /** On the leader, for the status: the nodes whose indexers are behind the log. */

@@ -16,6 +16,7 @@ import io.weft.protocol.wire.Failure;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -35,6 +36,7 @@ final class StatusReporter {
     private final Stalls stalls;
     private final ShardProbe probe;
     private final SlowStages slowStages = new SlowStages(this::isVoter);
+    private final Supplier<List<Integer>> awaitingSpares;
     private long nextTurnNs;
 
     StatusReporter(
@@ -44,7 +46,9 @@ final class StatusReporter {
             Members members,
             Shards shards,
             Consensus consensus,
-            Stalls stalls) {
+            Stalls stalls,
+            Supplier<List<Integer>> awaitingSpares) {
+        this.awaitingSpares = awaitingSpares;
         this.stalls = stalls;
         this.loop = loop;
         this.node = node;
@@ -145,16 +149,12 @@ final class StatusReporter {
                 RackRule.isWanted(view.members().values(), copies)
                         && view.hasFormat(6)
                         && !RackRule.twoCount(view, copies),
-                copiesBackUpTo(view));
-    }
-
-    private long copiesBackUpTo(ClusterView view) {
-        return machine.parts().stream().allMatch(RootPart::hasCopiesBack)
-                ? view.members().values().stream()
+                view.members().values().stream()
                         .mapToLong(Member::incarnation)
                         .max()
-                        .orElse(-1)
-                : -1;
+                        .orElse(-1),
+                StartWaits.of(machine, awaitingSpares.get()),
+                RackRule.isInsisted(view, copies));
     }
 
     /** Those that store nothing, and those that are no members, as a first voter that has never joined. */

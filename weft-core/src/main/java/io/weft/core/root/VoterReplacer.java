@@ -36,7 +36,11 @@ final class VoterReplacer {
     }
 
     /** A voter, the best spare for it, and how crowded each is among the other voters. */
-    private record Move(int node, Member spare, Crowding before, Crowding after) {}
+    private record Move(int node, Member spare, Crowding before, Crowding after) {
+        boolean sharesNoMore() {
+            return after.machine <= before.machine;
+        }
+    }
 
     private final Leadership leadership;
     private final RootState state;
@@ -92,9 +96,21 @@ final class VoterReplacer {
         next.ifPresentOrElse(move -> make(move, voters.size(), nowNs), () -> calledSpare = 0);
     }
 
+    /** The voters that are away, and whose seats a spare will take unless they return. */
+    List<Integer> awaitingSpares() {
+        List<Integer> voters = consensus.voters().stream().map(Voter::node).toList();
+        return voters.stream()
+                .filter(node -> !isUp(node))
+                .flatMap(node -> bestMove(node, voters).stream())
+                .filter(move -> members.isDrained(move.node) || move.sharesNoMore())
+                .filter(move -> !passedOverSinceNs.containsKey(move.spare.id()))
+                .map(Move::node)
+                .toList();
+    }
+
     private boolean isDue(Move move) {
         boolean isDead = !isUp(move.node) && absences.reach(move.node, replaceAfterNs);
-        return members.isDrained(move.node) || (isDead && move.after.machine <= move.before.machine);
+        return members.isDrained(move.node) || (isDead && move.sharesNoMore());
     }
 
     /** A node that has come back without the root role is as good as dead, and so is one that stores nothing. */

@@ -96,7 +96,9 @@ class HealthSummaryTest {
                 List.of(slow),
                 0,
                 false,
-                0));
+                0,
+                List.of(),
+                false));
     }
 
     private static List<Status.Node> nodes(int size, IntPredicate up, int voters) {

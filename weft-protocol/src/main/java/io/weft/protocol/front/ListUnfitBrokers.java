@@ -17,7 +17,7 @@ public record ListUnfitBrokers() implements Request<ListUnfitBrokers.UnfitBroker
     public record FailedDisk(int node, String folder) {}
 
     /**
-     * @param barred other brokers that can store nothing, as on a full disk. They are listed only if fewer than 2f+1 can
+     * @param barred other brokers that can store nothing, as on a full disk. They are listed only if those that can would be too few after f failures
      * @param nodesKnown always true. Release 0.3 reads it
      * @param failedDisks those that brokers with several disks go on without
      */

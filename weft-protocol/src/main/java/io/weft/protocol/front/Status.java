@@ -23,7 +23,9 @@ public record Status() implements Request<Status.Report> {
      * @param slowStages up to 64, the slowest first
      * @param segmentsInTooFewRacks those that one rack's loss would lose, if the brokers are in several racks. It is -1 without a leader
      * @param oneRackLeft whether the brokers are in several racks, and yet new segments need not be
-     * @param copiesBackUpTo the latest incarnation, if no copy is missing but those on nodes that are down, and otherwise -1
+     * @param latestIncarnation the report knows of no later start. It is -1 without a leader, and 0 from release 0.5
+     * @param startWaits why nodes that have just started are not ready yet
+     * @param needsTwoRacks whether {@code racks.min} has publishers wait for a second rack
      */
     public record Report(
             String clusterId,
@@ -44,7 +46,9 @@ public record Status() implements Request<Status.Report> {
             @Added List<SlowStage> slowStages,
             @Added long segmentsInTooFewRacks,
             @Added boolean oneRackLeft,
-            @Added long copiesBackUpTo) {
+            @Added long latestIncarnation,
+            @Added List<StartWait> startWaits,
+            @Added boolean needsTwoRacks) {
         /** The first position on the brokers' disks. */
         public long localStart() {
             return archive == null ? start : archive.localStart;
@@ -91,8 +95,20 @@ public record Status() implements Request<Status.Report> {
                     slowStages,
                     segmentsInTooFewRacks,
                     oneRackLeft,
-                    copiesBackUpTo);
+                    latestIncarnation,
+                    startWaits,
+                    needsTwoRacks);
         }
+    }
+
+    /**
+     * What {@code /ready} waits for on a node that has not been ready since it joined.
+     *
+     * @param node the one that waits, or {@link #EVERY_BROKER}
+     */
+    @Sized
+    public record StartWait(int node, String reason) {
+        public static final int EVERY_BROKER = 0;
     }
 
     /**

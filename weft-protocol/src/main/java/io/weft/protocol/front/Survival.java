@@ -4,6 +4,9 @@ import io.weft.protocol.front.ListUnfitBrokers.UnfitBrokers;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -11,18 +14,43 @@ import java.util.stream.Stream;
 /**
  * How many more failures, up to {@code faults}, each role takes before publishing stops. A failure takes a whole machine, unless
  * all nodes are on one. Segments that are short of copies may be lost sooner.
+ *
+ * @param racks how many leave brokers in the two racks that {@code racks.min} may ask for
  */
-public record Survival(int faults, int voters, int brokers, int sequencers) {
+public record Survival(int faults, int voters, int brokers, int racks, int sequencers) {
     /** The report must be a leader's. */
     public static Survival of(Status.Report report, UnfitBrokers unfit) {
         int faults = report.faults();
-        List<Long> brokers = shares(report, node -> takes(node, "broker") && !unfit.includes(node.id()));
+        Predicate<Status.Node> stores = node -> takes(node, "broker") && !unfit.includes(node.id());
+        List<Long> brokers = shares(report, stores);
+        int outside = outsideAnyRack(report.nodes().stream().filter(stores).toList(), Status.Node::rack, unit(report));
         List<Long> sequencers = shares(report, node -> takes(node, "sequencer"));
         return new Survival(
                 faults,
                 Math.min(faults, ofVoters(report)),
                 Math.min(faults, Math.max(0, brokers.size() - (faults + 1))),
+                report.needsTwoRacks() ? Math.min(faults, Math.max(0, outside - 1)) : faults,
                 Math.min(faults, Math.max(0, sequencers.size() - 1)));
+    }
+
+    /** The fewest machines whose loss leaves these brokers in one rack. */
+    public static <B> int outsideAnyRack(List<B> brokers, Function<B, String> rack, Function<B, String> machine) {
+        Map<String, Set<String>> racksOfMachines =
+                brokers.stream().collect(Collectors.groupingBy(machine, Collectors.mapping(rack, Collectors.toSet())));
+        long mostInside = racksOfMachines.values().stream()
+                .filter(racks -> racks.size() == 1)
+                .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()))
+                .values()
+                .stream()
+                .reduce(0L, Math::max);
+        return racksOfMachines.size() - (int) mostInside;
+    }
+
+    /** What one failure takes. */
+    private static Function<Status.Node, String> unit(Status.Report report) {
+        boolean oneMachine =
+                report.nodes().stream().map(Status.Node::machine).distinct().count() == 1;
+        return node -> oneMachine ? String.valueOf(node.id()) : node.machine();
     }
 
     private static int ofVoters(Status.Report report) {
@@ -48,12 +76,9 @@ public record Survival(int faults, int voters, int brokers, int sequencers) {
 
     /** How many of the counted nodes each possible failure takes, the worst first. */
     private static List<Long> shares(Status.Report report, Predicate<Status.Node> counts) {
-        boolean oneMachine =
-                report.nodes().stream().map(Status.Node::machine).distinct().count() == 1;
         return report.nodes().stream()
                 .filter(counts)
-                .collect(Collectors.groupingBy(
-                        node -> oneMachine ? String.valueOf(node.id()) : node.machine(), Collectors.counting()))
+                .collect(Collectors.groupingBy(unit(report), Collectors.counting()))
                 .values()
                 .stream()
                 .sorted(Comparator.reverseOrder())
@@ -90,7 +115,7 @@ public record Survival(int faults, int voters, int brokers, int sequencers) {
 
     /** Those that the cluster as a whole survives. */
     public int failures() {
-        return Math.min(voters, Math.min(brokers, sequencers));
+        return Math.min(Math.min(voters, sequencers), Math.min(brokers, racks));
     }
 
     /** A line for operators on what is lacking, or nothing if the cluster survives {@code faults}. */
@@ -101,6 +126,9 @@ public record Survival(int faults, int voters, int brokers, int sequencers) {
         }
         if (brokers < faults) {
             lacking.add(2 * faults + 1 + " brokers that can store");
+        }
+        if (racks < faults) {
+            lacking.add(faults + 1 + " brokers outside each rack (for racks.min)");
         }
         if (sequencers < faults) {
             lacking.add(faults + 1 + " sequencers");

@@ -45,6 +45,8 @@ class StatusReportTest {
                 List.of(),
                 0,
                 false,
-                0);
+                0,
+                List.of(),
+                false);
     }
 }

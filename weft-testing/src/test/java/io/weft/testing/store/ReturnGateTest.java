@@ -1,68 +1,90 @@
 package io.weft.testing.store;
 
-import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weft.core.membership.ReturnGate;
+import io.weft.protocol.front.Status.StartWait;
 import io.weft.testing.cluster.SimCluster;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What {@code /ready} answers while three nodes are restarted or replaced, with a slow repair. */
 class ReturnGateTest {
     private final SimCluster cluster =
             new SimCluster(1, 1).set("segment.bytes", "64KiB").set("repair.rate", "64KiB");
     private final FilledCluster filled = new FilledCluster(cluster).publish(400);
-    private final Map<Integer, ReturnGate> gates = new HashMap<>();
-
-    ReturnGateTest() {
-        cluster.ids().forEach(node -> gates.put(node, cluster.node(node).watchReturns()));
-        filled.run(2);
-    }
+    private final Gates gates = new Gates(filled);
 
     @Test
     void replacingEachNodeOnceAllAreReadyLosesNothingAndOnlyTheNewNodeWaits() {
         for (int node : cluster.ids()) {
             cluster.stop(node);
             filled.disk(node).wipe();
-            start(node);
+            gates.start(node);
             filled.run(3);
-            assertThat(ready()).hasSize(2).doesNotContain(node);
-            for (int i = 0; i < 1000 && ready().size() < 3; i++) {
-                cluster.world().run(ofMillis(100));
-            }
-            assertThat(ready()).hasSize(3);
+            assertThat(gates.ready()).hasSize(2).doesNotContain(node);
+            gates.awaitAll();
             assertThat(cluster.status().underReplicatedSegments()).isZero();
         }
         filled.readAll();
     }
 
+    /** Either the copies or the votes take longer to come back. */
+    @ParameterizedTest
+    @ValueSource(strings = {"1s", "60s"})
+    void replacingEachNodeUnderANewIdLosesNeitherCopiesNorTheRoot(String voterDelay) {
+        cluster.await(filled.weft.admin().changeSettings(Map.of("voter.replace.after", voterDelay)));
+        for (int old : cluster.ids()) {
+            cluster.stop(old);
+            filled.disk(old).wipe();
+            int fresh = cluster.addNode("broker,sequencer,root");
+            cluster.set(fresh, "seeds", cluster.settings(fresh - 1).values().get("listen"));
+            gates.start(fresh);
+            filled.run(2);
+            assertThat(gates.ready()).hasSize(2).doesNotContain(fresh);
+            assertThat(cluster.status().startWaits())
+                    .extracting(StartWait::node)
+                    .contains(fresh);
+
+            gates.awaitAll();
+
+            assertThat(cluster.status().underReplicatedSegments()).isZero();
+            assertThat(cluster.status().absentVoters()).isEmpty();
+        }
+        assertThat(filled.takesAPublish()).isTrue();
+        filled.readAll();
+    }
+
     @Test
-    void aNodeThatIsDownKeepsNoOtherUnreadyNotEvenOneThatRestarts() {
-        cluster.set(cluster.addNode("broker"), "repair.rate", "1KiB");
-        start(4);
+    void aNodeThatIsDownKeepsNoRunningNodeUnreadyAndOneThatRestartsOnlyUntilTheRepairEnds() {
+        gates.start(cluster.addNode("broker"));
         filled.publish(400).destroy(3);
+        filled.run(3);
+        assertThat(gates.ready()).containsExactly(1, 2, 4);
+
         cluster.stop(4);
-        start(4);
+        gates.start(4);
         filled.run(3);
 
         assertThat(cluster.status().underReplicatedSegments()).isPositive();
-        assertThat(ready()).containsExactly(1, 2, 4);
+        assertThat(gates.ready()).containsExactly(1, 2);
+        gates.awaitAll();
+        assertThat(cluster.status().underReplicatedSegments()).isZero();
     }
 
-    private void start(int node) {
-        cluster.start(node);
-        filled.run(1);
-        gates.put(node, cluster.node(node).watchReturns());
-    }
+    @Test
+    void afterAFullRestartWithoutOneNodeOnlyTheLastToStartWaits() {
+        gates.start(cluster.addNode("broker"));
+        filled.publish(400).run(12);
+        cluster.ids().forEach(node -> cluster.machine(node).kill());
 
-    private List<Integer> ready() {
-        return cluster.ids().stream()
-                .filter(node -> cluster.machine(node).isRunning()
-                        && gates.get(node)
-                                .passes(cluster.await(cluster.node(node).health())))
-                .toList();
+        gates.start(1, 2, 3);
+        filled.run(4);
+
+        assertThat(cluster.status().underReplicatedSegments()).isPositive();
+        assertThat(gates.ready()).hasSize(2);
+        gates.awaitAll();
+        assertThat(cluster.status().underReplicatedSegments()).isZero();
     }
 }

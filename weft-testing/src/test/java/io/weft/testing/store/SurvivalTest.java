@@ -1,6 +1,7 @@
 package io.weft.testing.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.protocol.front.Survival;
 import io.weft.testing.cluster.SimCluster;
@@ -25,6 +26,35 @@ class SurvivalTest {
         filled.run(2);
 
         assertThat(filled.cluster.status().ready()).isEqualTo(survives == 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"aaba,1,1", "aaba,2,0", "aabb,2,1", "aabc,2,1"})
+    void itCountsTheRacksThatTheSettingAsksFor(String racks, String least, int survives) {
+        FilledCluster filled = inRacks(racks, least);
+        assertThat(survival(filled).failures()).isEqualTo(survives);
+        assertThat(survival(filled).warning().contains("racks.min")).isEqualTo(survives == 0);
+
+        filled.cluster.machine(6).kill();
+
+        assertThat(filled.takesAPublish()).isEqualTo(survives == 1);
+    }
+
+    @Test
+    void aFullBrokerDoesNotCountForItsRack() {
+        FilledCluster filled = inRacks("aaaabb", "2").publish(60).settle();
+        filled.disk(9).takeAllFreeSpace(true);
+        filled.publish(200).run(12);
+
+        assertThat(survival(filled).failures()).isZero();
+    }
+
+    @Test
+    void theRefusedDrainOfARacksLastBrokerAdvisesToAddOne() {
+        FilledCluster filled = inRacks("aaba", "2");
+
+        assertThatThrownBy(() -> filled.cluster.await(filled.weft.admin().drain(6)))
+                .hasMessageContaining("racks.min asks for. Add one first");
     }
 
     @Test
@@ -85,11 +115,17 @@ class SurvivalTest {
         FilledCluster filled = onMachines("abc");
         filled.cluster.stop(3);
 
-        assertThat(survival(filled)).isEqualTo(new Survival(1, 0, 1, 1));
+        assertThat(survival(filled)).isEqualTo(new Survival(1, 0, 1, 1, 1));
     }
 
     private static Survival survival(FilledCluster filled) {
         return Survival.of(filled.cluster.status(), filled.unfitBrokers());
+    }
+
+    private static FilledCluster inRacks(String racks, String least) {
+        SimCluster cluster = FilledCluster.withBrokers(0).set("racks.min", least);
+        racks.chars().forEach(name -> cluster.set(cluster.addNode("broker"), "rack", Character.toString(name)));
+        return new FilledCluster(cluster).settle();
     }
 
     private static FilledCluster onMachines(String machines) {
