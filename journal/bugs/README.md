@@ -31,7 +31,6 @@ Each has a line under the [known issues](../../docs/known-issues.md), and an `@E
 | [report-drained-listener-keeps-its-producers](report-drained-listener-keeps-its-producers.md) | A drained listener keeps its Kafka producers, and they hang when it stops |
 | [report-expired-node-keeps-kafka-partitions](report-expired-node-keeps-kafka-partitions.md) | A node whose certificate has expired keeps its Kafka partitions, and status shows nothing |
 | [report-reader-waits-20-s-on-dead-connections](report-reader-waits-20-s-on-dead-connections.md) | A reader whose connections die silently waits 20 s, though new ones would work |
-| [use-hung-member-blocks-standby](use-hung-member-blocks-standby.md) | A member whose work hangs keeps its keys without limit, and its standby never takes over |
 | [replaced-value-from-before-upgrade-stays](replaced-value-from-before-upgrade-stays.md) | If a floor hid a key's newer value before format 6, an older value in another partition stays |
 | [reused-offset-resets-commit](reused-offset-resets-commit.md) | After a forced trim or a recovery, a Kafka commit that has lost nothing is out of range if a lost record has taken its number |
 | [late-readers-are-paced-into-a-trap](late-readers-are-paced-into-a-trap.md) | Late readers can lose ground on an idle cluster, and readers at the tail are held when a gap closes |
@@ -93,6 +92,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [stress-emptied-compacted-topic-cannot-be-deleted](stress-emptied-compacted-topic-cannot-be-deleted.md) | `weft topics delete` never takes a topic that compaction has emptied |
 | [stress-recover-with-both-flags-fails](stress-recover-with-both-flags-fails.md) | `weft admin recover --accept-data-loss --accept-repeats` recovered, then failed, and accepted no repeats |
 | [third-substitutes-make-retention-trim-log](third-substitutes-make-retention-trim-log.md) | What a recovery puts back can be larger than what was lost, so `retention.bytes` trims intact messages |
+| [use-hung-member-blocks-standby](use-hung-member-blocks-standby.md) | A member whose work hung kept its keys without limit, and its standby never took over |
 | [use-describe-lag-on-wrong-member](use-describe-lag-on-wrong-member.md) | `groups describe` showed lag on a member that had no slots |
 | [starting-broker-costs-its-rack](starting-broker-costs-its-rack.md) | A broker that is still starting makes its rack stop counting, and `/ready` opens too early |
 | [status-asks-every-broker-at-once](status-asks-every-broker-at-once.md) | A question for the status opens a connection to every broker at once |

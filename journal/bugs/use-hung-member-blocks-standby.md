@@ -1,7 +1,9 @@
-# A member whose work hangs keeps its keys without limit, and its standby never takes over
+# A member whose work hung kept its keys without limit, and its standby never took over
 
-**Open,** and it has no test in the project yet. Found by an independent test of release 0.5.
+**Fixed.** Found by an independent test of release 0.5.
 
-**Cause.** The client's loop keeps the member's session alive, whether or not the program polls. No setting or command ends it.
+**Cause.** The client's loop kept the member's session alive, whether or not the program polled. No setting or command ended it.
 
-**Planned.** A member that has not polled for five minutes loses its keys to a waiting one, and `weft groups evict` removes one.
+**Fix.** A member that has not polled for five minutes loses its keys to a waiting one, and `weft groups evict` removes one. See [stuck groups](../stuck-groups.md).
+
+**Tests.** `HungMemberTest`, and `GroupCommandsTest` for the command. Members of the product simulation rest beyond their timeout, and its operator evicts them.

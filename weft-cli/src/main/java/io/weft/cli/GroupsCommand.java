@@ -16,13 +16,13 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -30,10 +30,11 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
-        description = "Lists, describes, resets and deletes consumer groups.",
+        description = "Lists, describes, unsticks, resets and deletes consumer groups.",
         subcommands = {
             GroupsCommand.ListAll.class,
             GroupsCommand.Describe.class,
+            GroupsCommand.Evict.class,
             GroupsCommand.Reset.class,
             GroupsCommand.Delete.class
         })
@@ -107,9 +108,16 @@ final class GroupsCommand {
             }
             Summary.print(List.of(summary));
             printUnlessEmpty(
-                    "MEMBER SLOTS POSITION LAG",
+                    "MEMBER SLOTS POSITION LAG LAST_POLL HOST NAME",
                     summary.members.stream()
-                            .map(one -> List.of(one.id, one.slots, orDash(one.position), orDash(one.lag)))
+                            .map(one -> List.of(
+                                    one.id,
+                                    one.slots,
+                                    orDash(one.position),
+                                    orDash(one.lag),
+                                    age(one.lastPollMs),
+                                    orDash(one.host),
+                                    orDash(one.name)))
                             .toList());
             printUnlessEmpty(
                     "NAME OFFSET LAG",
@@ -127,6 +135,62 @@ final class GroupsCommand {
                 System.out.println();
                 Output.table(header, rows);
             }
+        }
+    }
+
+    @Command(
+            name = "evict",
+            description =
+                    "Takes a member out of its group, so that the others get its keys. It rejoins when it next polls.")
+    static final class Evict implements Callable<Integer> {
+        @Mixin
+        private ServerOptions server = new ServerOptions();
+
+        @Mixin
+        private Name group = new Name();
+
+        @Parameters(
+                index = "1",
+                paramLabel = "MEMBER",
+                description = "Its id or its name, as `weft groups describe` shows them.")
+        private String member = "";
+
+        @Override
+        public Integer call() {
+            String name = group.checked();
+            try (Weft weft = server.connect()) {
+                weft.groups().evict(name, find(weft.groups().describe(name)));
+            }
+            return 0;
+        }
+
+        private long find(GroupInfo known) {
+            if (known.position().isEmpty()) {
+                throw new IllegalStateException(
+                        "group " + known.name() + " has none of Weft's readers. A Kafka consumer"
+                                + " leaves by itself after its max.poll.interval.ms");
+            }
+            List<Long> found = ids(known, one -> Long.toHexString(one.id()).equals(member));
+            if (found.isEmpty()) {
+                found = ids(
+                        known,
+                        one -> one.activity()
+                                .filter(its -> its.name().equals(member))
+                                .isPresent());
+            }
+            if (found.size() != 1) {
+                throw new IllegalStateException("group " + known.name() + " has "
+                        + (found.isEmpty() ? "no such member" : found.size() + " members of that name")
+                        + ": give an id from `weft groups describe`");
+            }
+            return found.get(0);
+        }
+
+        private static List<Long> ids(GroupInfo known, Predicate<GroupInfo.Member> meant) {
+            return known.members().stream()
+                    .filter(meant)
+                    .map(GroupInfo.Member::id)
+                    .toList();
         }
     }
 
@@ -195,7 +259,7 @@ final class GroupsCommand {
     }
 
     static final class Name {
-        @Parameters(paramLabel = "GROUP", description = "The group's name.")
+        @Parameters(index = "0", paramLabel = "GROUP", description = "The group's name.")
         private String name = "";
 
         String checked() {
@@ -206,6 +270,9 @@ final class GroupsCommand {
 
     record Member(
             String id,
+            @Nullable String name,
+            @Nullable String host,
+            @Nullable Long lastPollMs,
             int slots,
             @Nullable Long position,
             @Nullable Long lag) {}
@@ -234,6 +301,11 @@ final class GroupsCommand {
             List<Member> members = group.members().stream()
                     .map(one -> new Member(
                             Long.toHexString(one.id()),
+                            one.activity().map(GroupInfo.Activity::name).orElse(null),
+                            one.activity().map(GroupInfo.Activity::host).orElse(null),
+                            one.activity()
+                                    .map(its -> its.sinceLastPoll().toMillis())
+                                    .orElse(null),
                             one.slots(),
                             orNull(one.position()),
                             shares.get(Long.toHexString(one.id()))))
@@ -281,7 +353,11 @@ final class GroupsCommand {
         return number.isPresent() ? number.getAsLong() : null;
     }
 
-    private static String orDash(@Nullable Long number) {
-        return Objects.toString(number, "-");
+    private static String orDash(@Nullable Object value) {
+        return value == null || value.equals("") ? "-" : value.toString();
+    }
+
+    private static String age(@Nullable Long ms) {
+        return ms == null ? "-" : ms / 1000 + "s";
     }
 }

@@ -1,8 +1,12 @@
 package io.weft.client;
 
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A consumer group as it stands.
@@ -61,6 +65,19 @@ public record GroupInfo(
         return lagOf(member.position());
     }
 
+    GroupInfo withActivities(Map<Long, Activity> byMember) {
+        List<Member> known = members.stream()
+                .map(one -> new Member(one.id, one.slots, one.position, Optional.ofNullable(byMember.get(one.id))))
+                .toList();
+        return new GroupInfo(name, sharedByKey, topics, generation, known, position, end, offsets, fence);
+    }
+
+    Map<Long, Activity> activities() {
+        Map<Long, Activity> byMember = new HashMap<>();
+        members.forEach(one -> one.activity.ifPresent(activity -> byMember.put(one.id, activity)));
+        return byMember;
+    }
+
     private OptionalLong lagOf(OptionalLong committed) {
         return committed.stream().map(at -> Math.max(0, end - at)).findAny();
     }
@@ -70,8 +87,36 @@ public record GroupInfo(
      *
      * @param slots how many of the 256 slots of the key space it owns. A standby has none. For a Kafka consumer, its partitions
      * @param position the lowest committed position of those slots
+     * @param activity empty for Kafka's consumers and clients of release 0.5, during an upgrade, and for a moment after a failover.
+     *     It changes by itself, and so does not count for {@link #equals}
      */
-    public record Member(long id, int slots, OptionalLong position) {}
+    public record Member(long id, int slots, OptionalLong position, Optional<Activity> activity) {
+        public Member(long id, int slots, OptionalLong position) {
+            this(id, slots, position, Optional.empty());
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Member member
+                    && id == member.id
+                    && slots == member.slots
+                    && position.equals(member.position);
+        }
+
+        @Override
+        public int hashCode() {
+            return Long.hashCode(id);
+        }
+    }
+
+    /**
+     * Who a member is, and whether it works.
+     *
+     * @param host the address that its connection comes from
+     * @param sinceLastPoll exact to about half a second. See {@link ReaderBuilder#pollTimeout} for what counts as a poll
+     * @param hung whether that is beyond its poll timeout
+     */
+    public record Activity(String name, String host, Duration sinceLastPoll, boolean hung) {}
 
     /** A number that is kept under a name, with any text that goes with it. */
     public record Offset(long offset, String note) {}

@@ -10,18 +10,25 @@ import io.weft.protocol.group.GroupMessages.CommitOffsets;
 import io.weft.protocol.group.GroupMessages.DeleteGroup;
 import io.weft.protocol.group.GroupMessages.DescribeGroup;
 import io.weft.protocol.group.GroupMessages.GroupState;
+import io.weft.protocol.group.GroupMessages.LeaveGroup;
 import io.weft.protocol.group.GroupMessages.ListGroups;
 import io.weft.protocol.group.GroupMessages.Offset;
 import io.weft.protocol.group.GroupMessages.ReadFence;
 import io.weft.protocol.group.GroupMessages.ResetGroup;
 import io.weft.protocol.group.PassedFloors;
+import io.weft.protocol.group.PresenceMessages.DescribeMembers;
+import io.weft.protocol.group.PresenceMessages.MemberReport;
+import io.weft.protocol.group.PresenceMessages.MemberReports;
+import io.weft.protocol.group.PresenceMessages.Presence;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Names;
 import io.weft.protocol.wire.Request;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -78,7 +85,23 @@ public final class Groups {
 
     public CompletableFuture<GroupInfo> describeAsync(String group) {
         return ask(new DescribeGroup(checkName(group)))
-                .thenCompose(state -> log.boundsAsync().thenApply(bounds -> info(group, state, bounds.end())));
+                .thenCompose(state -> log.boundsAsync()
+                        .thenApply(bounds -> info(group, state, bounds.end()))
+                        .thenCombine(activities(group, state), GroupInfo::withActivities));
+    }
+
+    /**
+     * Takes a member out of its group, if it is there. Its keys pass to the others at once, from their last commits, and its own
+     * commits are fenced. It joins again, as a new member, when it next polls.
+     *
+     * @param member its {@linkplain GroupInfo.Member#id id}
+     */
+    public void evict(String group, long member) {
+        weft.await(evictAsync(group, member));
+    }
+
+    public CompletableFuture<Void> evictAsync(String group, long member) {
+        return ask(new LeaveGroup(checkName(group), member)).thenAccept(done -> {});
     }
 
     /** How many of its own messages a group has not committed. Empty if it has neither a position nor Kafka's offsets. */
@@ -286,6 +309,36 @@ public final class Groups {
                 Failure.Code.UNREACHABLE,
                 "group " + group + " has not answered for " + forNs / 1_000_000_000
                         + " s: check the cluster with `weft status`");
+    }
+
+    private CompletableFuture<Map<Long, GroupInfo.Activity>> activities(String group, GroupState state) {
+        Map<Long, GroupInfo.Activity> byMember = new HashMap<>();
+        if (state.members().length == 0) {
+            return CompletableFuture.completedFuture(byMember);
+        }
+        return askIfUpgraded(new DescribeMembers(group)).thenApply(answer -> {
+            for (MemberReport report : answer.map(MemberReports::members).orElse(List.of())) {
+                Presence said = report.presence();
+                byMember.put(
+                        report.member(),
+                        new GroupInfo.Activity(
+                                said.name(), said.host(), Duration.ofMillis(said.idleMs()), said.hung()));
+            }
+            return byMember;
+        });
+    }
+
+    /** Empty until an upgrade has ended. */
+    private <R> CompletableFuture<Optional<R>> askIfUpgraded(Request<R> request) {
+        return Weft.start(
+                home.loop(),
+                (onReply, onFailure) -> home.askFront(request, reply -> onReply.accept(Optional.of(reply)), failure -> {
+                    if (failure.equals(Request.TOO_NEW)) {
+                        onReply.accept(Optional.empty());
+                    } else {
+                        onFailure.accept(failure);
+                    }
+                }));
     }
 
     /** The revision was learned before the fence is read, and is never renewed. */

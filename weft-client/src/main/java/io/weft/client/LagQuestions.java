@@ -64,6 +64,7 @@ record LagQuestions(Log log, long below, boolean withStates) {
                         groups.stream()
                                 .map(group -> states.containsKey(group.name())
                                         ? Groups.info(group.name(), states.get(group.name()), bounds.end())
+                                                .withActivities(group.activities())
                                         : group),
                         lags));
     }

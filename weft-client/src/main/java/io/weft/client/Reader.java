@@ -5,7 +5,9 @@ import io.weft.client.read.AssignedSlots;
 import io.weft.client.read.FirstDeliveries;
 import io.weft.client.read.Floors;
 import io.weft.client.read.Inbox;
+import io.weft.client.read.MemberOptions;
 import io.weft.client.read.Membership;
+import io.weft.client.read.PollWatch;
 import io.weft.client.read.ReadLoop;
 import io.weft.client.read.ReadOptions;
 import io.weft.protocol.feed.Slots;
@@ -46,6 +48,7 @@ public final class Reader implements AutoCloseable {
     private final @Nullable Commits commits;
     private final SlotAnnouncer announcer;
     private final @Nullable Membership membership;
+    private final PollWatch polls;
     private final Supply supply;
     private final Seeker seeker;
 
@@ -61,6 +64,7 @@ public final class Reader implements AutoCloseable {
             Weft weft,
             ReadLoop home,
             ReadOptions options,
+            MemberOptions member,
             Floors floors,
             PassedFloors passed,
             GroupListener listener,
@@ -73,7 +77,8 @@ public final class Reader implements AutoCloseable {
         this.owned = new AssignedSlots(options.slots());
         this.cursor = new Cursor(owned);
         this.announcer = new SlotAnnouncer(this, listener);
-        this.membership = options.group().isEmpty() ? null : new Membership(home, options, inbox, until);
+        this.polls = new PollWatch(member);
+        this.membership = options.group().isEmpty() ? null : new Membership(home, options, polls, inbox, until);
         FirstDeliveries first = new FirstDeliveries(home, owned, accepted, floors, membership);
         this.delivery = new Delivery(inbox, cursor, owned, floors, accepted, first, this::onLost);
         this.supply = new Supply(home, options, delivery, membership, until);
@@ -86,12 +91,13 @@ public final class Reader implements AutoCloseable {
             Weft weft,
             ReadLoop home,
             ReadOptions options,
+            MemberOptions member,
             Floors floors,
             PassedFloors passed,
             GroupListener listener,
             long from,
             long until) {
-        Reader reader = new Reader(weft, home, options, floors, passed, listener, until);
+        Reader reader = new Reader(weft, home, options, member, floors, passed, listener, until);
         if (reader.membership == null) {
             reader.owned.seek(options.slots(), from, 0);
             reader.supply.subscribe(from, false);
@@ -155,6 +161,7 @@ public final class Reader implements AutoCloseable {
     public int poll(Duration timeout, int maxMessages, Consumer<MessageView> handler) {
         return read(timeout, maxMessages, view -> {
             owned.hand(view.slot(), view.position());
+            polls.onWork();
             handler.accept(view);
             return true;
         });
@@ -176,6 +183,7 @@ public final class Reader implements AutoCloseable {
         }
         polling = true;
         polled = true;
+        polls.onWork();
         long goal = watched && weft.lastEnd.get() > cursor.position() ? weft.lastEnd.get() : Long.MAX_VALUE;
         watched = false;
         seeker.forgetTold();
@@ -197,13 +205,20 @@ public final class Reader implements AutoCloseable {
                 delivery.checkEnding(held || leaseless);
                 long leftNs = timeoutNs - (home.loop().nowNs() - startNs);
                 long patienceNs = supply.checkGroupAnswers(leaseless, held);
-                if (leftNs <= 0 || !inbox.await(Math.min(leftNs, patienceNs), waits || held)) {
+                if (leftNs <= 0 || !await(Math.min(leftNs, patienceNs), waits || held)) {
                     return 0;
                 }
             }
         } finally {
             polling = false;
         }
+    }
+
+    private boolean await(long timeoutNs, boolean held) {
+        polls.setWaiting(true);
+        boolean goOn = inbox.await(timeoutNs, held);
+        polls.setWaiting(false);
+        return goOn;
     }
 
     /** Every wanted message below this position has been returned. It also moves over messages that are not wanted. */

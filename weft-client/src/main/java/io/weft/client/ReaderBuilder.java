@@ -1,6 +1,7 @@
 package io.weft.client;
 
 import io.weft.client.read.Floors;
+import io.weft.client.read.MemberOptions;
 import io.weft.client.read.ReadBounds;
 import io.weft.client.read.ReadLoop;
 import io.weft.client.read.ReadOptions;
@@ -10,6 +11,7 @@ import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Partitions;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.PassedFloors;
+import io.weft.protocol.group.PresenceMessages;
 import io.weft.protocol.net.Principal;
 import java.time.Duration;
 import java.time.Instant;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +42,10 @@ public final class ReaderBuilder {
     private boolean filesFirst;
     private @Nullable GroupListener listener;
     private int sessionTimeoutMs = 5_000;
+    private long pollTimeoutNs = Duration.ofMinutes(5).toNanos();
+    private String memberName;
+    private String host = "";
+    private LongSupplier clientIdleNs = () -> 0;
     private RelayUse relays = RelayUse.IF_SHARED;
     private int bufferBytes = 64 << 20;
     private long stallTimeoutNs = Long.MAX_VALUE;
@@ -54,6 +61,7 @@ public final class ReaderBuilder {
 
     ReaderBuilder(Weft weft) {
         this.weft = weft;
+        this.memberName = weft.processName;
     }
 
     ReaderBuilder filter(Filter filter) {
@@ -117,6 +125,38 @@ public final class ReaderBuilder {
                 timeout.compareTo(LEAST_SESSION_TIMEOUT) >= 0 && timeout.compareTo(LONGEST_SESSION_TIMEOUT) <= 0,
                 "sessionTimeout must be from 500 ms to 1 h");
         this.sessionTimeoutMs = (int) timeout.toMillis();
+        return this;
+    }
+
+    /**
+     * How long it may go without a poll before its group drops it, if another member could take its keys. 5 minutes by default.
+     * Each message that a handler is shown counts as a poll, and so does a commit of further work. It rejoins at its next poll.
+     */
+    public ReaderBuilder pollTimeout(Duration timeout) {
+        check(timeout.compareTo(Duration.ofSeconds(1)) >= 0, "pollTimeout must be at least 1 s");
+        this.pollTimeoutNs = TimeUnit.NANOSECONDS.convert(timeout);
+        return this;
+    }
+
+    /** What its group's description calls it, by default {@code pid-} and the id of the process. Members may have the same name. */
+    public ReaderBuilder memberName(String name) {
+        check(
+                !name.isEmpty() && PresenceMessages.isValidLabel(name),
+                "a member's name has 1 to " + PresenceMessages.MAX_LABEL_CHARS
+                        + " characters, and no control characters");
+        this.memberName = name;
+        return this;
+    }
+
+    /**
+     * For a gateway that is a member on behalf of a client.
+     *
+     * @param idleNs for how long the client has done nothing, which counts like the time since a poll. It is called on another thread
+     */
+    public ReaderBuilder forClient(String clientHost, LongSupplier idleNs) {
+        check(PresenceMessages.isValidLabel(clientHost), "a host is too long, or has control characters");
+        this.host = clientHost;
+        this.clientIdleNs = idleNs;
         return this;
     }
 
@@ -255,6 +295,7 @@ public final class ReaderBuilder {
                 key,
                 endMoves,
                 readScope);
+        MemberOptions member = new MemberOptions(memberName, host, pollTimeoutNs, clientIdleNs);
         Start first = from;
         boolean kept = fromKept;
         PassedFloors given = filesFirst ? PassedFloors.NOT_EVEN_TOMBSTONES : passed;
@@ -287,6 +328,7 @@ public final class ReaderBuilder {
                                 weft,
                                 home,
                                 options,
+                                member,
                                 floors,
                                 begun.passed(),
                                 told,

@@ -47,6 +47,9 @@ public final class Weft implements AutoCloseable {
     /** The highest end of the log that {@link Log#bounds} has given. */
     final AtomicLong lastEnd = new AtomicLong();
 
+    /** What its members of groups are called, unless they are given a name. */
+    String processName = "";
+
     private final ChangeTurns groupTurns = new ChangeTurns();
     private final ChangeTurns adminTurns = new ChangeTurns();
     private final Binding binding;

@@ -125,7 +125,9 @@ public final class WeftBuilder {
         List<NettyLoop> loops = IntStream.range(0, threads)
                 .mapToObj(i -> transport.newLoop("weft-client-" + i))
                 .toList();
-        return new Weft(loops, seeds, history, bufferBytes, transport::close).inRack(rack);
+        Weft weft = new Weft(loops, seeds, history, bufferBytes, transport::close).inRack(rack);
+        weft.processName = "pid-" + ProcessHandle.current().pid();
+        return weft;
     }
 
     private WeftBuilder secure(Path ca, String token, @Nullable Path certificate, @Nullable Path key) {

@@ -71,6 +71,15 @@ public final class ReadCommand implements Callable<Integer> {
     @Option(names = "--shared", description = "Divides the keys among the group's members.")
     private boolean shared;
 
+    @Option(names = "--name", paramLabel = "N", description = "What `weft groups describe` calls this member.")
+    private @Nullable String name;
+
+    @Option(
+            names = "--poll-timeout",
+            paramLabel = "SECONDS",
+            description = "How long its output may be blocked before another member gets its keys. Default: 300.")
+    private @Nullable Integer pollTimeoutSeconds;
+
     @Option(names = "--format", paramLabel = "value|json", description = "Default: value.")
     private Format format = Format.VALUE;
 
@@ -85,6 +94,9 @@ public final class ReadCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         UsageException.require(count >= 0, "--count cannot be negative");
         UsageException.require(group != null || !shared, "--shared needs --group");
+        UsageException.require(
+                group != null || (name == null && pollTimeoutSeconds == null),
+                "--name and --poll-timeout need --group");
         UsageException.require(key == null || group == null, "--key cannot go with --group");
         UsageException.require(!last || (key != null && !follow), "--last needs --key, and cannot go with --follow");
         LogPlace start = LogPlace.parse("--from", Objects.requireNonNullElse(from, "start"));
@@ -135,6 +147,12 @@ public final class ReadCommand implements Callable<Integer> {
         ReaderBuilder builder = weft.reader().topics(topics);
         if (group != null) {
             builder.group(group);
+        }
+        if (name != null) {
+            builder.memberName(name);
+        }
+        if (pollTimeoutSeconds != null) {
+            builder.pollTimeout(Duration.ofSeconds(pollTimeoutSeconds));
         }
         if (key != null) {
             builder.key(key.getBytes(UTF_8));

@@ -20,6 +20,8 @@ import io.weft.protocol.group.GroupMessages.NoteDelivery;
 import io.weft.protocol.group.GroupMessages.Progress;
 import io.weft.protocol.group.GroupMessages.ReleaseSlots;
 import io.weft.protocol.group.PassedFloors;
+import io.weft.protocol.group.PresenceMessages.KeepPresent;
+import io.weft.protocol.group.PresenceMessages.Presence;
 import io.weft.protocol.index.IndexMessages;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
@@ -55,6 +57,7 @@ public final class Membership {
     private final Loop loop;
     private final ReadOptions options;
     private final long timeoutNs;
+    private final PollWatch polls;
     private final Inbox inbox;
     private final MemberSteps steps;
     private final long until;
@@ -67,6 +70,10 @@ public final class Membership {
     private @Nullable Assignment latest;
     private Loop.@Nullable Timer nextBeat;
     private boolean leaving;
+
+    /** Whether it was last dropped for another reason than silence. Then it joins again only once the application has polled. */
+    private boolean dismissed;
+
     private Runnable forgetClose = () -> {};
     private volatile long leaseEndNs;
     /** When the first heartbeat that is still unanswered was sent. */
@@ -87,13 +94,17 @@ public final class Membership {
     /** The last commit with marks, if those are known to hold for its slots from there on. */
     private @Nullable CommitPassing stored;
 
+    /** That of the application's last commit. It belongs to the application's thread. */
+    private List<Progress> lastProgress = List.of();
+
     /** What the group could not be told of handed messages, since an upgrade had not ended. */
     private long owedHandedTo;
 
     /** A commit replaces what an earlier one stores, and fares as that would, if both agree in all of this. */
     private record Subject(long member, long generation, Slots slots, boolean check) {}
 
-    public Membership(ReadLoop home, ReadOptions options, Inbox inbox, long until) {
+    public Membership(ReadLoop home, ReadOptions options, PollWatch polls, Inbox inbox, long until) {
+        this.polls = polls;
         this.until = until;
         this.home = home;
         this.loop = home.loop();
@@ -143,6 +154,10 @@ public final class Membership {
     /** {@code check} is for positions that may lie past the end of the log, where the group would skip what comes. */
     public Call<Done> commit(
             Assignment under, List<Progress> progress, CompletableFuture<Optional<ToCommit>> losses, boolean check) {
+        if (!progress.equals(lastProgress)) {
+            lastProgress = progress;
+            polls.onWork();
+        }
         Subject subject = new Subject(under.member(), under.generation(), Progress.slotsOf(progress), check);
         MemberSteps.Action store = (leftNs, onDone, onFailure) -> store(
                         new CommitSlots(options.group(), under.member(), ++sequence, under.generation(), progress),
@@ -359,18 +374,31 @@ public final class Membership {
             hear(sentNs, new News(Objects.requireNonNull(joined.assignment())));
             onJoined.run();
         };
-        GuardedChange.of(home.client(), revision -> new JoinAt(join, revision), ReadLoop.TIMEOUT_NS)
+        GuardedChange.of(
+                        home.client(),
+                        revision -> new JoinAt(join, revision, 0, polls.presence(sentNs)),
+                        ReadLoop.TIMEOUT_NS)
                 .start(onReply, onFailure);
     }
 
     private void beat() {
-        askedNs = askedNs == NOT_ASKING ? loop.nowNs() : askedNs;
+        long sentNs = loop.nowNs();
+        Presence presence = polls.presence(sentNs);
+        if (polls.needsNudge(sentNs)) {
+            inbox.signal();
+        }
         Assignment known = latest;
+        if (known == null && (presence.hung() || (dismissed && inbox.peekAssignment() != null))) {
+            // It would only take slots and leave them unread.
+            askedNs = NOT_ASKING;
+            beatLater();
+            return;
+        }
+        askedNs = askedNs == NOT_ASKING ? sentNs : askedNs;
         if (known == null) {
             join(() -> {}, this::onTrouble);
             return;
         }
-        long sentNs = loop.nowNs();
         KeepMember keep = new KeepMember(options.group(), member, known.generation());
         long releasesBefore = releases;
         Consumer<News> onNews = news -> {
@@ -380,7 +408,13 @@ public final class Membership {
                 beat();
             }
         };
-        home.client().ask(keep, beatTimeoutNs(), onNews, this::onTrouble);
+        home.client().ask(new KeepPresent(keep, presence), beatTimeoutNs(), onNews, failure -> {
+            if (failure.equals(Request.TOO_NEW)) {
+                home.client().ask(keep, beatTimeoutNs(), onNews, this::onTrouble);
+            } else {
+                onTrouble(failure);
+            }
+        });
     }
 
     private void hear(long sentNs, News news) {
@@ -427,6 +461,7 @@ public final class Membership {
         Assignment lost = latest;
         if (failure.code() == Failure.Code.FENCED && lost != null) {
             latest = null;
+            dismissed = hasLease();
             member = newIdentity();
             reportedFinish = FinishMember.READING;
             inbox.assign(new Assignment(member, 0, Slots.NONE, Slots.NONE, lost.positions(), lost.since()));

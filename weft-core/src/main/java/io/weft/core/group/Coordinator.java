@@ -8,7 +8,6 @@ import io.weft.core.view.Shortage;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.group.GroupMessages;
-import io.weft.protocol.group.GroupMessages.Assignment;
 import io.weft.protocol.group.GroupMessages.Attempt;
 import io.weft.protocol.group.GroupMessages.Change;
 import io.weft.protocol.group.GroupMessages.CommitOffsets;
@@ -22,8 +21,6 @@ import io.weft.protocol.group.GroupMessages.GroupNames;
 import io.weft.protocol.group.GroupMessages.GroupRequest;
 import io.weft.protocol.group.GroupMessages.GroupState;
 import io.weft.protocol.group.GroupMessages.JoinAt;
-import io.weft.protocol.group.GroupMessages.JoinGroup;
-import io.weft.protocol.group.GroupMessages.Joined;
 import io.weft.protocol.group.GroupMessages.KeepMember;
 import io.weft.protocol.group.GroupMessages.LeaveGroup;
 import io.weft.protocol.group.GroupMessages.News;
@@ -33,7 +30,8 @@ import io.weft.protocol.group.GroupMessages.ReadFence;
 import io.weft.protocol.group.GroupMessages.ReleaseSlots;
 import io.weft.protocol.group.GroupMessages.ResetGroup;
 import io.weft.protocol.group.GroupMessages.ShareFences;
-import io.weft.protocol.group.PassedFloors;
+import io.weft.protocol.group.PresenceMessages.DescribeMembers;
+import io.weft.protocol.group.PresenceMessages.Presence;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.wire.Added;
@@ -54,18 +52,19 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Coordinator implements Tenant<GroupTable> {
     static final int MAX_MEMBERS = Slots.COUNT;
-    private static final Done DONE = new Done();
 
     /** A list of groups ends with the bucket that takes its names past this. */
     private static final int LIST_CHARS = 128 << 10;
 
     private final BooleanSupplier upgraded;
     private final LongSupplier logStart;
+    private final MemberRequests members;
 
     /** {@code upgraded} tells any thread whether the cluster has format 4. {@code logStart} may lag. */
     public Coordinator(BooleanSupplier upgraded, LongSupplier logStart) {
         this.upgraded = upgraded;
         this.logStart = logStart;
+        this.members = new MemberRequests(logStart);
     }
 
     /**
@@ -81,7 +80,10 @@ public final class Coordinator implements Tenant<GroupTable> {
 
     /** A member's heartbeat, with what it may read now. */
     @Tag(0x3B9E51D7)
-    public record KeepLimited(KeepMember keep, long readScope) implements GroupRequest<News> {
+    public record KeepLimited(
+            KeepMember keep,
+            long readScope,
+            @Added @Nullable Presence presence) implements GroupRequest<News> {
         @Override
         public String group() {
             return keep.group();
@@ -122,34 +124,15 @@ public final class Coordinator implements Tenant<GroupTable> {
 
     @Override
     public void addRoutes(Routes routes, Lane<GroupTable> lane) {
-        route(routes, lane, JoinAt.class, (bucket, at) -> {
-            Assignment assignment = join(bucket, at);
-            // An earlier copy of the join may have come through a node that gave it other rights.
-            long readScope = existingOrNew(bucket, at.group()).readScope();
-            return new Joined(assignment, bucket.state().revision(), readScope);
-        });
-        route(routes, lane, KeepLimited.class, (bucket, limited) -> {
-            checkRights(bucket, limited.group(), limited.keep().member(), limited.readScope());
-            return keep(bucket, limited.keep());
-        });
-        route(routes, lane, CommitLimited.class, (bucket, limited) -> {
-            checkRights(bucket, limited.group(), limited.commit().member(), limited.readScope());
-            return commit(bucket, limited.commit(), limited.commit());
-        });
-        route(routes, lane, CommitPassing.class, (bucket, passing) -> {
-            checkRights(bucket, passing.group(), passing.commit().member(), passing.readScope());
-            // A commit never fails for want of room. Without the marks, the next member is told again.
-            List<Offset> marks = existingOrNew(bucket, passing.group()).marksAfter(passing);
-            boolean fits = GroupQuota.fits(bucket, passing.group(), marks);
-            return commit(
-                    bucket,
-                    passing.commit(),
-                    new CommitPassing(passing.commit(), passing.slots(), fits ? passing.passed() : List.of(), 0));
-        });
-        route(routes, lane, NoteDelivery.class, this::note);
-        route(routes, lane, ReleaseSlots.class, this::release);
-        route(routes, lane, FinishMember.class, this::finish);
-        route(routes, lane, LeaveGroup.class, Coordinator::leave);
+        route(routes, lane, JoinAt.class, members::join);
+        route(routes, lane, KeepLimited.class, members::keep);
+        route(routes, lane, CommitLimited.class, members::commit);
+        route(routes, lane, CommitPassing.class, members::commit);
+        route(routes, lane, NoteDelivery.class, members::note);
+        route(routes, lane, ReleaseSlots.class, members::release);
+        route(routes, lane, FinishMember.class, members::finish);
+        route(routes, lane, LeaveGroup.class, members::leave);
+        route(routes, lane, DescribeMembers.class, members::describe);
         route(routes, lane, ResetGroup.class, this::reset);
         route(routes, lane, DeleteGroup.class, Coordinator::delete);
         route(routes, lane, CommitOffsets.class, Coordinator::commitOffsets);
@@ -207,109 +190,6 @@ public final class Coordinator implements Tenant<GroupTable> {
         if (!deleted.isShared() && (request instanceof DeleteGroup || deleted.size() > 0) && upgraded.getAsBoolean()) {
             record(bucket, new ShareFences());
         }
-    }
-
-    /** Null if the join may be a late copy. */
-    private @Nullable Assignment join(Owned<GroupTable> bucket, JoinAt at) {
-        JoinGroup join = at.join();
-        Group group = existingOrNew(bucket, join.group());
-        if (group.member(join.member()) == null) {
-            KafkaUse.checkMayGetPosition(join.group(), group);
-            JoinTerms.check(group, join, at.user() == 0);
-            GroupQuota.check(bucket, at, join.topics(), group.dropped(join));
-            if (at.revision()
-                    < Math.max(group.joinableFrom(join), bucket.state().leftAt(join.member()))) {
-                return null;
-            }
-            OlderMarks.completion(join, group, bucket.state().revision()).ifPresent(reset -> record(bucket, reset));
-            remove(bucket, join.group(), OlderMarks.lapsedEarlier(group, logStart.getAsLong()));
-            record(bucket, join);
-        }
-        heardFrom(bucket, join.group(), join.member());
-        return existing(bucket, join.group()).assignment(join.member());
-    }
-
-    /** Only a join notes the topics that a group drops, so a member cannot go on under other rights than it joined with. */
-    private static void checkRights(Owned<GroupTable> bucket, String name, long member, long readScope) {
-        Group group = bucket.state().get(name);
-        if (group != null && group.member(member) != null && !group.readsAs(readScope)) {
-            throw new Refusal(
-                    Failure.Code.DENIED,
-                    "this reader's rights have changed since it joined group " + name
-                            + ", so some messages would be skipped: open it again");
-        }
-    }
-
-    private News keep(Owned<GroupTable> bucket, KeepMember keep) {
-        heardFrom(bucket, keep.group(), keep.member());
-        Group group = existing(bucket, keep.group());
-        return new News(group.generation() == keep.generation() ? null : group.assignment(keep.member()));
-    }
-
-    private Done commit(Owned<GroupTable> bucket, CommitSlots commit, Change change) {
-        GroupMember member = heardFrom(bucket, commit.group(), commit.member());
-        if (commit.sequence() > member.sequence) {
-            Group group = existing(bucket, commit.group());
-            if (!group.isCurrent(commit)) {
-                throw new Refusal(
-                        Failure.Code.FENCED,
-                        "some of this reader's keys in group " + commit.group()
-                                + " have gone to another member: poll again to get the new share");
-            }
-            if (change instanceof CommitSlots) {
-                remove(bucket, commit.group(), OlderMarks.lapsedBy(commit, group, member.logStart));
-            }
-            record(bucket, change);
-        }
-        return DONE;
-    }
-
-    private static void remove(Owned<GroupTable> bucket, String name, List<Offset> marks) {
-        if (!marks.isEmpty()) {
-            List<Offset> removals =
-                    marks.stream().map(mark -> new Offset(mark.name(), -1, "")).toList();
-            record(
-                    bucket,
-                    new CommitOffsets(
-                            name,
-                            existing(bucket, name).fence(),
-                            removals,
-                            bucket.state().revision()));
-        }
-    }
-
-    /** Unlike a commit it is taken on full disks, since reading waits for it. */
-    private Done note(Owned<GroupTable> bucket, NoteDelivery note) {
-        if (note.sequence() > heardFrom(bucket, note.group(), note.member()).sequence) {
-            Group group = existing(bucket, note.group());
-            List<Offset> marks = group.marksAfter(note);
-            if (!new PassedFloors(marks).equals(new PassedFloors(group.state().offsets()))) {
-                record(bucket, GroupQuota.fits(bucket, note.group(), marks) ? note : note.withoutTombstones());
-            }
-        }
-        return DONE;
-    }
-
-    private Done release(Owned<GroupTable> bucket, ReleaseSlots release) {
-        if (release.sequence() > heardFrom(bucket, release.group(), release.member()).sequence) {
-            record(bucket, release);
-        }
-        return DONE;
-    }
-
-    private Done finish(Owned<GroupTable> bucket, FinishMember finish) {
-        if (finish.sequence() > heardFrom(bucket, finish.group(), finish.member()).sequence) {
-            record(bucket, finish);
-        }
-        return DONE;
-    }
-
-    private static Done leave(Owned<GroupTable> bucket, LeaveGroup leave) {
-        Group group = bucket.state().get(leave.group());
-        if (group != null && group.member(leave.member()) != null) {
-            record(bucket, leave);
-        }
-        return DONE;
     }
 
     private Attempt reset(Owned<GroupTable> bucket, ResetGroup asked) {
@@ -415,7 +295,7 @@ public final class Coordinator implements Tenant<GroupTable> {
         return new Attempt(current, bucket.state().revision());
     }
 
-    private static void record(Owned<GroupTable> bucket, Change change) {
+    static void record(Owned<GroupTable> bucket, Change change) {
         byte[] record = GroupTable.encode(change);
         if (record.length > GroupQuota.BUCKET_BYTES) {
             throw new Refusal(Failure.Code.INVALID, "too many offsets in one commit: send them in parts of 1 MiB");
@@ -423,20 +303,7 @@ public final class Coordinator implements Tenant<GroupTable> {
         bucket.record(record);
     }
 
-    private GroupMember heardFrom(Owned<GroupTable> bucket, String name, long id) {
-        Group group = bucket.state().get(name);
-        GroupMember member = group == null ? null : group.member(id);
-        if (member == null) {
-            throw new Refusal(
-                    Failure.Code.FENCED,
-                    "group " + name + " dropped this reader after it went silent: poll again to rejoin");
-        }
-        member.silentTicks = 0;
-        member.logStart = Math.min(member.logStart, logStart.getAsLong());
-        return member;
-    }
-
-    private static Group existing(Owned<GroupTable> bucket, String name) {
+    static Group existing(Owned<GroupTable> bucket, String name) {
         Group group = bucket.state().get(name);
         if (group == null) {
             throw new Refusal(Failure.Code.NOT_FOUND, "there is no group " + name + ": see `weft groups list`");
@@ -444,7 +311,7 @@ public final class Coordinator implements Tenant<GroupTable> {
         return group;
     }
 
-    private static Group existingOrNew(Owned<GroupTable> bucket, String name) {
+    static Group existingOrNew(Owned<GroupTable> bucket, String name) {
         return bucket.state().existingOrNew(name);
     }
 

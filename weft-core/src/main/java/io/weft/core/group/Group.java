@@ -10,22 +10,17 @@ import io.weft.protocol.group.GroupMessages.Assignment;
 import io.weft.protocol.group.GroupMessages.CommitOffsets;
 import io.weft.protocol.group.GroupMessages.CommitPassing;
 import io.weft.protocol.group.GroupMessages.CommitSlots;
-import io.weft.protocol.group.GroupMessages.FinishMember;
 import io.weft.protocol.group.GroupMessages.GroupState;
 import io.weft.protocol.group.GroupMessages.JoinGroup;
 import io.weft.protocol.group.GroupMessages.NoteDelivery;
 import io.weft.protocol.group.GroupMessages.Offset;
 import io.weft.protocol.group.GroupMessages.Progress;
-import io.weft.protocol.group.GroupMessages.ReleaseSlots;
 import io.weft.protocol.group.PassedFloors;
 import io.weft.protocol.group.SlotMarks;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -35,11 +30,8 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One group: its members, and for every slot an owner, the member that should own it, and a committed position.
- *
- * <p>A slot has at most one owner. It passes to another only when its owner releases it or leaves, and always in a new
- * generation. So a commit made under an assignment is good exactly as long as none of its slots has changed hands.
- * Everything but the members' clocks is built from records, the same way in every replay.
+ * One group: its {@link Roster}, its topics, every slot's committed position, and its named offsets. All that is built from records,
+ * the same way in every replay.
  *
  * <p>While it has no members, a table whose slots all have the same value is packed to that one value.
  */
@@ -52,23 +44,19 @@ final class Group {
     // What it takes on the heap.
     private static final int OBJECT_BYTES = 576;
     private static final int TABLES_BYTES = 4 * Slots.COUNT * Long.BYTES;
-    private static final int MEMBER_BYTES = 128;
+    private static final int MEMBER_BYTES = 640;
     private static final int OFFSET_BYTES = 200;
     private static final int TOPIC_BYTES = 48;
 
-    private final Map<Long, GroupMember> members = new LinkedHashMap<>();
+    final Roster roster;
+
     private final SortedMap<String, Offset> offsets = new TreeMap<>();
     /** For each offset, the revision that stored it. */
     private final SortedMap<String, Long> storedAt = new TreeMap<>();
 
-    private long[] owners;
-    private long[] targets;
-    private long[] since;
     private long[] positions;
-    private boolean shared;
     private List<String> topics = List.of();
     private long readScope;
-    private long generation;
     private long fence;
     private long changedAt;
     /** No offset has been removed after this revision, not even with an earlier group of this name. */
@@ -90,21 +78,15 @@ final class Group {
         changedAt = deletedAt;
         removedAt = deletedAt;
         resetAt = deletedAt;
-        owners = new long[1];
-        targets = new long[1];
-        since = new long[1];
+        roster = new Roster();
         positions = new long[] {GroupMessages.NO_POSITION};
     }
 
     Group(Saved saved) {
         GroupState state = saved.state;
-        owners = state.owners();
-        targets = saved.targets;
-        since = saved.since;
+        roster = new Roster(saved);
         positions = state.positions();
-        shared = state.shared();
         readScope = saved.readScope;
-        generation = state.generation();
         fence = state.fence();
         setTopics(state.topics());
         changedAt = saved.changedAt;
@@ -113,12 +95,7 @@ final class Group {
         for (int i = 0; i < saved.storedAt.length; i++) {
             setOffset(state.offsets().get(i), saved.storedAt[i]);
         }
-        for (int i = 0; i < state.members().length; i++) {
-            GroupMember member = new GroupMember(state.members()[i], saved.timeoutsMs[i]);
-            member.sequence = saved.sequences[i];
-            members.put(member.id, member);
-        }
-        reshape(members.isEmpty() ? SlotTables::packed : SlotTables::whole);
+        reshape();
     }
 
     Saved save(String name) {
@@ -130,8 +107,8 @@ final class Group {
         return new Saved(
                 name,
                 state(List.copyOf(offsets.values()), SlotTables::packed),
-                packed(targets),
-                packed(since),
+                roster.packedTargets(),
+                roster.packedSince(),
                 timeoutsMs,
                 sequences,
                 readScope,
@@ -150,7 +127,14 @@ final class Group {
 
     private GroupState state(List<Offset> named, UnaryOperator<long[]> shape) {
         return new GroupState(
-                shared, topics, generation, ids(), shape.apply(owners), shape.apply(positions), fence, named);
+                roster.isShared(),
+                topics,
+                generation(),
+                roster.ids(),
+                shape.apply(roster.owners()),
+                shape.apply(positions),
+                fence,
+                named);
     }
 
     /** At least its size when it is saved. */
@@ -169,10 +153,10 @@ final class Group {
 
     /** About what it takes on the heap. Only joins, and changes that store named offsets or marks, make that grow. */
     int memoryBytes() {
-        int tables = (owners.length + targets.length + since.length + positions.length) * Long.BYTES;
+        int tables = roster.tableBytes() + positions.length * Long.BYTES;
         return OBJECT_BYTES
                 + tables
-                + MEMBER_BYTES * members.size()
+                + MEMBER_BYTES * members().size()
                 + OFFSET_BYTES * offsets.size()
                 + TOPIC_BYTES * topics.size()
                 + Character.BYTES * variableBytes;
@@ -185,7 +169,7 @@ final class Group {
         for (Offset offset : newOffsets) {
             bytes += offset.offset() < 0 || offsets.containsKey(offset.name()) ? 0 : OFFSET_BYTES;
         }
-        return bytes + (join ? MEMBER_BYTES + (members.isEmpty() ? TABLES_BYTES : 0) : 0);
+        return bytes + (join ? MEMBER_BYTES + (members().isEmpty() ? TABLES_BYTES : 0) : 0);
     }
 
     long readScope() {
@@ -193,7 +177,7 @@ final class Group {
     }
 
     long generation() {
-        return generation;
+        return roster.generation();
     }
 
     long fence() {
@@ -215,7 +199,7 @@ final class Group {
 
     /** The lowest revision that a join must name. One on the present terms overwrites nothing that other members have done. */
     long joinableFrom(JoinGroup join) {
-        return shared == join.shared() && !changesTopics(join) ? resetAt : Math.max(resetAt, leftAt);
+        return roster.isShared() == join.shared() && !changesTopics(join) ? resetAt : Math.max(resetAt, leftAt);
     }
 
     /** Comes before every change. */
@@ -233,22 +217,22 @@ final class Group {
     }
 
     Collection<GroupMember> members() {
-        return members.values();
+        return roster.members();
     }
 
     @Nullable
     GroupMember member(long id) {
-        return members.get(id);
+        return roster.member(id);
     }
 
     /** Members that read different topics would skip each other's messages, so all must agree. */
     boolean admits(JoinGroup join) {
-        return members.isEmpty() || (shared == join.shared() && topics.equals(join.topics()));
+        return members().isEmpty() || (roster.isShared() == join.shared() && topics.equals(join.topics()));
     }
 
     /** So would members that name no topics and have different rights. */
     boolean admitsRights(JoinGroup join) {
-        return members.isEmpty() || readScope == join.readScope();
+        return members().isEmpty() || readScope == join.readScope();
     }
 
     /** Whether a member with these rights reads what the group reads. */
@@ -274,29 +258,13 @@ final class Group {
     }
 
     Assignment assignment(long member) {
-        Slots read = Slots.where(slot -> owners[slot] == member && targets[slot] == member);
-        long[] told = new long[Slots.COUNT];
-        Arrays.setAll(
-                told, slot -> owners[slot] != member && targets[slot] == member ? Assignment.COMING : since[slot]);
-        return new Assignment(member, generation, read, revoked(member), positions.clone(), told);
-    }
-
-    Slots revoked(long member) {
-        return Slots.where(slot -> owners[slot] == member && targets[slot] != member);
-    }
-
-    boolean isSettled() {
-        return Arrays.equals(owners, targets);
+        return roster.assignment(member, positions.clone());
     }
 
     boolean isCurrent(CommitSlots commit) {
         return commit.slots()
-                .without(ownedSince(commit.member(), commit.generation()))
+                .without(roster.ownedSince(commit.member(), commit.generation()))
                 .isEmpty();
-    }
-
-    private Slots ownedSince(long member, long known) {
-        return Slots.where(slot -> owners[slot] == member && since[slot] <= known);
     }
 
     void join(JoinGroup join) {
@@ -304,26 +272,25 @@ final class Group {
         dropped(join).stream()
                 .filter(mark -> !offsets.containsKey(mark.name()))
                 .forEach(mark -> setOffset(mark, changedAt));
-        shared = join.shared();
         readScope = join.readScope();
         setTopics(join.topics());
         if (positions[0] == GroupMessages.NO_POSITION) {
             reset(join.start(), List.of());
         }
         forgetPassedFloors(lowestPosition());
-        members.put(join.member(), new GroupMember(join.member(), join.timeoutMs()));
-        rebalance();
+        roster.join(join);
+        reshape();
     }
 
     void leave(long member) {
-        members.remove(member);
+        roster.leave(member);
         forgetPassedFloors(lowestPosition());
         leftAt = changedAt;
-        rebalance();
+        reshape();
     }
 
     void commit(CommitSlots commit) {
-        Objects.requireNonNull(members.get(commit.member())).sequence = commit.sequence();
+        roster.onStep(commit.member(), commit.sequence());
         Progress.copy(commit.progress(), positions);
     }
 
@@ -334,7 +301,7 @@ final class Group {
 
     void note(NoteDelivery note) {
         setMarks(marksAfter(note));
-        Objects.requireNonNull(members.get(note.member())).sequence = note.sequence();
+        roster.onStep(note.member(), note.sequence());
     }
 
     List<Offset> marksAfter(CommitPassing passing) {
@@ -342,27 +309,12 @@ final class Group {
     }
 
     List<Offset> marksAfter(NoteDelivery note) {
-        Slots owned = ownedSince(note.member(), note.generation());
+        Slots owned = roster.ownedSince(note.member(), note.generation());
         return OlderMarks.vouchedFor(SlotMarks.in(offsets.values()).after(note, owned, positions));
     }
 
     List<Offset> marksOfTombstones() {
         return PassedFloors.ofTombstones(offsets.values());
-    }
-
-    void release(ReleaseSlots release) {
-        GroupMember member = Objects.requireNonNull(members.get(release.member()));
-        member.sequence = release.sequence();
-        member.holdingTicks = 0;
-        generation++;
-        revoked(release.member()).stream().filter(release.slots()::has).forEach(this::handOver);
-    }
-
-    void finish(FinishMember finish) {
-        GroupMember member = Objects.requireNonNull(members.get(finish.member()));
-        member.sequence = finish.sequence();
-        member.finishedIn = finish.generation();
-        rebalance();
     }
 
     boolean hasBegun() {
@@ -401,7 +353,7 @@ final class Group {
     }
 
     private boolean changesTopics(JoinGroup join) {
-        return generation > 0 && (readScope != join.readScope() || !topics.equals(join.topics()));
+        return generation() > 0 && (readScope != join.readScope() || !topics.equals(join.topics()));
     }
 
     private List<Offset> takenBack(JoinGroup join) {
@@ -423,39 +375,8 @@ final class Group {
         setOffset(new Offset(offset.name(), -1, ""), changedAt);
     }
 
-    private void rebalance() {
-        generation++;
-        reshape(SlotTables::whole);
-        Balancer.retarget(targets, members(), shared, this::hasRead);
-        for (int slot = 0; slot < Slots.COUNT; slot++) {
-            if (!members.containsKey(owners[slot])) {
-                handOver(slot);
-            }
-        }
-        if (members.isEmpty()) {
-            reshape(SlotTables::packed);
-        }
-    }
-
-    /** Whether a finished member has read a slot to its end. */
-    private boolean hasRead(GroupMember member, int slot) {
-        return owners[slot] == member.id && since[slot] <= member.finishedIn;
-    }
-
-    private void reshape(UnaryOperator<long[]> shape) {
-        owners = shape.apply(owners);
-        targets = shape.apply(targets);
-        since = shape.apply(since);
-        positions = shape.apply(positions);
-    }
-
-    private void handOver(int slot) {
-        owners[slot] = targets[slot];
-        since[slot] = generation;
-    }
-
-    private long[] ids() {
-        return members.keySet().stream().mapToLong(id -> id).toArray();
+    private void reshape() {
+        positions = members().isEmpty() ? packed(positions) : whole(positions);
     }
 
     private void setTopics(List<String> newTopics) {

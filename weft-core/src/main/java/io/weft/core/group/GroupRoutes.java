@@ -28,6 +28,10 @@ import io.weft.protocol.group.GroupMessages.NoteDelivery;
 import io.weft.protocol.group.GroupMessages.ReadFence;
 import io.weft.protocol.group.GroupMessages.ReleaseSlots;
 import io.weft.protocol.group.GroupMessages.ResetGroup;
+import io.weft.protocol.group.PresenceMessages.DescribeMembers;
+import io.weft.protocol.group.PresenceMessages.KeepPresent;
+import io.weft.protocol.group.PresenceMessages.MemberReports;
+import io.weft.protocol.group.PresenceMessages.Presence;
 import io.weft.protocol.group.SlotMarks;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Principal.Right;
@@ -68,7 +72,13 @@ public final class GroupRoutes {
     public static void addTo(FrontRoutes front, Authenticator users) {
         GroupRoutes routes = new GroupRoutes(front, users);
         front.onRequest(JoinAt.class, routes::join);
-        front.onRequest(KeepMember.class, routes::keep);
+        front.onRequest(
+                KeepMember.class,
+                (Cluster cluster, KeepMember keep, Reply<News> reply) -> routes.keep(cluster, keep, null, reply));
+        front.onRequest(
+                KeepPresent.class,
+                (Cluster cluster, KeepPresent beat, Reply<News> reply) ->
+                        routes.keep(cluster, beat.keep(), beat.presence(), reply));
         front.onRequest(CommitSlots.class, routes::commit);
         front.onRequest(CommitPassing.class, routes::commitPassing);
         routes.forward(ReleaseSlots.class);
@@ -80,6 +90,7 @@ public final class GroupRoutes {
         routes.forward(CommitOffsets.class);
         routes.forward(ReadFence.class);
         front.onRequest(DescribeGroup.class, new RequestLimiter<>(DESCRIPTIONS_AT_ONCE, routes::describe));
+        front.onRequest(DescribeMembers.class, new RequestLimiter<>(DESCRIPTIONS_AT_ONCE, routes::describeMembers));
         front.onRequest(AskReadScope.class, new RequestLimiter<>(DESCRIPTIONS_AT_ONCE, routes::readScope));
         front.onRequest(ListGroups.class, new RequestLimiter<>(1, routes::list));
     }
@@ -108,11 +119,23 @@ public final class GroupRoutes {
                 return;
             }
         }
-        ask(cluster, Right.GROUP, new JoinAt(at.join().from(sender), at.revision()), reply, reply::send);
+        JoinAt join = new JoinAt(at.join().from(sender), at.revision(), 0, located(at.presence(), reply));
+        ask(cluster, Right.GROUP, join, reply, reply::send);
     }
 
-    private void keep(Cluster cluster, KeepMember keep, Reply<News> reply) {
-        ask(cluster, Right.GROUP, new Coordinator.KeepLimited(keep, scopeOf(reply)), reply, reply::send);
+    private void keep(Cluster cluster, KeepMember keep, @Nullable Presence presence, Reply<News> reply) {
+        Coordinator.KeepLimited limited = new Coordinator.KeepLimited(keep, scopeOf(reply), located(presence, reply));
+        ask(cluster, Right.GROUP, limited, reply, reply::send);
+    }
+
+    private static @Nullable Presence located(@Nullable Presence presence, Reply<?> reply) {
+        return presence == null
+                ? null
+                : presence.from(reply.session().connection().peerHost());
+    }
+
+    private void describeMembers(Cluster cluster, DescribeMembers describe, Reply<MemberReports> reply) {
+        ask(cluster, Right.WATCH, describe, reply, reply::send);
     }
 
     private void commit(Cluster cluster, CommitSlots commit, Reply<Done> reply) {

@@ -55,7 +55,7 @@ public final class GroupTable implements Tenant.State<GroupTable> {
     private static final int ENTRY_BYTES = 96;
 
     /** Timeouts count the shard's ticks, so a pause of the shard itself drops nobody. */
-    private static final int TICK_MS = (int) TimeUnit.NANOSECONDS.toMillis(Times.TICK_NS);
+    static final int TICK_MS = (int) TimeUnit.NANOSECONDS.toMillis(Times.TICK_NS);
 
     /** A member hears that slots are revoked only at its next heartbeat, and has its whole timeout from then. */
     private static final int NOTICE_TICKS = 3;
@@ -229,9 +229,9 @@ public final class GroupTable implements Tenant.State<GroupTable> {
         } else if (change instanceof JoinGroup join) {
             group.join(join);
         } else if (change instanceof ReleaseSlots release) {
-            group.release(release);
+            group.roster.release(release);
         } else if (change instanceof FinishMember finish) {
-            group.finish(finish);
+            group.roster.finish(finish);
         } else if (change instanceof NoteDelivery note) {
             group.note(note);
         } else if (change instanceof LeaveGroup leave) {
@@ -326,11 +326,12 @@ public final class GroupTable implements Tenant.State<GroupTable> {
     public void onTick(Tenant.Owned<GroupTable> bucket) {
         List<Change> due = new ArrayList<>();
         withMembers.forEach((name, group) -> {
-            boolean settled = group.isSettled();
+            boolean settled = group.roster.isSettled();
             for (GroupMember member : group.members()) {
-                Slots revoked = settled ? Slots.NONE : group.revoked(member.id);
+                Slots revoked = settled ? Slots.NONE : group.roster.revoked(member.id);
                 member.holdingTicks = revoked.isEmpty() ? 0 : member.holdingTicks + 1;
-                if (++member.silentTicks > member.timeoutMs / TICK_MS) {
+                member.onTick();
+                if (member.silentTicks > member.timeoutMs / TICK_MS) {
                     due.add(new LeaveGroup(name, member.id));
                 } else if (member.holdingTicks > member.timeoutMs / TICK_MS + NOTICE_TICKS) {
                     due.add(new ReleaseSlots(name, member.id, member.sequence, revoked));

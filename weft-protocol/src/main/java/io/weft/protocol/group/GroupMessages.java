@@ -3,6 +3,7 @@ package io.weft.protocol.group;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.feed.Filter;
 import io.weft.protocol.feed.Slots;
+import io.weft.protocol.group.PresenceMessages.Presence;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Done;
@@ -96,14 +97,17 @@ public final class GroupMessages {
      */
     @Tag(0x6C1A7E04)
     public record JoinAt(
-            JoinGroup join, long revision, @Added long user) implements Creating<Joined>, Guarded {
+            JoinGroup join,
+            long revision,
+            @Added long user,
+            @Added @Nullable Presence presence) implements Creating<Joined>, Guarded {
         public JoinAt(JoinGroup join, long revision) {
-            this(join, revision, 0);
+            this(join, revision, 0, null);
         }
 
         @Override
         public JoinAt forUser(long id) {
-            return new JoinAt(join, revision, id);
+            return new JoinAt(join, revision, id, presence);
         }
 
         @Override

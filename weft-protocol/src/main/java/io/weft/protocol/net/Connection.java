@@ -60,6 +60,11 @@ public interface Connection {
     /** Who is at the other end of an accepted connection. */
     Principal principal();
 
+    /** The other side's address without its port, for people to read. It is empty if there is none. */
+    default String peerHost() {
+        return "";
+    }
+
     /** The {@link #RELEASE} of the other end. On an outgoing connection it is 0 until the node has answered. */
     int peerRelease();
 

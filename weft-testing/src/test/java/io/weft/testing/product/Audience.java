@@ -11,6 +11,8 @@ import io.weft.testing.product.Removal.Path;
 import io.weft.testing.product.WeftFollower.Kind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -19,6 +21,9 @@ import org.apache.kafka.common.TopicPartition;
 
 /** All readers of a run: those that follow it throughout, and those that read everything anew on each path for an audit. */
 final class Audience {
+    /** By their names. */
+    final Map<String, Account> groups = new TreeMap<>();
+
     private final Stage stage;
     private final OffsetBook book;
     private final List<Follower> followers = new ArrayList<>();
@@ -34,6 +39,7 @@ final class Audience {
     /** Replaces all followers with new ones. */
     void gather() {
         followers.clear();
+        groups.clear();
         followWholeLog(stage.pick(List.of(Kind.values())));
         for (String topic : TopicOperator.NAMES) {
             followTopics(stage.pick(List.of(Kind.values())), List.of(topic));
@@ -135,6 +141,9 @@ final class Audience {
             Kind kind, String what, Path path, Predicate<Sent> wants, Function<ReaderBuilder, ReaderBuilder> filter) {
         String name = kind + "-" + names++;
         Account account = new Account(stage, name + " of " + what, path, wants);
+        if (kind != Kind.BOOKMARK) {
+            groups.put(name, account);
+        }
         for (int members = kind == Kind.SHARED ? 2 : 1; members > 0; members--) {
             followers.add(new WeftFollower(stage, account, kind, filter.andThen(builder -> switch (kind) {
                 case BOOKMARK -> builder;

@@ -27,6 +27,7 @@ public final class ProductSimulation {
     private final Audience audience;
     private final Operator operator;
     private final TopicOperator topics;
+    private final GroupOperator groups;
     private final Backups backups;
 
     /** What a run did. Two runs of one seed give equal results. */
@@ -40,6 +41,7 @@ public final class ProductSimulation {
         audience = new Audience(stage, book);
         operator = new Operator(stage, book);
         topics = new TopicOperator(stage, operator, writers);
+        groups = new GroupOperator(stage, operator, audience);
         backups = new Backups(stage);
     }
 
@@ -97,6 +99,7 @@ public final class ProductSimulation {
                         operator::changeLogRetention,
                         operator::forceTrim,
                         backups::begin,
+                        groups::evict,
                         audience::addAny)
                 .filter(command -> stage.random.nextBoolean())
                 .forEach(commands::add);

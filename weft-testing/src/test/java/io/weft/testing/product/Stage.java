@@ -1,6 +1,7 @@
 package io.weft.testing.product;
 
 import io.weft.client.Admin;
+import io.weft.client.Groups;
 import io.weft.client.Weft;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.topic.Topic;
@@ -68,6 +69,10 @@ final class Stage implements SimClients {
 
     Weft writers() {
         return clients.computeIfAbsent("writers", cluster::client);
+    }
+
+    Groups groups() {
+        return clients.computeIfAbsent("admin", cluster::client).groups();
     }
 
     Admin admin() {

@@ -22,6 +22,9 @@ final class WeftFollower extends Follower implements GroupListener {
     private static final Set<Failure.Code> PASSING =
             EnumSet.of(Failure.Code.UNREACHABLE, Failure.Code.UNAVAILABLE, Failure.Code.FENCED);
 
+    /** Its longest rests go beyond this. */
+    private static final Duration POLL_TIMEOUT = ofSeconds(8);
+
     private final Kind kind;
     private final Function<ReaderBuilder, ReaderBuilder> filter;
     private Weft weft;
@@ -101,7 +104,7 @@ final class WeftFollower extends Follower implements GroupListener {
 
     private ReaderBuilder builder() {
         ReaderBuilder builder = filter.apply(weft.reader().bufferBytes(64 << 10));
-        return kind == Kind.BOOKMARK ? builder : builder.listener(this);
+        return kind == Kind.BOOKMARK ? builder : builder.listener(this).pollTimeout(POLL_TIMEOUT);
     }
 
     private void open() {

@@ -18,6 +18,7 @@ import io.weft.protocol.group.GroupMessages.CommitSlots;
 import io.weft.protocol.group.GroupMessages.DeleteGroup;
 import io.weft.protocol.group.GroupMessages.KeepMember;
 import io.weft.protocol.group.GroupMessages.ResetGroup;
+import io.weft.protocol.group.PresenceMessages.KeepPresent;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Service;
@@ -100,7 +101,12 @@ class LostAnswersTest {
         // Its heartbeats and the repeats of its commit stay away until the group has dropped it.
         operator.cluster.world().network().intercept(frame -> {
             boolean ofMember = frame.type() == FrameType.REQUEST
-                    && Stream.of(KeepMember.class, KeepLimited.class, CommitSlots.class, CommitLimited.class)
+                    && Stream.of(
+                                    KeepMember.class,
+                                    KeepPresent.class,
+                                    KeepLimited.class,
+                                    CommitSlots.class,
+                                    CommitLimited.class)
                             .anyMatch(type -> Wire.tag(type) == frame.body().getInt(0));
             return thief.struck && muted[0] && ofMember && frame.service() == lostOn
                     ? Verdict.DROP

@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.util.NetUtil;
 import io.weft.protocol.memory.MemoryBudget;
 import io.weft.protocol.memory.Reservation;
 import io.weft.protocol.net.Connection;
@@ -17,6 +18,7 @@ import io.weft.protocol.net.Receiver;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
 import io.weft.protocol.wire.Wire;
+import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Connection} on a socket. A client's is under {@link FlowControl} at the node's end. */
@@ -174,6 +176,13 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     @Override
     public boolean isCrowded() {
         return flow != null && flow.isCrowded();
+    }
+
+    @Override
+    public String peerHost() {
+        return channel.remoteAddress() instanceof InetSocketAddress remote
+                ? NetUtil.toAddressString(remote.getAddress())
+                : "";
     }
 
     @Override

@@ -1,0 +1,41 @@
+package io.weft.testing.product;
+
+import io.weft.client.GroupInfo;
+import io.weft.client.Groups;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Steps in while groups run. */
+final class GroupOperator {
+    private final Stage stage;
+    private final Operator operator;
+    private final Audience audience;
+
+    GroupOperator(Stage stage, Operator operator, Audience audience) {
+        this.stage = stage;
+        this.operator = operator;
+        this.audience = audience;
+    }
+
+    void evict() {
+        describeAny().filter(group -> !group.members().isEmpty()).ifPresent(group -> {
+            long member = stage.pick(group.members()).id();
+            operator.command("evict from " + group.name(), () -> groups().evictAsync(group.name(), member));
+        });
+    }
+
+    private Optional<GroupInfo> describeAny() {
+        List<GroupInfo> found = new ArrayList<>();
+        if (!audience.groups.isEmpty()) {
+            String name = stage.pick(List.copyOf(audience.groups.keySet()));
+            operator.command(
+                    "describe " + name, () -> groups().describeAsync(name).thenAccept(found::add));
+        }
+        return found.stream().findAny();
+    }
+
+    private Groups groups() {
+        return stage.groups();
+    }
+}
