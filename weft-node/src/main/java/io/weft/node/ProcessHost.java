@@ -44,6 +44,7 @@ public final class ProcessHost implements Host, AutoCloseable {
     private final DataFolders folders;
     private final BackgroundBudget background = new BackgroundBudget();
     private final Accounts accounts = new Accounts();
+    private final HungLoops hungLoops = new HungLoops();
     private final MemoryBudget memory;
     private final ConnectionLimit clients;
     private final Transport transport;
@@ -145,6 +146,10 @@ public final class ProcessHost implements Host, AutoCloseable {
 
     @Override
     public void serve(Service service, List<Lane> lanes) {
+        lanes.forEach(lane -> hungLoops.watch((NettyLoop) lane.loop()));
+        if (service == Service.PEER) {
+            hungLoops.runOn(lanes.get(0).loop());
+        }
         Objects.requireNonNull(listener, "not listening")
                 .serve(
                         service,

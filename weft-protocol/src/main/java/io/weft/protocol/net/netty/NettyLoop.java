@@ -63,6 +63,13 @@ public final class NettyLoop implements Loop {
         return Thread.currentThread() == thread;
     }
 
+    /** Has the name and the present stack of its thread, for a log. */
+    public Throwable whereItIs() {
+        Throwable place = new Throwable(thread.getName());
+        place.setStackTrace(thread.getStackTrace());
+        return place;
+    }
+
     /** Netty's own view of this loop, for listeners that speak other protocols. */
     public EventLoop eventLoop() {
         return io;
