@@ -52,6 +52,7 @@ The first model was a search of one key with three messages in three partitions,
 | --- | --- |
 | Where the reach is stored | As one number in the topic's record, which readers fetch anyway. It is there only while a floor waits, so ordinary cleanings change no record |
 | Old data | A second position, `flaggedTo`, begins at 0, so no command migrates anything. Resetting the old one would have forgotten which files had passed their compaction lag, and so delayed the cleaning |
+| Hidden rows that 0.5 has dropped | We overlooked them. The first cleaning now [finds their keys in the log](bugs/replaced-value-from-before-upgrade-stays.md), as far as that goes back |
 | Old tombstones | 0.5 let them age while another partition still showed a value. Their time begins again with the first cleaning that flags |
 | A rolling upgrade | Nodes of 0.5 cannot read flags. Until format 6, a new archiver writes none, and drops no tombstone or hidden row where a key may be split |
 | `compact` is switched on, old floors, a recovery | One test covers all three: the readers' floors reach further than the topic is clean. Readers wait, and a cleaning is due at once. Lowering the floors instead would show deleted records again |
@@ -72,7 +73,7 @@ The first model was a search of one key with three messages in three partitions,
 | Marks of release 0.5 | A second mark says that a reader has got only clean files. Without it, marks hold until the topic's first cleaning that flags, and after that only where it had one partition. The reader is told once |
 | Before that cleaning | A reader without that mark gets every hidden tombstone between the floors. That is stateless, so `ScatteredKeys` and the marks of stray and moved keys are gone. New readers do not wait for it only because tombstones were dropped, since a topic too large to compact would be unreadable |
 | What we could not delete | Reading the log still ends the marks of tombstones, and a read without a border still falls back on the log. Nodes and clients of 0.5 need the first, and readers need the second while the store is away |
-| Clients of release 0.5 | They get the readers' floors and no flagged row. They do not sift the log, so with a plain topic they keep that release's known issues |
+| Clients of release 0.5 | They get the readers' floors and no flagged row. They do not sift the log, so below uneven floors they wait for the files. With a plain topic they keep that release's known issues |
 | Scans for conditions | They get flagged rows too, since they must meet every change |
 
 ## The cost

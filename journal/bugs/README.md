@@ -30,7 +30,7 @@ Each has a line under the [known issues](../../docs/known-issues.md), and an `@E
 | [report-drained-listener-keeps-its-producers](report-drained-listener-keeps-its-producers.md) | A drained listener keeps its Kafka producers, and they hang when it stops |
 | [report-expired-node-keeps-kafka-partitions](report-expired-node-keeps-kafka-partitions.md) | A node whose certificate has expired keeps its Kafka partitions, and status shows nothing |
 | [report-reader-waits-20-s-on-dead-connections](report-reader-waits-20-s-on-dead-connections.md) | A reader whose connections die silently waits 20 s, though new ones would work |
-| [replaced-value-from-before-upgrade-stays](replaced-value-from-before-upgrade-stays.md) | If a floor hid a key's newer value before format 6, an older value in another partition stays |
+| [replaced-value-from-before-upgrade-stays](replaced-value-from-before-upgrade-stays.md) | If a floor hid a key's newer value before format 6 and the log has trimmed it, an older value in another partition stays |
 | [reused-offset-resets-commit](reused-offset-resets-commit.md) | After a forced trim or a recovery, a Kafka commit that has lost nothing is out of range if a lost record has taken its number |
 | [late-readers-are-paced-into-a-trap](late-readers-are-paced-into-a-trap.md) | Late readers can lose ground on an idle cluster, and readers at the tail are held when a gap closes |
 | [model-notice-names-later-position](model-notice-names-later-position.md) | A group far behind a compacted topic's floor is told of a later position than it has lost from |

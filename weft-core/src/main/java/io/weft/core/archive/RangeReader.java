@@ -56,10 +56,14 @@ final class RangeReader implements ChunkSource.Listener {
                 job.fail(STALLED);
             }
         });
-        job.onEnd(() -> {
-            requireNonNull(source).close();
-            chunks.forEach(ReadChunk::release);
-        });
+        job.onEnd(this::close);
+    }
+
+    /** The job's end does this too. */
+    void close() {
+        requireNonNull(source).close();
+        chunks.forEach(ReadChunk::release);
+        chunks.clear();
     }
 
     /** The caller releases it. */

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.weft.core.archive.JobMessages.JobInput;
 import io.weft.core.archive.JobMessages.JobResult;
 import io.weft.core.archive.JobMessages.Replaced;
+import io.weft.core.archive.file.HiddenKeys;
 import io.weft.core.archive.file.Merge;
 import io.weft.core.host.Steps;
 import io.weft.protocol.memory.MemoryUse;
@@ -99,7 +100,10 @@ final class TidyJob {
                 job.worker.fileBytes(),
                 job.worker.host().memory().share(MemoryUse.COMPACTION_KEYS).limitBytes());
         long begunNs = job.loop.nowNs();
-        return merge(inputs, keeping).thenAccept(result -> {
+        CompletableFuture<HiddenKeys> hidden = rules.flags() && kept.awaitsCleaning(topic) && !inputs.isEmpty()
+                ? HiddenScan.run(job, topic, kept, keeping.tableBytes() / 2)
+                : completedFuture(new HiddenKeys(0));
+        return hidden.thenCompose(keys -> merge(inputs, keeping, keys)).thenAccept(result -> {
             long nowMs = input.wallMs() + TimeUnit.NANOSECONDS.toMillis(job.loop.nowNs() - begunNs);
             boolean isThrough = first.size() < MOST_FILES && result.cleanTo() >= endOf(first);
             boolean hasCaughtUp = inputs.size() < MOST_FILES && result.cleanTo() >= endOf(inputs);
@@ -139,19 +143,20 @@ final class TidyJob {
         List<FileEntry> staying = last.subList(0, first);
         Merge.Rules joining =
                 Merge.Rules.joining(Map.of(topic.name(), topic), kept.cleanTo(topic), job.worker.fileBytes());
-        return merge(last.subList(first, last.size()), joining).thenRun(() -> {
-            Stream.concat(staying.stream(), added.stream())
-                    .filter(file -> !isSmall(file))
-                    .forEach(file -> smallFrom = file.info().to());
-            seenFiles = last.size() < MOST_FILES ? kept.copiedFiles() : seenFiles;
-        });
+        return merge(last.subList(first, last.size()), joining, new HiddenKeys(0))
+                .thenRun(() -> {
+                    Stream.concat(staying.stream(), added.stream())
+                            .filter(file -> !isSmall(file))
+                            .forEach(file -> smallFrom = file.info().to());
+                    seenFiles = last.size() < MOST_FILES ? kept.copiedFiles() : seenFiles;
+                });
     }
 
     private boolean isSmall(FileEntry file) {
         return file.info().bytes() < job.worker.fileBytes() / 8;
     }
 
-    private CompletableFuture<Merge.Result> merge(List<FileEntry> inputs, Merge.Rules keeping) {
+    private CompletableFuture<Merge.Result> merge(List<FileEntry> inputs, Merge.Rules keeping, HiddenKeys hidden) {
         if (inputs.isEmpty()) {
             return completedFuture(new Merge.Result(keeping.cleanTo(), Map.of(), 0, Long.MAX_VALUE));
         }
@@ -160,6 +165,7 @@ final class TidyJob {
                 job.loop,
                 inputs.stream().map(job::open).toList(),
                 keeping,
+                hidden,
                 file -> files.store(kept.series(), file).thenAccept(added::add));
     }
 

@@ -32,6 +32,7 @@ public final class Merge {
     private final Rules rules;
     private final Function<FileWriter.Written, CompletableFuture<?>> sink;
     private final KeyHistories keys;
+    private final HiddenKeys hidden;
     private final PartDecoder decoder = new PartDecoder();
     private final Body body = new Body();
     private final Map<String, Long> tombstoneEnds = new TreeMap<>();
@@ -81,11 +82,12 @@ public final class Merge {
 
     private record Pages(Topic topic, TopicPage counts, SlotPage slots) {}
 
-    private Merge(Loop loop, Rules rules, Function<FileWriter.Written, CompletableFuture<?>> sink) {
+    private Merge(Loop loop, Rules rules, HiddenKeys hidden, Function<FileWriter.Written, CompletableFuture<?>> sink) {
         this.loop = loop;
         this.rules = rules;
         this.sink = sink;
-        this.keys = new KeyHistories(rules.tableBytes);
+        this.keys = new KeyHistories(rules.tableBytes - hidden.bytes());
+        this.hidden = hidden;
     }
 
     /**
@@ -95,11 +97,21 @@ public final class Merge {
      */
     public static CompletableFuture<Result> run(
             Loop loop, List<ArchiveFile> inputs, Rules rules, Function<FileWriter.Written, CompletableFuture<?>> sink) {
-        return new Merge(loop, rules, sink).run(inputs);
+        return run(loop, inputs, rules, new HiddenKeys(0), sink);
+    }
+
+    /** The same, where hidden messages that the inputs may lack replace older ones too. Their keys count against the heap for keys. */
+    public static CompletableFuture<Result> run(
+            Loop loop,
+            List<ArchiveFile> inputs,
+            Rules rules,
+            HiddenKeys hidden,
+            Function<FileWriter.Written, CompletableFuture<?>> sink) {
+        return new Merge(loop, rules, hidden, sink).run(inputs);
     }
 
     private CompletableFuture<Result> run(List<ArchiveFile> inputs) {
-        cleanTo = inputs.get(inputs.size() - 1).info().to();
+        cleanTo = Math.min(hidden.end(), inputs.get(inputs.size() - 1).info().to());
         return Steps.forEach(loop, inputs, this::findLast)
                 .thenCompose(found -> Steps.forEach(loop, inputs, this::copy))
                 .thenCompose(copied -> endOutput())
@@ -209,7 +221,8 @@ public final class Merge {
             keptTombstones++;
         }
         firstKept = Math.min(firstKept, position);
-        out.copy(rows, row, rows.isReplaced(row) || (rules.flags && fate != Fate.LAST));
+        boolean isReplaced = fate != Fate.LAST || (key != null && hidden.hasLater(topic.name(), key, position));
+        out.copy(rows, row, rows.isReplaced(row) || (rules.flags && isReplaced));
     }
 
     private long reachIn(Topic topic) {

@@ -294,7 +294,7 @@ public final class ArchiveServer implements ArchivedCounts {
                 .thenCompose(listing -> sources.missing(topics, listing, false)
                         .thenApply(gone -> new Kept(
                                 gone.start(),
-                                gone.compactedEnd(),
+                                release < 6 ? gone.compactedEndWithoutBorders() : gone.compactedEnd(),
                                 (release < 6
                                                 ? gone.marks()
                                                 : gone.marks()

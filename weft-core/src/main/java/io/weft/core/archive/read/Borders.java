@@ -69,11 +69,7 @@ final class Borders {
     PassedFloors ofUnseen(long createdFrom) {
         return new PassedFloors(kept.stream()
                 .filter(files -> files.topic.firstCreated() >= createdFrom)
-                .flatMap(files -> marks(
-                        files,
-                        files.tombstonesEnd(),
-                        flagsReplaced && files.topic.mayHideSuccessors() ? files.topic.highestFloor() : 0)
-                        .stream())
+                .flatMap(files -> marks(files, files.tombstonesEnd(), unevenEnd(files.topic)).stream())
                 .toList());
     }
 
@@ -124,10 +120,35 @@ final class Borders {
         return kept.stream()
                 .filter(files -> request.wanted().partition() == ArchiveMessages.ALL_PARTITIONS
                         && files.kept.compact()
-                        && passed.cleanTo(files.kept.name(), request.from())
+                        && Math.max(
+                                        passed.cleanTo(files.kept.name(), request.from()),
+                                        unevenEnd(request, passed, files))
                                 > Math.max(request.from(), files.cleanTo()))
                 .map(files -> files.kept.name())
                 .findFirst();
+    }
+
+    /** Below this position a reader that knows no border must not be given the log, whatever it has been told so far. */
+    long unevenEnd() {
+        return kept.stream().mapToLong(files -> unevenEnd(files.topic)).reduce(0, Math::max);
+    }
+
+    /** Whether a reader cannot sift the log, and would get a value there whose successor it passes over in another partition. */
+    boolean barsLog(ReadArchive request, PassedFloors passed) {
+        return kept.stream().anyMatch(files -> unevenEnd(request, passed, files) > request.from());
+    }
+
+    /** It stands in for the border of a reader that knows none, and is 0 for any other. */
+    private long unevenEnd(ReadArchive request, PassedFloors passed, Files files) {
+        if (request.wanted().border() != null || request.wanted().partition() != ArchiveMessages.ALL_PARTITIONS) {
+            return 0;
+        }
+        long end = Math.min(unevenEnd(files.topic), passed.in(files.topic).highestFloor());
+        return end > files.topic.lowestFloor() ? end : 0;
+    }
+
+    private long unevenEnd(Topic topic) {
+        return flagsReplaced && topic.mayHideSuccessors() ? topic.highestFloor() : 0;
     }
 
     /** The topic with the floors that a reader passes over. */

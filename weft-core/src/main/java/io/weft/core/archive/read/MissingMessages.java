@@ -41,6 +41,7 @@ import java.util.stream.Stream;
 final class MissingMessages {
     private final Listing listing;
     private final long compactedEnd;
+    private final boolean areAllCompacted;
     private final Borders borders;
 
     /** Each with floors below which nothing is kept. */
@@ -67,8 +68,8 @@ final class MissingMessages {
                 .filter(KeptTopic::compact)
                 .mapToLong(KeptTopic::end)
                 .toArray();
-        this.compactedEnd =
-                ends.length < names.size() ? 0 : Arrays.stream(ends).min().orElse(0);
+        this.areAllCompacted = ends.length >= names.size();
+        this.compactedEnd = areAllCompacted ? Arrays.stream(ends).min().orElse(0) : 0;
         Map<String, Long> starts = listing.kept().stream().collect(Collectors.toMap(KeptTopic::name, KeptTopic::from));
         for (String name : names) {
             Topic known = table.topic(name);
@@ -99,6 +100,16 @@ final class MissingMessages {
     /** Up to here all the topics are read from their compacted files, even where the log has them. */
     long compactedEnd() {
         return compactedEnd;
+    }
+
+    /** The same for a client of release 0.5, which reads the log from there on whatever it passes over. The files may have yet to get so far. */
+    long compactedEndWithoutBorders() {
+        return areAllCompacted ? Math.max(compactedEnd, borders.unevenEnd()) : 0;
+    }
+
+    /** Whether a reader that knows no border must wait for the files. With a topic that is not compacted it takes the log anyway. */
+    boolean barsLog(ReadArchive request, PassedFloors passed) {
+        return areAllCompacted && borders.barsLog(request, passed);
     }
 
     /** Compaction has replaced messages only with ones below this position. */

@@ -104,6 +104,7 @@ final class RangeRead {
     private CompletableFuture<Archived> readKept(Listing listing, MissingMessages found) {
         PassedFloors given = wanted.passed() == null ? found.marks() : new PassedFloors(wanted.passed());
         boolean sifts = found.borders().highest(request, given) > from;
+        boolean barsLog = found.barsLog(request, given);
         // Without the files it is excused no further tombstone.
         List<Offset> inLog = found.borders().inLog(request, given).marks();
         boolean isInLog = from >= listing.logStart();
@@ -113,7 +114,7 @@ final class RangeRead {
                 && (listing.kept().size() < wanted.filter().topics().size()
                         || listing.kept().stream().anyMatch(kept -> kept.end() <= from))) {
             pass(inLog);
-            return sifts ? awaitCopies(listing) : read(listing);
+            return sifts || barsLog ? awaitCopies(listing, barsLog) : read(listing);
         }
         List<Offset> marks = found.passedBy(request);
         pass(marks);
@@ -133,7 +134,8 @@ final class RangeRead {
                         && servedTo == Long.MAX_VALUE
                         && new PassedFloors(marks).hasReadOnlyFiles(from)
                         && listing.kept().stream().anyMatch(kept -> kept.tombstonesFrom() > from);
-        needsFiles |= isInHole
+        needsFiles |= barsLog
+                || isInHole
                 || listing.kept().stream()
                         .flatMap(kept -> kept.givenUpEnds().stream())
                         .anyMatch(end -> end > from);
@@ -164,8 +166,9 @@ final class RangeRead {
     }
 
     /** A reader that is to sift the log is sent there. The files that it sifts by may still lack what a floor hides. */
-    private CompletableFuture<Archived> awaitCopies(Listing listing) {
-        boolean onlyFiles = wanted.border() != null && wanted.border().onlyFiles();
+    private CompletableFuture<Archived> awaitCopies(Listing listing, boolean barsLog) {
+        boolean onlyFiles =
+                barsLog || (wanted.border() != null && wanted.border().onlyFiles());
         return listing.kept().stream()
                 .filter(kept -> onlyFiles && kept.compact() && kept.end() <= from)
                 .findFirst()

@@ -1,0 +1,111 @@
+package io.weft.core.archive;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.weft.client.read.ReadChunk;
+import io.weft.core.archive.file.HiddenKeys;
+import io.weft.core.host.Steps;
+import io.weft.protocol.admin.RecoveryMessages.PositionRange;
+import io.weft.protocol.batch.BatchReader;
+import io.weft.protocol.topic.Topic;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds in the log the keys of the messages that floors hide beyond where a topic is clean. Its files may have dropped those without
+ * flagging what they replace: release 0.5 did so, and so does a topic that is not compacted yet.
+ */
+final class HiddenScan {
+    private static final Logger LOG = LoggerFactory.getLogger(HiddenScan.class);
+
+    private final Job job;
+    private final Topic topic;
+    private final HiddenKeys keys;
+    private final BatchReader batch = new BatchReader();
+
+    private HiddenScan(Job job, Topic topic, long bytes) {
+        this.job = job;
+        this.topic = topic;
+        this.keys = new HiddenKeys(bytes);
+    }
+
+    /** Stops early if the keys need more than so many bytes. */
+    static CompletableFuture<HiddenKeys> run(Job job, Topic topic, KeptTopic kept, long bytes) {
+        HiddenScan scan = new HiddenScan(job, topic, bytes);
+        long from = Math.max(topic.lowestFloor(), kept.cleanTo(topic));
+        long to = Math.min(topic.forReaders().highestFloor(), kept.end());
+        return job.worker
+                .manifest()
+                .bounds(List.of())
+                .thenCompose(log -> {
+                    if (from < Math.min(to, log.logStart())) {
+                        LOG.warn(
+                                "Topic {} hides messages below position {} that the log no longer has. If its files have dropped"
+                                        + " one, and another partition has an older message of that key, readers get the older one",
+                                topic.name(),
+                                Math.min(to, log.logStart()));
+                    }
+                    return Steps.forEach(job.loop, inLog(log, from, to), scan::read);
+                })
+                .thenApply(done -> scan.keys);
+    }
+
+    /** The parts of a range that the log has. */
+    private static List<PositionRange> inLog(Listing log, long from, long to) {
+        List<PositionRange> parts = new ArrayList<>();
+        long first = Math.max(from, log.logStart());
+        for (PositionRange hole : log.holes().stream()
+                .sorted(Comparator.comparingLong(PositionRange::first))
+                .toList()) {
+            if (first < Math.min(to, hole.first())) {
+                parts.add(new PositionRange(first, Math.min(to, hole.first())));
+            }
+            first = Math.max(first, hole.end());
+        }
+        if (first < to) {
+            parts.add(new PositionRange(first, to));
+        }
+        return parts;
+    }
+
+    private CompletableFuture<?> read(PositionRange range) {
+        if (keys.isFull()) {
+            return completedFuture(true);
+        }
+        RangeReader reader = new RangeReader(job);
+        reader.open(range.first(), range.end(), List.of(topic.name()));
+        return Steps.repeat(
+                        job.loop,
+                        () -> reader.next().thenApply(chunk -> {
+                            try {
+                                noteHidden(chunk);
+                                return chunk.endPosition() < range.end() && !keys.isFull();
+                            } finally {
+                                chunk.release();
+                            }
+                        }))
+                .thenRun(reader::close);
+    }
+
+    private void noteHidden(ReadChunk chunk) {
+        for (int number = 0; number < chunk.batches(); number++) {
+            batch.wrapChecked(chunk.buffer(number), chunk.index(number), chunk.length(number));
+            for (int message = 0; message < batch.messages(); message++) {
+                long position = chunk.position(number) + batch.place(message);
+                boolean isWanted = position >= chunk.firstPosition()
+                        && position < chunk.endPosition()
+                        && batch.topic(message).equals(topic.name())
+                        && topic.hides(position, batch.partitioning(message));
+                byte[] key = isWanted ? batch.body(message).key() : null;
+                if (key != null) {
+                    keys.note(topic.name(), key, position);
+                }
+            }
+        }
+        batch.dropExpanded();
+    }
+}
