@@ -14,7 +14,7 @@ the simulator ran today's code under an old number, which shows that a branch is
 | Raise the format when every member has joined, as before | One absent broker keeps the cluster in the old format, so all branches stay |
 | **The first leader raises it before it answers anyone** | Clusters of 0.1 and 0.2 must stop once, or go through 0.3 |
 
-**The choice.** Only 0.3 runs beside 0.4. Older peers are refused at the greeting, by whichever side is newer, with the step to take.
+**The choice.** Only the release before runs beside a release: 0.3 beside 0.4, and [0.5 beside 0.6](#release-06). Older peers are refused at the greeting, by whichever side is newer, with the step to take.
 
 A leader that finds format 1 or 2 commits `RaiseAtStart` before it begins any work. It is one entry, so a crash leaves it done or not done. It asks no member, since none of the old ones can connect.
 It ends every incarnation, because a node of 0.3 may still be up in a cluster whose last upgrade never ended. A new cluster takes the same path.
@@ -43,3 +43,15 @@ Neither was timed. The three bugs are [gone](bugs/rights/older-member-skips-unde
 | Real clusters of 0.1 and 0.2, killed, with one of four nodes absent at the start | All 20,250 kept messages, a group, a name, the settings and kcat's offsets were as before. So it was with TLS, after 0.3 had served the data in format 2 |
 | A rolling upgrade from 0.3's real jars, under its clients and Kafka's | `audit/upgrade`, in CI |
 | The disks of 0.3 with trims, Kafka's topics and both kinds of groups | `StoredKafkaCluster`. [This test](alternatives/pin-disks-of-0.3.patch) wrote them with that release's code |
+
+## Release 0.6
+
+Release 0.5 had kept 0.3 as well as 0.4, so format checks lay in 68 files, and format 6 would have put a third kind of peer on every hot path. Now peers older than 0.5 are refused at the greeting.
+The cost is that a cluster of 0.3 or 0.4 must stop once or go through 0.5, and that their clients must be upgraded.
+
+With them went 0.3's window of credit and the rationing of its resends, the refusals of its questions about summaries, and `LeadClaim`, which took the lead from it.
+
+**A wrong guess.** The client's branch for a window looked like 0.3's alone. It is also what lets a connection's first batch go before the broker has spoken, so that part stays.
+
+**Not done yet.** A stopped cluster of format 3 or 4 still starts in its format, and keeps it until every member has joined. So the branches for those formats stay, and so do the simulated tests that hold a cluster there.
+To delete them, its first leader must raise it. Raising `OLDEST_SERVED_FORMAT` is not enough, since `RaiseAtStart` reads it when it is replayed.

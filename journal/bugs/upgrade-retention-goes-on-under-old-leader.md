@@ -11,3 +11,5 @@
 **Test.** `OldRequestsTest.itsRetentionEndsOnceAVoterIsUpgraded`. The simulator runs no code of 0.3, so the test sends that leader's commands itself.
 
 **Cost.** The lead moves at the upgrade's start. Under load that can take more than one election.
+
+**Since 0.6** no node of 0.3 is [spoken to](../old-releases.md), so `LeadClaim` and its test are gone.

@@ -105,7 +105,7 @@ final class CreditTurns {
         int first = blocked == null ? 0 : credit.units(blocked.payloadBytes());
         int all = (int) Math.max(first, Math.min(waiters.units(), credit.units(Submissions.MOST_WANTED_BYTES)));
         int clients = Math.max(1, brokers.clients.getAsInt());
-        boolean asks = credit.knowsCalls()
+        boolean asks = credit.hasHeard()
                 && (credit.isOutdated(first, all, clients) || (blocked != null && (repeatsWant || isNewTurn)));
         if (asks) {
             out.want(first, all, clients);
@@ -122,7 +122,7 @@ final class CreditTurns {
     private boolean hasCredit(Uplink out, Batch batch, long nowNs) {
         LinkCredit credit = out.credit;
         boolean stale =
-                batch.leftOn != null && credit.knowsCalls() && nowNs - credit.heardNs() > brokers.latency.pingNs();
+                batch.leftOn != null && credit.hasHeard() && nowNs - credit.heardNs() > brokers.latency.pingNs();
         return batch.givenUpFor != null || (!stale && credit.covers(batch.payloadBytes(), unanswered.units, nowNs));
     }
 

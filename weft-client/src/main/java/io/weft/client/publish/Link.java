@@ -306,7 +306,7 @@ final class Link implements Receiver, Batch.Carrier {
         if (isDown()) {
             brokers.onSilenceEnded(nowNs - silentSinceNs, nowNs);
         }
-        uplink().credit.onHeader(body, uplink().connection.peerRelease(), nowNs);
+        uplink().credit.onHeader(body, nowNs);
         brokers.compare(BrokerOutcomes.brokersDigest(body));
         state = State.UP;
         copies = LeftCopies.NONE;

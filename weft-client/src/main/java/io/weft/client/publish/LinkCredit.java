@@ -8,7 +8,7 @@ import io.weft.protocol.publish.Submissions;
 final class LinkCredit {
     private static final long LAPSE_NS = 1_000_000_000L;
 
-    private boolean calls;
+    private boolean heard;
     private int unitBytes = 1;
     /** These three count from the connection's start, and wrap around. */
     private int sent;
@@ -19,8 +19,8 @@ final class LinkCredit {
     private int wantedFor;
     private long heardNs;
 
-    void onHeader(ByteBuf frame, int brokersRelease, long nowNs) {
-        calls = BrokerOutcomes.knowsCalls(brokersRelease);
+    void onHeader(ByteBuf frame, long nowNs) {
+        heard = true;
         limit = BrokerOutcomes.creditUnits(frame);
         unitBytes = Math.max(1, BrokerOutcomes.unitBytes(frame));
         heardNs = nowNs;
@@ -31,18 +31,18 @@ final class LinkCredit {
         return heardNs;
     }
 
-    boolean knowsCalls() {
-        return calls;
+    boolean hasHeard() {
+        return heard;
     }
 
     int units(int bytes) {
         return BrokerOutcomes.units(bytes, unitBytes);
     }
 
-    /** A broker of release 0.3 gives a window for the units that it has not answered, and always takes one batch. */
+    /** One batch may go before the broker has spoken. */
     boolean covers(int bytes, int unansweredUnits, long nowNs) {
-        if (!calls) {
-            return unansweredUnits < Math.max(1, limit);
+        if (!heard) {
+            return unansweredUnits < 1;
         }
         if (nowNs - heardNs > LAPSE_NS) {
             limit = sent + Math.min(limit - sent, units(BrokerOutcomes.IDLE_CREDIT_BYTES));

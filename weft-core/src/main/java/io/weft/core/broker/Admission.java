@@ -10,7 +10,6 @@ import io.weft.core.host.Host;
 import io.weft.core.writer.SegmentWriter;
 import io.weft.protocol.batch.BatchReader;
 import io.weft.protocol.batch.Topics;
-import io.weft.protocol.net.HedgeBudget;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
 import io.weft.protocol.net.Principal;
@@ -45,8 +44,6 @@ final class Admission {
     private final ArrayDeque<LaneClient> stopped = new ArrayDeque<>();
 
     private final OncePerTurn resume;
-    private final HedgeBudget resends;
-    private int lastBatchBytes;
     private boolean resuming;
 
     /** @param goOn handles the rest of a frame, once there is room */
@@ -59,7 +56,6 @@ final class Admission {
             BiConsumer<LaneClient, ByteBuf> goOn,
             KnownTopics.Listener onRegistered) {
         this.loop = cluster.loop();
-        this.resends = new HedgeBudget(loop.nowNs());
         this.ring = ring;
         this.writer = writer;
         this.metrics = metrics;
@@ -79,8 +75,7 @@ final class Admission {
 
     /** Whether a frame is read now, of which only the length is known. */
     boolean mayBegin(LaneClient client, int frameBytes, long nowNs) {
-        boolean small =
-                frameBytes <= (client.knowsCalls() && !pool.ignoresQuota(client.credit) ? SMALL_FRAME_BYTES : 0);
+        boolean small = frameBytes <= (pool.ignoresQuota(client.credit) ? 0 : SMALL_FRAME_BYTES);
         if (client.rest == null && (small || pool.mayBegin(client.credit, units(frameBytes)))) {
             return true;
         }
@@ -115,8 +110,6 @@ final class Admission {
     /** Whether a batch is to be stored. If not, its client is told why. */
     boolean admits(LaneClient client, BatchReader batch, int batchBytes) {
         pool.onBatch(client.credit, batchBytes);
-        resends.onFirstSend(batchBytes, loop.nowNs());
-        lastBatchBytes = batchBytes;
         if (size.awaitsRoot(batchBytes)) {
             awaitingRoot.add(client, batch, batchBytes);
             return false;
@@ -129,15 +122,6 @@ final class Admission {
         metrics.refused++;
         client.report(code, batch.publisher(), batch.firstSequence(), value);
         return true;
-    }
-
-    /**
-     * Whether a client may hear that its shard lacks a batch. One that knows no calls would upload it again at once, though it most
-     * likely lies unread at another broker. It asks again, so under overload only a few are told each time.
-     */
-    boolean invitesResend(LaneClient client) {
-        long nowNs = loop.nowNs();
-        return client.knowsCalls() || !pool.isSaturated(nowNs) || resends.trySpend(lastBatchBytes, nowNs);
     }
 
     void onRoom() {

@@ -233,7 +233,7 @@ final class BrokerLane {
         metrics.batches++;
         metrics.messages += slot.messages;
         metrics.bytes += batchBytes;
-        if (ring.isCrowdedBy(shard) && client.knowsCalls()) {
+        if (ring.isCrowdedBy(shard)) {
             client.report(BrokerOutcomes.SHARD_BEHIND, publisher, sequence, 0);
         }
         if (digesting) {
@@ -322,9 +322,7 @@ final class BrokerLane {
             writer.leave(slot.segment);
         }
         metrics.lost += code == Outcomes.LOST ? 1 : 0;
-        if (code != Outcomes.RESEND || slot.kind != Descriptors.ASK || admission.invitesResend(slot.client())) {
-            slot.client().answer(slot, code == Outcomes.HELD ? Outcomes.RETRY : code, value);
-        }
+        slot.client().answer(slot, code == Outcomes.HELD ? Outcomes.RETRY : code, value);
         ring.free(slot);
     }
 

@@ -112,11 +112,6 @@ final class CreditPool {
         return nowNs < saturatedUntilNs;
     }
 
-    /** Whether more connections wait than a pool has calls. */
-    boolean isCrowded() {
-        return waiting() > CALLS_IN_POOL;
-    }
-
     boolean isAtRest() {
         return owing.isEmpty() && waiting() == 0 && queue.held() == 0 && !isSaturated(loop.nowNs());
     }

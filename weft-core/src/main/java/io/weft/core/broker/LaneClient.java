@@ -71,10 +71,6 @@ final class LaneClient {
         return connection.principal();
     }
 
-    boolean knowsCalls() {
-        return BrokerOutcomes.knowsCalls(connection.peerRelease());
-    }
-
     /** Its batches that the shard has yet to answer, by their size. */
     int unansweredUnits() {
         return units + storedUnits;
@@ -148,7 +144,7 @@ final class LaneClient {
 
     /** Frames arrive slowly where the client's link is full, and each word takes more of that. */
     private void watchArrival(long sinceNs, boolean hasSaidSo) {
-        long periodNs = hasSaidSo && knowsCalls()
+        long periodNs = hasSaidSo
                 ? BrokerOutcomes.ARRIVING_AGAIN_NS
                 : Math.min((sinceNs - arrivesSinceNs) / PATIENCE_PART, BrokerOutcomes.ARRIVING_AGAIN_NS);
         watch = loop.schedule(Math.max(ARRIVING_PERIOD_NS, periodNs), () -> {
@@ -177,9 +173,7 @@ final class LaneClient {
     private void flush() {
         ByteBuf ready = Objects.requireNonNull(frame);
         frame = null;
-        // Unless the queue is long, a window has room for one batch more, so that its client keeps a place in it.
-        int counted = knowsCalls() ? credit.received : unansweredUnits() + (pool.isCrowded() ? 0 : credit.lastBatch);
-        BrokerOutcomes.setCredit(ready, headerAt, counted + pool.offer(credit));
+        BrokerOutcomes.setCredit(ready, headerAt, credit.received + pool.offer(credit));
         lastFrameBytes = ready.readableBytes();
         sentNs = loop.nowNs();
         connection.send(ready);

@@ -60,7 +60,6 @@ public final class RaftConsensus implements Consensus {
     private final OriginCheck origins;
     private final SeatClaims claims;
     private final SeatHolders holders;
-    private final LeadClaim leadClaim;
     private final Voter self;
     private final Settings settings;
     private final List<Runnable> listeners = new ArrayList<>();
@@ -98,7 +97,6 @@ public final class RaftConsensus implements Consensus {
         this.endedSeats = new EndedSeats(context);
         this.claims = new SeatClaims(context);
         this.holders = links.holders();
-        this.leadClaim = new LeadClaim(context, host.release(), () -> replica);
         this.origins = new OriginCheck(
                 host, context, machine, this::image, () -> restart == null ? null : restart.retiredTo());
         this.self = new Voter(settings.get(NodeSettings.NODE_ID), NodeSettings.address(settings));
@@ -312,7 +310,6 @@ public final class RaftConsensus implements Consensus {
         joined = cluster;
         cluster.onChange(this::suggestLeader);
         suggestLeader();
-        leadClaim.watch(cluster);
     }
 
     private void suggestLeader() {

@@ -109,12 +109,6 @@ final class VoterConnections {
     }
 
     /** False unless that node has connected to this one. */
-    boolean runsReleaseBefore(int node, int release) {
-        Session session = askers.get(node);
-        return session != null && session.isOpen() && session.connection().peerRelease() < release;
-    }
-
-    /** False unless that node has connected to this one. */
     boolean runsRelease(int node, int least) {
         Session session = askers.get(node);
         return session != null && session.isOpen() && session.connection().peerRelease() >= least;

@@ -2,7 +2,6 @@ package io.weft.core.host;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.weft.protocol.memory.MemoryBudget;
-import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.HistoryGate;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Routes;
@@ -54,9 +53,4 @@ public interface Host {
 
     /** One loop of a service, and what it does with its sessions. */
     record Lane(Loop loop, Routes routes) {}
-
-    /** The release that this node speaks. A simulated one can stand in for an earlier one. */
-    default int release() {
-        return Connection.RELEASE;
-    }
 }

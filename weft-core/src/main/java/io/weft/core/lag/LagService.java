@@ -9,7 +9,6 @@ import io.weft.core.front.FrontRoutes;
 import io.weft.core.front.RequestLimiter;
 import io.weft.core.group.GroupRoutes;
 import io.weft.core.host.Host;
-import io.weft.core.legacy.OldQuestions;
 import io.weft.core.legacy.SummaryMessages.AskSummaries;
 import io.weft.core.legacy.SummaryMessages.Partitioned;
 import io.weft.core.legacy.SummaryMessages.Summaries;
@@ -69,7 +68,6 @@ public final class LagService {
         onQuestion(AskTopicCounts.class, Upgrade.UNFINISHED, this::countTopics);
         onQuestion(AskSummaries.class, Upgrade.UNFINISHED, this::summarize);
         routes.onRequest(AskGivenUp.class, this::findGivenUp);
-        OldQuestions.refuseAtNode(routes);
         agent.onJoined(
                 loop,
                 cluster -> joined.complete(new LagSources(

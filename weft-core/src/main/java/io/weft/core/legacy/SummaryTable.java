@@ -104,7 +104,6 @@ public final class SummaryTable implements RootPart {
         requests.command(NotePartitions.class, this::note);
         trims.register(requests);
         requests.query(AskStoredSummary.class, this::summarize);
-        OldQuestions.refuseAtRoot(requests.routes());
     }
 
     @Override

@@ -18,7 +18,7 @@ public interface Connection {
     int RELEASE = 6;
 
     /** Peers of an earlier release are refused at the greeting. */
-    int OLDEST_RELEASE = 3;
+    int OLDEST_RELEASE = 5;
 
     /** How long a {@link FrameType#WAITING} holds. The node repeats it at each tick. */
     long WAITING_NS = 4 * Pace.TICK_NS;
@@ -81,7 +81,7 @@ public interface Connection {
         return 0;
     }
 
-    /** Sends {@link FrameType#WAITING}, if the peer knows it and has nothing else to read. */
+    /** Sends {@link FrameType#WAITING}, if the peer has nothing else to read. */
     default void sayWaiting() {}
 
     /** Whether the node has just said that this client must wait for its turn, to be read or to be answered. */

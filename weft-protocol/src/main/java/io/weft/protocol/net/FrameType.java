@@ -26,9 +26,6 @@ public enum FrameType {
     /** The node lives, but keeps this client waiting for its turn. Only the transport sees it. */
     WAITING;
 
-    /** The first release that knows {@link #WAITING}. */
-    public static final int WAITING_RELEASE = 4;
-
     private static final FrameType[] ALL = values();
 
     /** Whether only the transport sees it. */

@@ -12,8 +12,7 @@ import java.util.stream.IntStream;
  * Outcomes}, or one of the broker's own below. Those say only that this copy of the batch went no further.
  *
  * <p>The credit is the most {@link #units} of batches that the connection may have sent since it was opened. It wraps around, and
- * may fall. If either end is of release 0.3 it is a window: a batch may start while those that are neither answered nor held
- * come to fewer units.
+ * may fall.
  */
 public final class BrokerOutcomes {
     public static final int HEADER_BYTES = 24;
@@ -35,8 +34,7 @@ public final class BrokerOutcomes {
     public static final int IDLE_CREDIT_BYTES = 256 << 10;
 
     /**
-     * Send this again. The value is {@link #AWAITS_ROOT}, or 0 if there is no room for a request to give up. A broker of release 0.3
-     * says that of batches too.
+     * Send this again. The value is {@link #AWAITS_ROOT}, or 0 if there is no room for a request to give up.
      */
     public static final byte BUSY = 16;
     /** The right to publish is missing. The value is the topic's number in the batch. */
@@ -62,11 +60,6 @@ public final class BrokerOutcomes {
     public static final long AWAITS_ROOT = 1;
 
     private BrokerOutcomes() {}
-
-    /** Whether the peer counts credit and calls, and does not go by a window. */
-    public static boolean knowsCalls(int peerRelease) {
-        return peerRelease >= 4;
-    }
 
     public static int micros(long durationNs) {
         return (int) Math.min(durationNs / 1000, Integer.MAX_VALUE);

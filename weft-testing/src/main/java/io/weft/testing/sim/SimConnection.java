@@ -227,7 +227,7 @@ final class SimConnection implements Connection {
 
     @Override
     public void sayWaiting() {
-        if (peerRelease() >= FrameType.WAITING_RELEASE && unsentBytes() == 0) {
+        if (peerRelease() > 0 && unsentBytes() == 0) {
             send(frame(FrameType.WAITING, 0));
         }
     }

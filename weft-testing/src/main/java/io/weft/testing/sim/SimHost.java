@@ -218,9 +218,4 @@ public final class SimHost implements Host {
             super("the process has ended", null, false, false);
         }
     }
-
-    @Override
-    public int release() {
-        return machine.release();
-    }
 }

@@ -1,6 +1,5 @@
 package io.weft.core.legacy;
 
-import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.client.Publisher;
@@ -14,7 +13,6 @@ import io.weft.core.legacy.TallyMessages.NamedEdge;
 import io.weft.core.legacy.TallyMessages.NamedTrack;
 import io.weft.core.legacy.TallyMessages.StoredSummary;
 import io.weft.core.legacy.TallyMessages.TrimIfKnown;
-import io.weft.core.view.Upgrade;
 import io.weft.protocol.admin.AdminMessages.Trimmed;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
@@ -50,37 +48,6 @@ class OldRequestsTest {
         assertThat(trim(position, List.of())).as("not known for each partition").isEqualTo(stored.start());
 
         assertThat(trim(position, edgesAt(position))).isEqualTo(position);
-    }
-
-    /** The test sends what the retention of a leader of 0.3 would, if such a node still leads. */
-    @Test
-    void itsRetentionEndsOnceAVoterIsUpgraded() {
-        cluster.machines().forEach(machine -> machine.speakRelease(3));
-        start(3);
-        cluster.world().run(ofSeconds(5));
-        int upgraded = cluster.status().rootLeader() % 3 + 1;
-        cluster.stop(upgraded);
-        cluster.machine(upgraded).speakRelease(5);
-        cluster.start(upgraded);
-        cluster.awaitHealthy();
-        long end = publishHundred();
-        cluster.world().run(ofSeconds(15));
-
-        if (cluster.status().rootLeader() != upgraded) {
-            summarize(end);
-            trim(end - 50, edgesAt(end - 50));
-        }
-
-        assertThat(cluster.status().start()).as("the log's start").isEqualTo(stored.start());
-    }
-
-    @Test
-    void itsOtherQuestionsAreRefusedForNow() {
-        start(3);
-        assertThat(ask(Service.ROOT, new OldQuestions.AskNextTrim(1))).isEqualTo(Upgrade.UNFINISHED);
-        assertThat(ask(Service.LAG, new OldQuestions.AskTally(0, 1, List.of(), true)))
-                .isEqualTo(Upgrade.UNFINISHED);
-        assertThat(ask(Service.LAG, new AskSummaries(List.of()))).isEqualTo(Upgrade.UNFINISHED);
     }
 
     @Test

@@ -81,13 +81,11 @@ class OverloadTest {
     /** The timeout is short, so that for most of the time every batch is called for at its last moment. */
     @ParameterizedTest
     @MethodSource
-    void lastingOverloadIsCarriedNearThePeakAndSharedFairly(int release, int moreBrokers, long seed) {
+    void lastingOverloadIsCarriedNearThePeakAndSharedFairly(int moreBrokers, long seed) {
         ThinCluster thin = new ThinCluster(seed, 1, moreBrokers);
         double peak = thin.measurePeak();
         List<Sender> crowd = thin.open(
-                moreBrokers == 0 ? 500 : CROWD,
-                machine -> machine.speakRelease(release),
-                builder -> builder.deliveryTimeout(ofSeconds(release < 4 ? 30 : 4)));
+                moreBrokers == 0 ? 500 : CROWD, machine -> {}, builder -> builder.deliveryTimeout(ofSeconds(4)));
 
         thin.offer(crowd, 1.5 * peak, ofSeconds(20));
         double carried = thin.carried(crowd, ofSeconds(20)) / peak;
@@ -101,10 +99,9 @@ class OverloadTest {
                 .min()
                 .orElseThrow();
         System.out.printf(
-                "release %d, %d more brokers, seed %d: %.2f of %.1f MB/s, least share %.2f, %d resent (simulated)%n",
-                release, moreBrokers, seed, carried, peak / 1e6, leastShare, thin.resends());
-        // A client of release 0.3 uploads unasked, so later batches wait for one that lies unread, and some go twice.
-        assertThat(carried).isGreaterThan(release < 4 ? 0.8 : 0.9);
+                "%d more brokers, seed %d: %.2f of %.1f MB/s, least share %.2f, %d resent (simulated)%n",
+                moreBrokers, seed, carried, peak / 1e6, leastShare, thin.resends());
+        assertThat(carried).isGreaterThan(0.9);
         assertThat(leastShare).isGreaterThan(0.5);
         assertThat(crowd.stream().flatMap(sender -> sender.failures.stream()))
                 .allMatch(LostException.class::isInstance);
@@ -272,16 +269,13 @@ class OverloadTest {
         assertThat(Sender.longestNs(quick)).isLessThan(ofSeconds(1).toNanos());
     }
 
-    /** Each of these would have a client of release 0.3 upload a batch that only lies unread. */
     @ParameterizedTest
-    @CsvSource({"false, 2, 500, 500", "true, 1, 1, 100"})
-    void aSaturatedLaneDoesNotInviteResends(boolean overloaded, int pongs, int leastAnswers, int mostAnswers) {
+    @CsvSource({"false, 2", "true, 1"})
+    void aSaturatedLaneAnswersEveryQuestionButNoPadding(boolean overloaded, int pongs) {
         ThinCluster thin = new ThinCluster(1, 1, 0);
         thin.measurePeak();
-        long publisher = thin.open(1, machine -> machine.speakRelease(3), builder -> builder)
-                .get(0)
-                .publisher
-                .id();
+        long publisher =
+                thin.open(1, machine -> {}, builder -> builder).get(0).publisher.id();
         Loop loop = thin.clientMachines.get(0).newLoop();
         openBusy(thin, 1, overloaded ? 40 : 0, BATCH_BYTES);
         thin.world.run(ofSeconds(3));
@@ -294,23 +288,23 @@ class OverloadTest {
 
         loop.execute(() -> {
             Endpoint broker = new Endpoint(thin.cluster.machine(1).address(), Service.BROKER);
-            Connection old = Session.connect(loop, broker, routes).connection();
-            old.send(old.frame(FrameType.BATCHES, 0));
-            ByteBuf questions = old.frame(FrameType.BATCHES, 0);
+            Connection raw = Session.connect(loop, broker, routes).connection();
+            raw.send(raw.frame(FrameType.BATCHES, 0));
+            ByteBuf questions = raw.frame(FrameType.BATCHES, 0);
             for (int sequence = 0; sequence < 500; sequence++) {
                 Submissions.writeQuestion(questions, Submissions.ASK, 0, publisher, sequence, 1);
             }
-            old.send(questions);
+            raw.send(questions);
             loop.schedule(ofSeconds(1).toNanos(), () -> {
-                ByteBuf padding = old.frame(FrameType.BATCHES, 0);
+                ByteBuf padding = raw.frame(FrameType.BATCHES, 0);
                 Submissions.writePadding(padding, 500, loop.random());
-                old.send(padding);
+                raw.send(padding);
             });
         });
         thin.world.run(ofSeconds(3));
 
         assertThat(residences).filteredOn(us -> us == BrokerOutcomes.PONG).hasSize(pongs);
-        assertThat(answers).hasValueBetween(leastAnswers, mostAnswers);
+        assertThat(answers).hasValue(500);
     }
 
     /** A few send batches of the default size, and a crowd sends small ones. All are idle for seconds in between. */
@@ -352,7 +346,7 @@ class OverloadTest {
     }
 
     static Stream<Arguments> lastingOverloadIsCarriedNearThePeakAndSharedFairly() {
-        return seeded(List.of(4, 0), List.of(3, 0), List.of(4, 9));
+        return seeded(List.of(0), List.of(9));
     }
 
     static Stream<Arguments> aBurstIsUploadedOnceAndAQuietPublisherGetsThrough() {

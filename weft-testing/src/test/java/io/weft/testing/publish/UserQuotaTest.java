@@ -30,24 +30,23 @@ class UserQuotaTest {
         return LoadedCluster.seeds()
                 .boxed()
                 .flatMap(seed -> Stream.of(
-                        Arguments.of(1, BATCH_BYTES, 21, 4, seed),
-                        Arguments.of(100, BATCH_BYTES, 21, 4, seed),
-                        Arguments.of(20, 2000, 3, 4, seed),
-                        Arguments.of(20, BATCH_BYTES, 3, 3, seed)));
+                        Arguments.of(1, BATCH_BYTES, 21, seed),
+                        Arguments.of(100, BATCH_BYTES, 21, seed),
+                        Arguments.of(20, 2000, 3, seed),
+                        Arguments.of(20, BATCH_BYTES, 3, seed)));
     }
 
     @ParameterizedTest
     @MethodSource
-    void aFloodGetsItsQuotaAndLeavesTheOthersAsQuick(
-            int publishers, int bytes, int moreBrokers, int release, long seed) {
-        assertKeptApart(new Flood(QUOTA, 0, publishers, bytes, release), moreBrokers, ofSeconds(30), seed);
+    void aFloodGetsItsQuotaAndLeavesTheOthersAsQuick(int publishers, int bytes, int moreBrokers, long seed) {
+        assertKeptApart(new Flood(QUOTA, 0, publishers, bytes), moreBrokers, ofSeconds(30), seed);
     }
 
     /** The p99 rises in a cluster's first half minute even without a flood. So this compares the same ten seconds of two runs. */
     @ParameterizedTest
     @MethodSource("aFloodGetsItsQuotaAndLeavesTheOthersAsQuick")
-    void soItDoesInItsFirstTenSeconds(int publishers, int bytes, int moreBrokers, int release, long seed) {
-        Flood load = new Flood(QUOTA, 0, publishers, bytes, release);
+    void soItDoesInItsFirstTenSeconds(int publishers, int bytes, int moreBrokers, long seed) {
+        Flood load = new Flood(QUOTA, 0, publishers, bytes);
         Measured alone = measure(load, 0, moreBrokers, ofSeconds(10), seed);
 
         measure(load, 10, moreBrokers, ofSeconds(10), seed).assertKeptApart(alone.duringNs);
@@ -61,10 +60,10 @@ class UserQuotaTest {
         Duration time = ofSeconds(quotasBefore == 0 ? 30 : 10);
         LoadedCluster.seeds()
                 .forEach(seed ->
-                        assertKeptApart(new Flood(quota, quotasBefore, publishers, BATCH_BYTES, 4), 0, time, seed));
+                        assertKeptApart(new Flood(quota, quotasBefore, publishers, BATCH_BYTES), 0, time, seed));
     }
 
-    private record Flood(int quota, int quotasBefore, int publishers, int bytes, int release) {
+    private record Flood(int quota, int quotasBefore, int publishers, int bytes) {
         void offer(List<Sender> senders, double quotas, Duration time) {
             senders.stream()
                     .filter(sender -> quotas > 0)
@@ -87,12 +86,11 @@ class UserQuotaTest {
 
     private static Measured measure(Flood load, int quotas, int moreBrokers, Duration time, long seed) {
         ThinCluster thin = new ThinCluster(seed, 1, moreBrokers);
-        List<Sender> quiet = open(thin, new NamedUser("shop"), 10, 4);
+        List<Sender> quiet = open(thin, new NamedUser("shop"), 10);
         List<Sender> flood = open(
                 thin,
                 new NamedUser("logs").addTo(thin.cluster, Map.of("publish.rate", String.valueOf(load.quota))),
-                load.publishers,
-                load.release);
+                load.publishers);
         load.offer(flood, load.quotasBefore, time.plusSeconds(3));
         thin.offer(quiet, QUOTA, time.multipliedBy(2).plusSeconds(4));
         thin.world.run(ofSeconds(3));
@@ -116,7 +114,7 @@ class UserQuotaTest {
     @Test
     void batchesThatTakeSecondsOfABrokersShareGetTheQuotaToo() {
         ThinCluster thin = new ThinCluster(1, 1, 6);
-        List<Sender> flood = open(thin, new NamedUser("logs").addTo(thin.cluster, LIMITED), 10, 4);
+        List<Sender> flood = open(thin, new NamedUser("logs").addTo(thin.cluster, LIMITED), 10);
         flood.forEach(sender -> sender.sendFor(ofSeconds(45), 4, 500_000));
         thin.world.run(ofSeconds(5));
 
@@ -129,7 +127,7 @@ class UserQuotaTest {
     void aQuotaReachesRunningClientsOutlivesTheLeaderAndCanBeLifted() {
         ThinCluster thin = new ThinCluster(1, 1, 2);
         Admin admin = thin.cluster.client("operator").admin();
-        List<Sender> flood = open(thin, new NamedUser("logs"), 10, 4);
+        List<Sender> flood = open(thin, new NamedUser("logs"), 10);
         thin.offer(flood, 4 * QUOTA, ofSeconds(30));
         thin.world.run(ofSeconds(2));
 
@@ -151,10 +149,10 @@ class UserQuotaTest {
     @CsvSource({"unlimited, true", "2MB, false"})
     void aQuotaKeepsAFloodFromPushingUnreadMessagesOut(String rate, boolean trimmed) {
         ThinCluster thin = new ThinCluster(1, 1, 0);
-        open(thin, new NamedUser("shop"), 1, 4).get(0).send();
+        open(thin, new NamedUser("shop"), 1).get(0).send();
         NamedUser logs = new NamedUser("logs").addTo(thin.cluster, Map.of("publish.rate", rate));
 
-        thin.offer(open(thin, logs, 20, 4), 10 * QUOTA, ofSeconds(25));
+        thin.offer(open(thin, logs, 20), 10 * QUOTA, ofSeconds(25));
         thin.world.run(ofSeconds(25));
 
         assertThat(thin.cluster.status().start() > 0).isEqualTo(trimmed);
@@ -163,7 +161,7 @@ class UserQuotaTest {
     @Test
     void aUserWithinItsQuotaIsAsQuickAsWithoutOne() {
         ThinCluster thin = new ThinCluster(1, 1, 6);
-        List<Sender> senders = open(thin, new NamedUser("shop"), 10, 4);
+        List<Sender> senders = open(thin, new NamedUser("shop"), 10);
         thin.offer(senders, QUOTA / 2.0, ofSeconds(45));
         thin.world.run(ofSeconds(20));
         long usualNs = Sender.takeP99Ns(senders);
@@ -182,9 +180,9 @@ class UserQuotaTest {
         ThinCluster thin = new ThinCluster(1, 1, 0);
         Admin admin = thin.cluster.client("operator").admin();
         thin.cluster.await(admin.changeSettings(Map.of("topics.max", "100")));
-        Sender flood = open(thin, new NamedUser("logs").addTo(thin.cluster, Map.of("topics", quota)), 1, 4)
+        Sender flood = open(thin, new NamedUser("logs").addTo(thin.cluster, Map.of("topics", quota)), 1)
                 .get(0);
-        Sender other = open(thin, new NamedUser("shop"), 1, 4).get(0);
+        Sender other = open(thin, new NamedUser("shop"), 1).get(0);
 
         for (int i = 0; i < 200; i++) {
             sendTo(flood, "log-" + i);
@@ -293,13 +291,8 @@ class UserQuotaTest {
     }
 
     /** Together they hold no more than the quota carries within their timeout. */
-    private static List<Sender> open(ThinCluster thin, NamedUser user, int publishers, int release) {
+    private static List<Sender> open(ThinCluster thin, NamedUser user, int publishers) {
         return thin.open(
-                publishers,
-                machine -> {
-                    machine.actAs(user);
-                    machine.speakRelease(release);
-                },
-                builder -> builder.bufferBytes(4L * QUOTA / publishers));
+                publishers, machine -> machine.actAs(user), builder -> builder.bufferBytes(4L * QUOTA / publishers));
     }
 }

@@ -207,7 +207,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
 
     @Override
     public void sayWaiting() {
-        if (peerRelease >= FrameType.WAITING_RELEASE && writer.backlog().memoryBytes() == 0) {
+        if (peerRelease > 0 && writer.backlog().memoryBytes() == 0) {
             send(frame(FrameType.WAITING, 0));
         }
     }

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Releases 0.1 and 0.2 are refused at the greeting, whichever side dials. */
+/** Releases 0.1 to 0.4 are refused at the greeting, whichever side dials. */
 class OldPeersTest {
     private final List<Throwable> escaped = new CopyOnWriteArrayList<>();
     private final Transport transport = new Transport(Credentials.NONE, escaped::add);
@@ -34,7 +34,7 @@ class OldPeersTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2})
+    @ValueSource(ints = {1, 2, 3, 4})
     void aPeerOfAnOldReleaseIsRefusedWithTheStepToTake(int release) throws IOException {
         MemoryBudget memory = MemoryBudget.unlimited();
         Listener listener = new Listener(
@@ -59,7 +59,7 @@ class OldPeersTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2})
+    @ValueSource(ints = {1, 2, 3, 4})
     void soIsANodeThatAnswersAsOne(int release) throws Exception {
         CompletableFuture<Failure> refusal = new CompletableFuture<>();
         try (ServerSocket old = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {

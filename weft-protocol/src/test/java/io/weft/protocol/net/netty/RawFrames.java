@@ -28,12 +28,12 @@ final class RawFrames {
         return taken(frame.writeBytes(new Checksums().trailer(frame, Unpooled.EMPTY_BUFFER)));
     }
 
-    /** Ends a HELLO or a WELCOME as release 0.1 or 0.2 does. */
+    /** Ends a HELLO or a WELCOME as an earlier release does. */
     static byte[] greetingOf(int release, ByteBuf frame) {
         if (release > 1) {
             Wire.write(frame, Greeting.class, new Greeting(release, History.NONE));
         }
-        return taken(Frames.seal(frame, 0));
+        return release < 3 ? taken(Frames.seal(frame, 0)) : sealed(frame);
     }
 
     private static byte[] taken(ByteBuf frame) {
