@@ -69,6 +69,10 @@ final class Members implements RootPart {
      * Takes a cluster whose format is too old to be served, or a new one, through every step up to this format. No member is
      * asked: those that ran before have stopped, or are shut out from here on.
      */
+    @Tag(0x2D94F6B1)
+    record RaiseUnserved(int format) implements Request<Done> {}
+
+    /** Only in old logs: the same, when format 3 was still served. */
     @Tag(0x51C7A90E)
     record RaiseAtStart(int format) implements Request<Done> {}
 
@@ -120,7 +124,8 @@ final class Members implements RootPart {
         requests.command(Restored.class, this::restored);
         requests.command(FinishUpgrade.class, this::finishUpgrade);
         requests.command(RaiseFormat.class, this::raiseFormat);
-        requests.command(RaiseAtStart.class, this::raiseAtStart);
+        requests.command(RaiseAtStart.class, command -> raiseIfBefore(3, command.format));
+        requests.command(RaiseUnserved.class, command -> raiseIfBefore(5, command.format));
     }
 
     @Override
@@ -193,9 +198,11 @@ final class Members implements RootPart {
         return new Done();
     }
 
-    private Done raiseAtStart(RaiseAtStart command) {
-        if (!machine.view().hasFormat(Upgrade.OLDEST_SERVED_FORMAT)) {
-            IntStream.rangeClosed(3, command.format).forEach(this::raiseTo);
+    /** @param served the oldest format that was served when the command was released */
+    private Done raiseIfBefore(int served, int format) {
+        if (!machine.view().hasFormat(served)) {
+            IntStream.rangeClosed(Math.max(3, machine.view().format() + 1), format)
+                    .forEach(this::raiseTo);
             endAll();
         }
         return new Done();

@@ -360,7 +360,7 @@ public final class Root implements Requests, LocalRoot {
                     "Raising the cluster's format from {} to {}", machine.view().format(), Upgrade.NEWEST_FORMAT);
         }
         leading.submit(
-                new Members.RaiseAtStart(Upgrade.NEWEST_FORMAT), done -> beginWork(consensus, leading), failure -> {
+                new Members.RaiseUnserved(Upgrade.NEWEST_FORMAT), done -> beginWork(consensus, leading), failure -> {
                     if (leading.isActive()) {
                         loop.execute(() -> raiseFormat(consensus, leading));
                     }

@@ -19,14 +19,14 @@ public final class Upgrade {
     public static final int NEWEST_FORMAT = 6;
 
     /** A leader raises an older format before it answers anyone. So only the root's commands, which are replayed, meet one. */
-    public static final int OLDEST_SERVED_FORMAT = 3;
+    public static final int OLDEST_SERVED_FORMAT = 5;
 
     public static final Failure UNFINISHED = new Failure(
             Failure.Code.UNAVAILABLE, "some nodes run an older release of Weft: upgrade or remove them first");
 
-    /** Why a node stops that finds itself in a cluster which a leader of release 0.3 serves in an older format. */
+    /** Why a node stops that finds itself in a cluster which a leader of release 0.5 serves in an older format. */
     public static final String TOO_OLD =
-            "the cluster's upgrade to release 0.3 has not ended. Stop all its nodes, and then start them on this release";
+            "the cluster's upgrade to release 0.5 has not ended. Stop all its nodes, and then start them on this release";
 
     /** The answer to a join with the mark of another format. */
     public static final Failure OUTDATED = new Failure(

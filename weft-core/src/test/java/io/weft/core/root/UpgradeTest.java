@@ -63,6 +63,22 @@ class UpgradeTest {
     }
 
     @Test
+    void oneOfFormat4IsRaisedFromThereButNotByAnOldEntry() {
+        root.apply(new Members.RaiseAtStart(4));
+        List<Integer> steps = new ArrayList<>();
+        root.machine.add(new Steps(steps));
+        root.apply(LoneRoot.join(1, "machine1", Upgrade.marked(1, 4)));
+
+        root.apply(new Members.RaiseAtStart(5));
+        assertThat(steps).isEmpty();
+
+        root.apply(new Members.RaiseUnserved(6));
+        root.apply(new Members.RaiseUnserved(6));
+        assertThat(steps).containsExactly(5, 6);
+        assertThat(root.machine.view().members().values()).noneMatch(Member::up);
+    }
+
+    @Test
     void aStoppedClusterTakesEveryStepOnceAndEndsItsMembersIncarnations() {
         List<Integer> steps = new ArrayList<>();
         root.machine.add(new Steps(steps));

@@ -23,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The root forgets messages while an upgrade waits for a relay that is down. A publisher and a reader sleep through it all. */
 class RecoveryInAnUpgradeTest {
@@ -39,14 +39,9 @@ class RecoveryInAnUpgradeTest {
     }
 
     @ParameterizedTest
-    @CsvSource({
-        "0.3.0, 3, LOGS_OF_TWO_VOTERS",
-        "0.3.0, 3, ROLLBACK_OF_ALL_VOTERS",
-        "e084fb6b, 4, LOGS_OF_TWO_VOTERS",
-        "e084fb6b, 4, ROLLBACK_OF_ALL_VOTERS"
-    })
-    void neitherGoesOnInTheNewHistory(String release, int format, Loss loss) throws IOException {
-        SimCluster cluster = waitingForARelay(release, format);
+    @EnumSource
+    void neitherGoesOnInTheNewHistory(Loss loss) throws IOException {
+        SimCluster cluster = waitingForARelay();
         Weft reading = cluster.client("reader");
         String before = cluster.await(reading.historyAsync());
         long shared = cluster.status().end();
@@ -70,7 +65,7 @@ class RecoveryInAnUpgradeTest {
         clients.forEach(SimMachine::pause);
 
         lose(cluster, loss, old);
-        assertThat(cluster.node(1).format()).as("the upgrade still waits").isEqualTo(format);
+        assertThat(cluster.node(1).format()).as("the upgrade still waits").isEqualTo(5);
         Publisher successor = open(cluster, "successor");
         List<String> log = new ArrayList<>(publishTwoBatches(cluster, successor, "new-", shared));
         for (int i = 0; i < 200; i++) {
@@ -90,19 +85,19 @@ class RecoveryInAnUpgradeTest {
     }
 
     /** Node 4 is the relay, and node 5 a broker. */
-    private static SimCluster waitingForARelay(String release, int format) throws IOException {
-        SimCluster cluster = StoredCluster.load(StoredCluster.files(StoredCluster.FOLDER.resolve(release + ".zip")));
+    private static SimCluster waitingForARelay() throws IOException {
+        SimCluster cluster = StoredCluster.load(StoredCluster.files(StoredCluster.FOLDER.resolve("c8f3c50e.zip")));
         int relay = cluster.addNode("relay");
         cluster.addNode("broker");
-        List.of(3, relay).forEach(node -> cluster.machine(node).speakRelease(format));
+        List.of(3, relay).forEach(node -> cluster.machine(node).speakRelease(5));
         cluster.ids().forEach(cluster::start);
         cluster.awaitHealthy();
         cluster.stop(relay);
         cluster.stop(3);
-        cluster.machine(3).speakRelease(5);
+        cluster.machine(3).speakRelease(6);
         cluster.start(3);
         cluster.world().run(ofSeconds(5));
-        assertThat(cluster.node(1).format()).isEqualTo(format);
+        assertThat(cluster.node(1).format()).isEqualTo(5);
         return cluster;
     }
 

@@ -11,6 +11,7 @@ import io.weft.client.Groups;
 import io.weft.client.Reader;
 import io.weft.client.Weft;
 import io.weft.protocol.net.Service;
+import io.weft.protocol.topic.TopicChange;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimDisk;
 import io.weft.testing.sim.SimMachine;
@@ -19,6 +20,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -42,16 +44,16 @@ class UpgradeStepsTest {
 
     @Test
     void aClusterOfTheReleaseBeforeWaitsForItsLastMember() throws IOException {
-        SimCluster cluster = StoredCluster.load(disks("0.3.0"));
-        cluster.machine(3).speakRelease(3);
+        SimCluster cluster = StoredCluster.load(disks("c8f3c50e"));
+        cluster.machine(3).speakRelease(5);
         cluster.ids().forEach(cluster::start);
         cluster.awaitHealthy();
         cluster.world().run(ofSeconds(5));
-        assertThat(formats(cluster)).containsOnly(3);
+        assertThat(formats(cluster)).containsOnly(5);
 
         cluster.stop(3);
         cluster.world().run(ofSeconds(5));
-        assertThat(cluster.node(1).format()).isEqualTo(3);
+        assertThat(cluster.node(1).format()).isEqualTo(5);
 
         cluster.machine(3).speakRelease(6);
         cluster.start(3);
@@ -64,47 +66,44 @@ class UpgradeStepsTest {
         StoredCluster.check(cluster);
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"0.3.0", "e084fb6b"})
-    void itGoesAsFarAsItsOldestMemberKnows(String release) throws IOException {
-        SimCluster cluster = StoredCluster.load(disks(release));
-        cluster.machine(3).speakRelease(4);
-        cluster.ids().forEach(cluster::start);
-        cluster.awaitHealthy();
-        cluster.world().run(ofSeconds(5));
-        assertThat(formats(cluster)).containsOnly(4);
-
-        cluster.stop(3);
-        cluster.machine(3).speakRelease(6);
-        cluster.start(3);
-        cluster.world().run(ofSeconds(5));
-        assertThat(formats(cluster)).containsOnly(6);
-        StoredCluster.check(cluster);
-    }
-
-    /** Node 3 still runs release 0.3, and would stop at the command. */
+    /** Node 3 still runs release 0.5, and would stop at the command. */
     @Test
     void aLaterFormatsCommandIsRefusedUnderAnAdminsTicketToo() throws IOException {
-        StoredKafkaCluster stored = new StoredKafkaCluster();
-        SimCluster cluster = stored.load();
-        cluster.machine(3).speakRelease(3);
+        SimCluster cluster = StoredCluster.load(disks("c8f3c50e"));
+        cluster.machine(3).speakRelease(5);
         cluster.ids().forEach(cluster::start);
-        long end = cluster.awaitHealthy().end();
+        cluster.awaitHealthy();
+        List<TopicChange> deletion = List.of(new TopicChange.DeleteExactly("topic-0", 0));
 
-        assertThatThrownBy(
-                        () -> cluster.await(cluster.client("operator").admin().forceTrim(end)))
+        assertThatThrownBy(() ->
+                        cluster.await(cluster.client("operator").admin().topics().change(deletion, false)))
                 .hasMessageContaining("older release");
 
         cluster.stop(3);
         cluster.machine(3).speakRelease(6);
         cluster.start(3);
         cluster.world().run(ofSeconds(15));
-        stored.check(cluster);
+        StoredCluster.check(cluster);
+    }
+
+    /** After a few seconds a client leaves its first node for any other. */
+    @Test
+    void aNodesClientAsksNoOlderNodeWhatOnlyItsOwnCanAnswer() throws IOException {
+        SimCluster cluster = StoredCluster.load(disks("c8f3c50e"));
+        List.of(2, 3).forEach(id -> cluster.machine(id).speakRelease(5));
+        cluster.ids().forEach(cluster::start);
+        cluster.awaitHealthy();
+        List<Weft> clients = Stream.generate(() -> Weft.inNode(List.of(cluster.machine(1).host().newLoop("own")), cluster.machine(1).address())).limit(4).toList();
+
+        for (int round = 0; round < 3; round++) {
+            assertThat(clients).allMatch(own -> cluster.await(own.admin().topics().expiredEnd()) == 0);
+            cluster.world().run(ofSeconds(6));
+        }
     }
 
     /** Node 3 votes, but never joins. */
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0"})
+    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "e084fb6b"})
     void anOlderOneHasItBeforeAnyoneJoinsAndWaitsForNoMember(String release) throws IOException {
         SimCluster cluster = StoredCluster.load(disks(release));
         cluster.world()
@@ -125,7 +124,7 @@ class UpgradeStepsTest {
 
     /** The power fails everywhere after each millisecond of a start, until one has got past the step. */
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0"})
+    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "e084fb6b"})
     void aCrashAtAnyMomentOfThatIsHarmless(String release) throws IOException {
         SortedMap<String, byte[]> disks = disks(release);
         SimCluster timed = StoredCluster.restore(disks);
@@ -145,12 +144,12 @@ class UpgradeStepsTest {
         }
     }
 
-    /** Node 3 still runs release 0.3. */
+    /** Node 3 still runs release 0.5. */
     @Test
     void aDrainThatCountsOnAFullDiskIsRefused() throws IOException {
-        SimCluster cluster = StoredCluster.load(StoredCluster.files(StoredCluster.FOLDER.resolve("0.3.0.zip")));
+        SimCluster cluster = StoredCluster.load(disks("c8f3c50e"));
         int full = cluster.addNode("broker");
-        cluster.machine(3).speakRelease(3);
+        cluster.machine(3).speakRelease(5);
         cluster.ids().forEach(cluster::start);
         cluster.awaitHealthy();
         Admin admin = Weft.on(List.of(cluster.clientMachine("operator").newLoop()), List.of("n1:7400"))
@@ -161,15 +160,15 @@ class UpgradeStepsTest {
         disk.setCapacity(disk.usedBytes());
         cluster.world().run(Duration.ofSeconds(2));
 
-        assertThat(cluster.node(1).format()).isEqualTo(3);
+        assertThat(cluster.node(1).format()).isEqualTo(5);
         assertThatThrownBy(() -> cluster.await(admin.drain(2))).hasMessageContaining("[" + full + "]");
     }
 
-    /** Node 3 still runs release 0.3. */
+    /** Node 3 still runs release 0.5. */
     @Test
     void aMemberKeepsItsPlaceThroughTheUpgradeAndASilentOneIsDropped() throws IOException {
-        SimCluster cluster = StoredCluster.load(StoredCluster.files(StoredCluster.FOLDER.resolve("0.3.0.zip")));
-        cluster.machine(3).speakRelease(3);
+        SimCluster cluster = StoredCluster.load(disks("c8f3c50e"));
+        cluster.machine(3).speakRelease(5);
         cluster.ids().forEach(cluster::start);
         cluster.awaitHealthy();
         Groups groups = cluster.client("admin").groups();
@@ -181,7 +180,7 @@ class UpgradeStepsTest {
         cluster.clientMachine("dies").kill();
 
         cluster.world().run(Duration.ofSeconds(10));
-        assertThat(cluster.node(1).format()).isEqualTo(3);
+        assertThat(cluster.node(1).format()).isEqualTo(5);
         assertThat(cluster.await(groups.describeAsync("moving")).members()).isEqualTo(first);
         assertThat(reader.poll(Duration.ZERO, 1)).hasSize(1);
 
@@ -194,15 +193,15 @@ class UpgradeStepsTest {
         assertThat(reader.poll(Duration.ZERO, 1)).hasSize(1);
     }
 
-    /** Node 3 still runs release 0.3. */
+    /** Node 3 still runs release 0.5. */
     @Test
     void aRollbackInAnUpgradeCanBeAccepted() throws IOException {
-        SimCluster cluster = StoredCluster.load(StoredCluster.files(StoredCluster.FOLDER.resolve("0.3.0.zip")));
+        SimCluster cluster = StoredCluster.load(disks("c8f3c50e"));
         List<SimDisk.Backup> old = VOTERS.stream()
                 .map(node -> cluster.machine(node).disk().backUp())
                 .toList();
         int broker = cluster.addNode("broker");
-        cluster.machine(3).speakRelease(3);
+        cluster.machine(3).speakRelease(5);
         cluster.ids().forEach(cluster::start);
         cluster.awaitHealthy();
         // The broker gets segments with ids that the old disks do not reach by themselves.
@@ -227,7 +226,7 @@ class UpgradeStepsTest {
         }
 
         cluster.awaitHealthy();
-        assertThat(cluster.node(1).format()).isEqualTo(3);
+        assertThat(cluster.node(1).format()).isEqualTo(5);
         StoredCluster.check(cluster);
     }
 }

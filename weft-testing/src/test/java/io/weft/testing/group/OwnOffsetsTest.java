@@ -5,13 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.client.GroupInfo.Offset;
 import io.weft.client.Groups;
-import io.weft.protocol.front.Buckets;
 import io.weft.testing.cluster.SimCluster;
-import io.weft.testing.formats.StoredKafkaCluster;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,32 +42,6 @@ class OwnOffsetsTest {
 
         assertThatThrownBy(() -> cluster.await(groups.commitOffsetsAsync("job", 0, OFFSETS)))
                 .hasMessageContaining("later fence");
-    }
-
-    @Test
-    void aBucketsFenceIsSharedOnlyOnceTheUpgradeHasEnded() throws IOException {
-        SimCluster mixed = new StoredKafkaCluster().load();
-        mixed.machine(3).speakRelease(3);
-        mixed.ids().forEach(mixed::start);
-        mixed.awaitHealthy();
-        Groups old = mixed.client("program").groups();
-        String neighbour = IntStream.iterate(0, i -> i + 1)
-                .mapToObj(i -> "g" + i)
-                .filter(name -> Buckets.ofName(name) == Buckets.ofName("job"))
-                .findFirst()
-                .orElseThrow();
-        mixed.await(old.commitOffsetsAsync("job", 7, OFFSETS));
-        mixed.await(old.deleteAsync("job"));
-        assertThat(mixed.await(old.fenceAsync(neighbour))).isZero();
-
-        mixed.machine(3).kill();
-        mixed.machine(3).speakRelease(5);
-        mixed.start(3);
-        mixed.world().run(Duration.ofSeconds(10));
-
-        assertThat(mixed.await(old.fenceAsync(neighbour))).isEqualTo(8);
-        assertThatThrownBy(() -> mixed.await(old.commitOffsetsAsync("job", 7, OFFSETS)))
-                .hasMessageContaining("deleted under this one");
     }
 
     @Test

@@ -12,7 +12,6 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.weft.client.GroupInfo;
 import io.weft.client.Groups;
-import io.weft.client.KafkaGroups;
 import io.weft.client.PlannedRecovery;
 import io.weft.client.Publisher;
 import io.weft.client.Weft;
@@ -120,14 +119,13 @@ class KafkaOffsetsTest {
                 .forEach(cluster::start);
     }
 
-    /** The log is trimmed, and one partition has lost all its records. One node keeps the cluster at the old format for a while. */
+    /** The log is trimmed, and one partition has lost all its records. One node restarts under the load. */
     @ParameterizedTest
     @MethodSource("seeds")
     void oldCommitsStayValidAndClientsWorkThroughAnUpgrade(long seed) throws IOException {
         StoredKafkaCluster stored = new StoredKafkaCluster();
         SimCluster cluster = stored.load();
         int last = 1 + (int) (seed % 3);
-        cluster.machine(last).speakRelease(3);
         cluster.ids().forEach(cluster::start);
         cluster.awaitHealthy();
         cluster.world().run(ofMillis(seed));
@@ -141,16 +139,13 @@ class KafkaOffsetsTest {
                 .values()
                 .forEach(commits -> load.startConsumer(commits, 200));
         cluster.world().run(ofSeconds(3));
-        long before =
-                cluster.await(cluster.client("operator").log().boundsAsync()).end();
-        assertThat(cluster.node(1).format()).isEqualTo(3);
+        long before = stored.messages().size();
         assertThat(load.history.counts())
                 .containsKeys("produce", "fetch", "out of range", "latest", "earliest", "time", "latest time");
         assertThat(load.consumers.get(0).get(new TopicPartition("gone", 0)))
                 .isGreaterThan(stored.messages().size());
 
         cluster.stop(last);
-        cluster.machine(last).speakRelease(5);
         cluster.start(last);
         load.reviveListeners();
         cluster.world().run(ofSeconds(5));
@@ -194,46 +189,6 @@ class KafkaOffsetsTest {
         }
 
         assertThat(given).isEqualTo(Map.of(latest - 1, latest - 1, end, latest, end + 1000, end + 1000));
-    }
-
-    /** After a few seconds a client leaves its first node for any other. */
-    @Test
-    void aListenerAsksNoOlderNodeWhatOnlyItsOwnCanAnswer() throws IOException {
-        StoredKafkaCluster stored = new StoredKafkaCluster();
-        SimCluster cluster = stored.load();
-        List.of(2, 3).forEach(id -> cluster.machine(id).speakRelease(3));
-        cluster.ids().forEach(cluster::start);
-        cluster.awaitHealthy();
-        List<Connection> connections = Stream.generate(() -> new SimFetching(cluster, 1).connect())
-                .limit(4)
-                .toList();
-        long last = stored.messages().stream()
-                .filter(message -> ORDERS.equals(new TopicPartition(message.topic(), message.partition())))
-                .mapToLong(StoredKafkaCluster.Stored::position)
-                .max()
-                .orElseThrow();
-
-        for (int round = 0; round < 3; round++) {
-            assertThat(connections).allMatch(connection -> latest(connection, cluster, ORDERS) == last + 1);
-            cluster.world().run(ofSeconds(6));
-        }
-    }
-
-    /** A listener of 0.3 gives a topic the partitions of its entry, and refuses to create one that has an entry. */
-    @Test
-    void aTopicThatIsUsedDuringAnUpgradeKeepsItsPartitions() throws IOException {
-        SimCluster cluster = new StoredKafkaCluster().load();
-        cluster.machine(3).speakRelease(3);
-        cluster.ids().forEach(cluster::start);
-        cluster.awaitHealthy();
-        Weft operator = cluster.client("operator");
-
-        assertThat(latest(new SimFetching(cluster, 1).connect(), cluster, new TopicPartition("plain", 1)))
-                .isPositive();
-
-        assertThat(cluster.await(operator.groups().describeAsync(KafkaGroups.PARTITION_COUNTS))
-                        .offsets())
-                .containsEntry("plain", new GroupInfo.Offset(2, ""));
     }
 
     /** The brokers lose what was written in the middle, and keep what came before and after. */

@@ -4,12 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weft.testing.archive.KeptLog;
 import io.weft.testing.archive.KeptLog.Sent;
-import io.weft.testing.cluster.SimCluster;
-import io.weft.testing.formats.StoredArchive;
-import java.io.IOException;
 import java.util.List;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.requests.DeleteRecordsResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,31 +25,6 @@ class RecordDeletionTest {
         log.cluster.await(new SimFetching(log.cluster, 1).deleteRecords(new TopicPartition("t", 0), 5));
 
         assertThat(log.read("t")).extracting(Sent::position).containsAll(archived.subList(5, 100));
-    }
-
-    @Test
-    void duringAnUpgradeACutAmongThoseFilesFailsUnlessTheyAreHidden() throws IOException {
-        SimCluster cluster = new StoredArchive("e084fb6b", StoredArchive.Kind.BROKERS).load();
-        cluster.machine(3).speakRelease(4);
-        KeptLog log = new KeptLog(cluster);
-        cluster.await(log.weft.admin().topics().create("t", 1, KeptLog.FOR_EVER));
-        log.publish("t", 20);
-        log.trimAll();
-        log.publish("t", 20);
-        long start = log.sent("t").get(30).position();
-        cluster.await(log.weft.admin().forceTrim(start));
-        SimFetching listener = new SimFetching(cluster, 1);
-        TopicPartition partition = new TopicPartition("t", 0);
-        assertThat(cluster.node(1).format()).isEqualTo(4);
-
-        assertThat(cluster.await(listener.deleteRecords(partition, 0))).isEqualTo(start);
-        assertThat(cluster.await(listener.deleteRecords(partition, 10)))
-                .isEqualTo(DeleteRecordsResponse.INVALID_LOW_WATERMARK);
-        assertThat(log.read("t")).hasSize(30);
-
-        assertThat(cluster.await(listener.deleteRecords(partition, start + 5))).isEqualTo(start + 5);
-        assertThat(cluster.await(listener.deleteRecords(partition, 10))).isEqualTo(start + 5);
-        assertThat(log.read("t")).hasSize(5);
     }
 
     @ParameterizedTest

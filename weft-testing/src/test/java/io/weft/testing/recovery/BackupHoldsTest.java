@@ -25,8 +25,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a cluster keeps for its backups, while they are made and afterwards. */
 class BackupHoldsTest {
@@ -233,36 +233,18 @@ class BackupHoldsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void duringAnUpgradeOnlyABackupThatNeedsNoHoldIsMade(boolean hasObjectStore) throws IOException {
-        SimCluster cluster = new StoredArchive(
-                        "e084fb6b", hasObjectStore ? StoredArchive.Kind.BUCKET : StoredArchive.Kind.BROKERS)
-                .load();
-        cluster.machine(3).speakRelease(4);
-        KeptLog log = new KeptLog(cluster);
-        log.publish("plain", 10);
-        log.world.run(ofSeconds(10));
-        assertThat(cluster.node(1).format()).isEqualTo(4);
-
-        if (hasObjectStore) {
-            assertThatThrownBy(() -> new Site(cluster).backUp("backup")).hasMessageContaining("upgrade");
-        } else {
-            assertThat(new Site(cluster).backUp("backup").end())
-                    .isEqualTo(cluster.status().end());
-        }
-    }
-
-    @Test
-    @ExpectedToFail("journal/bugs/backup-refused-in-upgrade-with-bucket.md")
-    void duringAnUpgradeAClusterWithAStoreIsBackedUp() throws IOException {
-        SimCluster cluster = new StoredArchive("e084fb6b", StoredArchive.Kind.BUCKET).load();
-        cluster.machine(3).speakRelease(4);
+    @EnumSource(names = {"BROKERS", "BUCKET"})
+    void duringAnUpgradeAClusterIsBackedUp(StoredArchive.Kind kind) throws IOException {
+        SimCluster cluster = new StoredArchive("c8f3c50e", kind).load();
+        cluster.machine(3).speakRelease(5);
         KeptLog log = new KeptLog(cluster);
 
         CompletableFuture<Snapshot> backup = new Site(cluster).beginBackup("backup");
         log.world.run(ofSeconds(20));
 
+        assertThat(cluster.node(1).format()).isEqualTo(5);
         assertThat(backup).isCompleted();
+        assertThat(backup.join().end()).isEqualTo(cluster.status().end());
     }
 
     @Test

@@ -1,6 +1,5 @@
 package io.weft.testing.retention;
 
-import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,7 +7,6 @@ import io.weft.client.GroupInfo;
 import io.weft.client.KafkaGroups;
 import io.weft.client.Lag;
 import io.weft.client.Publisher;
-import io.weft.client.TopicTotal;
 import io.weft.client.TrimmedException;
 import io.weft.client.Weft;
 import io.weft.testing.cluster.SimCluster;
@@ -44,28 +42,6 @@ class TrimInAnUpgradeTest {
         cluster.machines().forEach(SimMachine::cutPower);
         start();
         assertThat(cluster.await(weft.log().topicTotalsAsync())).containsAllEntriesOf(totals);
-    }
-
-    /** The trim is waiting when the upgrade ends, and takes what the old totals would be compared with. */
-    @Test
-    void aTotalThatCannotBeCarriedOverExactlySaysSo() {
-        cluster.machine(3).speakRelease(3);
-        start();
-        long last = cluster.await(cluster.await(weft.publisher().openAsync()).publish("plain", new byte[1]));
-        makeAllDue();
-        endUpgrade();
-        cluster.awaitStatus("it is trimmed", report -> report.start() == last + 1);
-
-        Map<String, TopicTotal> totals = cluster.await(weft.log().topicCountsAsync());
-        stored.messages().stream()
-                .filter(message -> !message.topic().equals("deleted"))
-                .collect(Collectors.groupingBy(Stored::topic, Collectors.counting()))
-                .forEach((topic, before) -> {
-                    long count = before + (topic.equals("plain") ? 1 : 0);
-                    TopicTotal total = totals.get(topic);
-                    assertThat(total.messages()).as(topic).isBetween(total.exact() ? count : 1, count);
-                });
-        assertThat(totals.get("gone").exact()).isTrue();
     }
 
     /** Those commits are positions. */
@@ -141,44 +117,15 @@ class TrimInAnUpgradeTest {
                 .hasCauseInstanceOf(TrimmedException.class);
     }
 
-    /** Its listeners would let consumers pass over the loss. */
+    /** The disks fill before the topic index has counted the old messages. */
     @Test
-    void aTrimWaitsUntilTheLastOldNodeHasGone() {
-        cluster.machine(3).speakRelease(3);
-        start();
-        makeAllDue();
-        cluster.world().run(ofSeconds(60));
-        assertThat(cluster.status().start()).isEqualTo(stored.start());
-        stored.positions()
-                .keySet()
-                .forEach(group ->
-                        assertThat(lag(group).exact()).isEqualTo(lag(group).messages() == 0));
-
-        endUpgrade();
-        cluster.awaitStatus("it is trimmed", report -> report.start() == end);
-    }
-
-    @Test
-    void unlessTheDisksAreFull() {
-        cluster.machine(3).speakRelease(3);
-        start();
+    void fullDisksAreTrimmed() {
         cluster.machines()
                 .forEach(machine -> machine.disk().setCapacity(machine.disk().usedBytes() + (1 << 20)));
-        cluster.awaitStatus("the disks are full", report -> !report.ready());
+        cluster.ids().forEach(cluster::start);
+        cluster.awaitStatus("the disks are full", report -> report.rootLeader() != 0 && !report.ready());
 
         assertThat(cluster.await(weft.admin().trim(end))).isEqualTo(end);
-        assertThat(cluster.node(1).format()).isEqualTo(3);
-    }
-
-    private void makeAllDue() {
-        cluster.await(weft.admin().changeSettings(Map.of("retention.time", "1s")));
-        cluster.world().run(ofSeconds(10));
-    }
-
-    private void endUpgrade() {
-        cluster.stop(3);
-        cluster.machine(3).speakRelease(5);
-        cluster.start(3);
     }
 
     private void start() {

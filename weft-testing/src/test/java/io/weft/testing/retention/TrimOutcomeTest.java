@@ -11,7 +11,6 @@ import io.weft.protocol.wire.Failure;
 import io.weft.testing.archive.KeptLog;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.formats.StoredCluster;
-import io.weft.testing.formats.StoredKafkaCluster;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -93,34 +92,17 @@ class TrimOutcomeTest {
                         WeftException.class, e -> assertThat(e.code()).isEqualTo(Failure.Code.UNREACHABLE));
     }
 
-    /** Node 3 runs release 0.3, whose listener would let consumers pass over the loss. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void oneThatAnUpgradeWouldHoldUpIsRefusedAndDoesNotFollowIt(boolean oldNodeIsDown) throws IOException {
-        StoredKafkaCluster stored = new StoredKafkaCluster();
-        SimCluster cluster = inUpgrade(stored.load(), oldNodeIsDown);
-
-        assertRefused(cluster, cluster.client("admin").admin().trim(stored.start() + 50), "upgrade");
-
-        cluster.machine(3).kill();
-        cluster.machine(3).speakRelease(6);
-        cluster.start(3);
-        cluster.world().run(ofSeconds(30));
-        assertThat(cluster.node(1).format()).isEqualTo(6);
-        stored.check(cluster);
-    }
-
     @Test
     void withoutListenersItIsDoneWhenItSucceedsThoughABrokerIsDown() throws IOException {
         SimCluster cluster =
-                inUpgrade(StoredCluster.load(StoredCluster.files(StoredCluster.FOLDER.resolve("0.3.0.zip"))), true);
+                inUpgrade(StoredCluster.load(StoredCluster.files(StoredCluster.FOLDER.resolve("c8f3c50e.zip"))), true);
 
         assertThat(cluster.await(cluster.client("admin").admin().trim(300))).isEqualTo(300);
         assertThat(cluster.status().start()).isEqualTo(300);
     }
 
     private static SimCluster inUpgrade(SimCluster cluster, boolean oldNodeIsDown) {
-        cluster.machine(3).speakRelease(3);
+        cluster.machine(3).speakRelease(5);
         cluster.ids().forEach(cluster::start);
         cluster.awaitHealthy();
         if (oldNodeIsDown) {

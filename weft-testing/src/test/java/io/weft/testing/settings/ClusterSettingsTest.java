@@ -15,7 +15,6 @@ import io.weft.protocol.admin.SettingsMessages.ClusterSetting;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.cluster.SimLoad;
 import io.weft.testing.formats.StoredCluster;
-import io.weft.testing.formats.StoredKafkaCluster;
 import io.weft.testing.sim.SimMachine;
 import java.io.IOException;
 import java.util.List;
@@ -92,28 +91,6 @@ class ClusterSettingsTest {
         assertThat(cluster.status().start()).isZero();
         assertThat(settings(cluster).get("retention.time"))
                 .isEqualTo(new ClusterSetting("retention.time", "unlimited", false, List.of(1, 2, 3)));
-    }
-
-    /** Every voter must do what those of release 0.3 do, and replay it so afterwards. */
-    @Test
-    void untilAnUpgradeHasEndedTheyDoIfAllStateTheSame() throws IOException {
-        SimCluster cluster = new StoredKafkaCluster().load();
-        cluster.machine(3).speakRelease(3);
-        cluster.ids().forEach(cluster::start);
-        cluster.awaitHealthy();
-        for (int node : cluster.ids()) {
-            assertThat(value(cluster, "retention.time")).isEqualTo("30d");
-            restart(cluster.set(node, "retention.time", "20d"), node);
-        }
-        cluster.world().run(ofSeconds(1));
-        assertThat(value(cluster, "retention.time")).isEqualTo("20d");
-
-        cluster.machine(3).speakRelease(5);
-        restart(cluster, 3);
-        cluster.world().run(ofSeconds(2));
-        cluster.ids().forEach(node -> restart(cluster.set(node, "retention.time", "10d"), node));
-
-        assertThat(value(cluster, "retention.time")).isEqualTo("20d");
     }
 
     @Test

@@ -28,7 +28,7 @@ import java.util.Map;
 import java.util.function.Function;
 
 /** The production catalog on a root that needs no consensus and has no shards, so that a test can play both. */
-final class LoneCatalog implements RootState, Requests {
+public final class LoneCatalog implements RootState, Requests {
     private final Map<Class<?>, Function<Object, Object>> handlers = new HashMap<>();
     private final int faults;
     private final Catalog catalog;
@@ -48,6 +48,14 @@ final class LoneCatalog implements RootState, Requests {
         putInForce(settings.values());
     }
 
+    /** One that replays an old log, which has given out so many positions. */
+    public static LoneCatalog inFormat(int format, long end, Settings settings) {
+        LoneCatalog root = new LoneCatalog(1, settings);
+        root.change(ViewChange.FactSet.of(new Upgrade.Finished(format)));
+        root.end = end;
+        return root;
+    }
+
     void putInForce(Map<String, String> values) {
         change(ViewChange.FactSet.of(new SettingsInForce(values.entrySet().stream()
                 .filter(value -> value.getKey().startsWith("retention."))
@@ -55,13 +63,13 @@ final class LoneCatalog implements RootState, Requests {
                 .toList())));
     }
 
-    Catalog catalog() {
+    public Catalog catalog() {
         return catalog;
     }
 
     /** Applies a command or answers a query, or throws a {@link Refusal}. */
     @SuppressWarnings("unchecked")
-    <R> R ask(Request<R> request) {
+    public <R> R ask(Request<R> request) {
         return (R) handlers.get(request.getClass()).apply(request);
     }
 

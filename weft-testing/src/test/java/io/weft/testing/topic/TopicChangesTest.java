@@ -168,32 +168,21 @@ class TopicChangesTest {
     }
 
     @Test
-    void theTopicsOfRelease3AreShownDuringTheUpgradeAndAdoptedAtItsEnd() throws IOException {
+    void theTopicsOfRelease3AreAdopted() throws IOException {
         StoredKafkaCluster stored = new StoredKafkaCluster();
         cluster = stored.load();
-        cluster.machine(3).speakRelease(3);
         cluster.ids().forEach(cluster::start);
         cluster.awaitHealthy();
         connect(cluster);
         List<String> names = List.copyOf(StoredKafkaCluster.PARTITIONS.keySet());
-        long end = publish("during") + 1;
-
-        assertThat(partitions(names)).isEqualTo(StoredKafkaCluster.PARTITIONS);
-        assertThat(record("orders").base()).isEqualTo(Topic.NO_BASE);
-        assertThatThrownBy(() -> cluster.await(topics.create("later", Map.of())))
-                .hasMessageContaining("upgrade");
-
-        cluster.machine(3).kill();
-        cluster.machine(3).speakRelease(5);
-        cluster.start(3);
-        cluster.awaitHealthy();
+        long end = stored.messages().size();
         cluster.world().run(ofSeconds(3));
         List.of("later", "deleted").forEach(name -> cluster.await(topics.create(name, Map.of())));
 
         assertThat(partitions(names)).isEqualTo(StoredKafkaCluster.PARTITIONS);
-        assertThat(List.of("orders", "during", "deleted", "later"))
+        assertThat(List.of("orders", "deleted", "later"))
                 .extracting(name -> record(name).base())
-                .containsExactly(end, end, end, 0L);
+                .containsExactly(end, end, 0L);
     }
 
     private Map<String, Integer> partitions(List<String> names) {

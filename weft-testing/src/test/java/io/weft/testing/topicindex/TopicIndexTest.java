@@ -16,7 +16,6 @@ import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topic.TopicChange;
-import io.weft.protocol.topicindex.AskIndexers;
 import io.weft.protocol.topicindex.AskPlaces.Answer;
 import io.weft.protocol.topicindex.Lookup;
 import io.weft.protocol.topicindex.Place;
@@ -275,13 +274,8 @@ class TopicIndexTest {
     void anUpgradeCountsWhatIsKeptAndNumbersItByPosition() throws IOException {
         StoredKafkaCluster stored = new StoredKafkaCluster();
         cluster = stored.load();
-        cluster.machine(3).speakRelease(3);
         cluster.ids().forEach(cluster::start);
         cluster.awaitHealthy();
-        assertThatThrownBy(() -> cluster.ask(1, new AskIndexers())).hasMessageContaining("not counted yet");
-        cluster.machine(3).kill();
-        cluster.machine(3).speakRelease(5);
-        cluster.start(3);
         IndexCheck check = new IndexCheck(cluster).stop();
         Answer before = check.ask("orders", Lookup.end(WHOLE_TOPIC), Lookup.atOffset(1, 0));
         Publisher publisher = cluster.await(cluster.client("later").publisher().openAsync());
