@@ -35,7 +35,7 @@ reading them back in order. "Kestrel" is the imagined service that Weft is sized
 | [What does a writer do about a slow replica?](slow-replicas.md) | It writes what is overdue to a spare segment too, and leaves a replica that keeps losing |
 | [Can the stall of a new owner, leader or restarted node be warmed away?](cold-code.md) | Not by enough. Preloading, a class archive and a rehearsal were all left out |
 | [How does a running cluster change its formats?](upgrades.md) | By one committed switch, once every member runs the new release |
-| [What does it take to refuse releases 0.3 and 0.4?](refusing-0.3-and-0.4.md) | Two steps, which wait as patches |
+| [What does it take to refuse releases 0.3 and 0.4?](refusing-0.3-and-0.4.md) | A refusal at the greeting, and one command that raises older formats |
 | [How does a cluster go on after a loss beyond f?](recovery.md) | By a recovery that names its loss first, or from a backup. Both begin a new history, to which clients are bound |
 | [When must copies be in two racks?](two-racks.md) | Whenever two racks count, hedges included |
 

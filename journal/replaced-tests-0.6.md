@@ -48,6 +48,30 @@ A verdict comes from reading both versions, unless it names a run.
 | `CaughtUpOffsetsTest` | Two expected failures pass, and check the records too | Stricter |
 | `KafkaLateChangesTest.javasClientMustRepeatOtherCallsThatCouldUndoAChange` | A held creation is made, where it was refused. The other two calls are unchanged | **Weaker by design:** a call that destroys nothing waits for nothing. A late one can bring back a deleted topic's name |
 
+## Only 0.5 runs beside 0.6
+
+[The design](refusing-0.3-and-0.4.md) ends clusters that serve in format 3 or 4. No second reader has checked this section yet.
+
+| Test | What became of it | Why |
+| --- | --- | --- |
+| `OldRequestsTest.itsTrimTakesEffectOnlyWhereItsSummariesLeaveNoDoubt` | The same three trims, on a lone root in format 3, with one topic | Old logs still hold those commands |
+| `OldRequestsTest`, its three other tests | Deleted | No leader or client of 0.3 gets past the greeting, as `OldPeersTest` checks for 0.1 to 0.4 |
+| `OverloadTest.lastingOverloadIsCarriedNearThePeakAndSharedFairly`, `UserQuotaTest` | The overload of 0.3's clients is deleted. The other cases run with today's client, at the limits that 0.4's had | Likewise |
+| `OverloadTest.aSaturatedLaneDoesNotInviteResends` | `aSaturatedLaneAnswersEveryQuestionButNoPadding` | Answers were held back only from clients of 0.3 |
+| `ClusterSettingsTest.untilAnUpgradeHasEndedTheyDoIfAllStateTheSame` | Ported to `UnfinishedUpgradesTest`, on disks that 0.5 wrote | The change must be replayed, and files must make no further one |
+| `OwnOffsetsTest.aBucketsFenceIsSharedOnlyOnceTheUpgradeHasEnded` | Ported likewise | A fence from format 3 must become its bucket's |
+| `TrimInAnUpgradeTest.aTotalThatCannotBeCarriedOverExactlySaysSo` | Ported likewise | A trim can still be waiting at the upgrade |
+| `TopicsInAnUpgradeTest.aSizedTopicKeepsTheAgeThatItsMessagesHad` | Ported likewise | The step to format 5 still carries the age over |
+| `TrimInAnUpgradeTest.unlessTheDisksAreFull` | `fullDisksAreTrimmed`, at the first start on the disks of 0.3 | It still holds |
+| `UpgradeStepsTest.aLaterFormatsCommandIsRefusedUnderAnAdminsTicketToo` | The same with a node of 0.5, and a change of format 6 | It still holds |
+| `KafkaOffsetsTest.aListenerAsksNoOlderNodeWhatOnlyItsOwnCanAnswer` | `UpgradeStepsTest.aNodesClientAsksNoOlderNodeWhatOnlyItsOwnCanAnswer`, with nodes of 0.5 | It still holds |
+| `BackupHoldsTest`, two tests of upgrades | `duringAnUpgradeAClusterIsBackedUp`, from 0.5, with and without a store. The expected failure passes | Format 5 has holds, so nothing is refused |
+| `UpgradeStepsTest.itGoesAsFarAsItsOldestMemberKnows` | Deleted. The tests of a stopped cluster, and of a crash in its step, now take 0.3 and 0.4 too | Only one step waits for members |
+| `TrimInAnUpgradeTest.aTrimWaitsUntilTheLastOldNodeHasGone`, `TrimOutcomeTest.oneThatAnUpgradeWouldHoldUpIsRefusedAndDoesNotFollowIt`, `KafkaOffsetsTest.aTopicThatIsUsedDuringAnUpgradeKeepsItsPartitions` | Deleted | They guarded against listeners of 0.3 |
+| `RecordDeletionTest.duringAnUpgradeACutAmongThoseFilesFailsUnlessTheyAreHidden`, `TopicsInAnUpgradeTest.onlyChangesThatThoseRulesGetWrongWaitForItsEnd` | Deleted | They expected refusals of format 4 |
+| `RecoveryInAnUpgradeTest`, five tests of `UpgradeStepsTest`, `TrimOutcomeTest.withoutListenersItIsDoneWhenItSucceedsThoughABrokerIsDown` | The old node is of 0.5, on that release's disks | It is the only old node left |
+| `KafkaOffsetsTest.oldCommitsStayValidAndClientsWorkThroughAnUpgrade`, `TopicChangesTest.theTopicsOfRelease3AreAdopted`, `TopicIndexTest.anUpgradeCountsWhatIsKeptAndNumbersItByPosition` | They start the disks of 0.3 with no old node, and lose their checks of the time in format 3 | That time is gone |
+
 ## Others
 
 | Test | What it asks now | Verdict |

@@ -8,7 +8,6 @@ Each has a line under the [known issues](../../docs/known-issues.md), and an `@E
 
 | Bug | What happened |
 | --- | --- |
-| [backup-refused-in-upgrade-with-bucket](backup-refused-in-upgrade-with-bucket.md) | During an upgrade from 0.4, this release's command does not back up a cluster that has an object store |
 | [fourth-own-purge-refused-after-listener-stops](fourth-own-purge-refused-after-listener-stops.md) | After a partition's leader has moved, librdkafka's deletion of all its records can fail once because of the client's own earlier one |
 | [groups-key-or-until-reader-told-falsely](groups-key-or-until-reader-told-falsely.md) | A reader of one key, or with an end, can be stopped by a trim of messages that it would never return |
 | [groups-share-told-of-message-hidden-before](groups-share-told-of-message-hidden-before.md) | A reader of a share of the keys gets `TrimmedException` for a message that was hidden before it began |
@@ -62,6 +61,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 
 | Bug | What happened |
 | --- | --- |
+| [backup-refused-in-upgrade-with-bucket](backup-refused-in-upgrade-with-bucket.md) | During an upgrade from 0.4, this release's command does not back up a cluster that has an object store |
 | [report-blocked-log-output-hangs-shard](report-blocked-log-output-hangs-shard.md) | A node whose log output is blocked takes shards and never serves them |
 | [absent-node-keeps-replaced-keys-good](rights/absent-node-keeps-replaced-keys-good.md) | After a restore, one absent node kept the others' replaced keys good |
 | [bucket-device-clone-deletes-objects](bucket-device-clone-deletes-objects.md) | A clone of an idle cluster's whole machines, at the same addresses, can delete that cluster's objects |

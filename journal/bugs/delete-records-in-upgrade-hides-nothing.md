@@ -11,3 +11,5 @@
 **Test.** `RecordDeletionTest.duringAnUpgradeACutAmongThoseFilesFailsUnlessTheyAreHidden`.
 
 **Cost.** The listener cannot tell whether there are such files. So until the upgrade has ended, a cut below the earliest offset also fails for a topic that was trimmed before it was kept.
+
+That test went in 0.6, [which serves no cluster of format 4](../refusing-0.3-and-0.4.md).

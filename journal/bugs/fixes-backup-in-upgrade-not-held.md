@@ -11,3 +11,5 @@ Found by an independent test of the fixes of backups. It restored 0 of 100 messa
 **Test.** `BackupHoldsTest.duringAnUpgradeOnlyABackupThatNeedsNoHoldIsMade`.
 
 **Cost and limits.** Until then only the command of 0.4 can back such a cluster up, with that release's weaker promise.
+
+That test went in 0.6, [which serves no cluster of format 4](../refusing-0.3-and-0.4.md).

@@ -8,6 +8,6 @@ The log had always had `retention.time=60s`. A sized topic's message, 50 s old a
 
 **Fix.** The upgrade starts that count from the log's own clock, which runs only while the setting is on.
 
-**Test.** `TopicsInAnUpgradeTest.aSizedTopicKeepsTheAgeThatItsMessagesHad`.
+**Test.** `UnfinishedUpgradesTest.aSizedTopicKeepsTheAgeThatItsMessagesHadInFormat4`.
 
 **Cost.** That clock also has earlier periods in which the setting was on. If 0.4 has just turned it on again, the old rule goes on for up to one period.

@@ -7,7 +7,7 @@ Suspicions from independent tests and from reading the code, and what became of 
 | A late request revives a released hold | Fixed | [Its file](../bugs/backup-late-begin-revives-hold.md) |
 | A restored cluster lists the original's hold | Fixed | [Its file](../bugs/backup-restored-cluster-lists-originals-hold.md) |
 | A backup of a restored cluster that is still copying is refused | False for the command | `BackupCommand` waits. With the store paused for 20 s it waited, succeeded and restored whole. Only the root refuses, as a guard |
-| A backup is refused during an upgrade with a bucket | Open | [Its file](../bugs/backup-refused-in-upgrade-with-bucket.md) |
+| A backup is refused during an upgrade with a bucket | Gone with rolling upgrades from 0.4 | [Its file](../bugs/backup-refused-in-upgrade-with-bucket.md) |
 | Backup and restore print the disks' start as the log's | Fixed | [Its file](../bugs/backup-prints-local-start.md) |
 | Backups that keep failing fill their disk | Fixed | [Its file](../bugs/backup-failures-fill-disk.md) |
 | A trim during a backup also takes the folder's earlier one | Already fixed | `BackupHoldsTest.aTrimAndADeletionDuringABackupAreNotInIt` |

@@ -27,8 +27,7 @@ class OldRequestsTest {
     @Test
     void itsTrimTakesEffectOnlyWhereItsSummariesLeaveNoDoubt() {
         TopicRegistry topics = new TopicRegistry(root, MemoryBudget.unlimited().share(MemoryUse.TOPICS));
-        new SummaryTable(root, topics.oldList(), root.catalog().retention(), KafkaSettings.PARTITIONS)
-                .register(root);
+        new SummaryTable(root, topics.oldList(), root.catalog().retention(), KafkaSettings.PARTITIONS).register(root);
         root.ask(new NotePartitions(List.of(), List.of(new Partitioned("plain", 2))));
 
         assertThat(trim(List.of())).as("beyond the summaries").isZero();

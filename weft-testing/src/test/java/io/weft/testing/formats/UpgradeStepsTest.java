@@ -75,8 +75,8 @@ class UpgradeStepsTest {
         cluster.awaitHealthy();
         List<TopicChange> deletion = List.of(new TopicChange.DeleteExactly("topic-0", 0));
 
-        assertThatThrownBy(() ->
-                        cluster.await(cluster.client("operator").admin().topics().change(deletion, false)))
+        assertThatThrownBy(() -> cluster.await(
+                        cluster.client("operator").admin().topics().change(deletion, false)))
                 .hasMessageContaining("older release");
 
         cluster.stop(3);
@@ -93,10 +93,15 @@ class UpgradeStepsTest {
         List.of(2, 3).forEach(id -> cluster.machine(id).speakRelease(5));
         cluster.ids().forEach(cluster::start);
         cluster.awaitHealthy();
-        List<Weft> clients = Stream.generate(() -> Weft.inNode(List.of(cluster.machine(1).host().newLoop("own")), cluster.machine(1).address())).limit(4).toList();
+        List<Weft> clients = Stream.generate(() -> Weft.inNode(
+                        List.of(cluster.machine(1).host().newLoop("own")),
+                        cluster.machine(1).address()))
+                .limit(4)
+                .toList();
 
         for (int round = 0; round < 3; round++) {
-            assertThat(clients).allMatch(own -> cluster.await(own.admin().topics().expiredEnd()) == 0);
+            assertThat(clients)
+                    .allMatch(own -> cluster.await(own.admin().topics().expiredEnd()) == 0);
             cluster.world().run(ofSeconds(6));
         }
     }
