@@ -29,7 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -123,9 +122,7 @@ final class Members implements RootPart {
         requests.command(Forget.class, this::forget);
         requests.command(Restored.class, this::restored);
         requests.command(FinishUpgrade.class, this::finishUpgrade);
-        requests.command(RaiseFormat.class, this::raiseFormat);
-        requests.command(RaiseAtStart.class, command -> raiseIfBefore(3, command.format));
-        requests.command(RaiseUnserved.class, command -> raiseIfBefore(5, command.format));
+        new FormatSteps(machine, this::incarnations, this::endAll).register(requests);
     }
 
     @Override
@@ -186,31 +183,6 @@ final class Members implements RootPart {
             machine.change(ViewChange.FactSet.of(new Upgrade.Finished(2)));
         }
         return new Done();
-    }
-
-    private Done raiseFormat(RaiseFormat command) {
-        if (machine.view().format() == command.format - 1 && incarnations().equals(command.incarnations)) {
-            if (command.format == 3 && machine.end() > 0) {
-                machine.change(ViewChange.FactSet.of(new Upgrade.Ended(machine.wallMs())));
-            }
-            raiseTo(command.format);
-        }
-        return new Done();
-    }
-
-    /** @param served the oldest format that was served when the command was released */
-    private Done raiseIfBefore(int served, int format) {
-        if (!machine.view().hasFormat(served)) {
-            IntStream.rangeClosed(Math.max(3, machine.view().format() + 1), format)
-                    .forEach(this::raiseTo);
-            endAll();
-        }
-        return new Done();
-    }
-
-    private void raiseTo(int format) {
-        machine.change(ViewChange.FactSet.of(new Upgrade.Finished(format)));
-        machine.parts().forEach(part -> part.onFormatRaised(format));
     }
 
     /** The latest of every member, up or down. */
