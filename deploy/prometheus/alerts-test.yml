@@ -10,6 +10,7 @@ tests:
       - {series: 'weft_cluster_under_replicated_segments{job="weft"}', values: 0x29 7x40}
       - {series: 'weft_cluster_segments_in_too_few_racks{job="weft"}', values: 0x29 7x40}
       - {series: 'weft_cluster_slow_stage_seconds{job="weft",node="2",stage="disk"}', values: _x30 0.2x40}
+      - {series: 'weft_cluster_warning{job="weft",node="2",kind="certificate"}', values: _x30 1x40}
       - {series: 'weft_cluster_late_indexers{job="weft"}', values: 0x29 1x40}
       - {series: 'weft_archive_stuck{job="weft"}', values: 0x29 1x40}
       - {series: 'weft_archive_awaits_release{job="weft"}', values: 0x29 1x40}
@@ -44,6 +45,7 @@ tests:
           - {labels: '{alertname="WeftDamagedCopy"}', value: 1}
           - {labels: '{alertname="WeftBatchesLost"}', value: 1}
           - {labels: '{alertname="WeftNodeSlow"}', value: 1}
+          - {labels: '{alertname="WeftNodeNeedsAttention"}', value: 1}
           - {labels: '{alertname="WeftAcknowledgementsSlow"}', value: 1}
           - {labels: '{alertname="WeftPublishersWait"}', value: 1}
           - {labels: '{alertname="WeftGroupFallingBehind"}', value: 1}

@@ -99,6 +99,13 @@ groups:
         annotations:
           summary: "Node {{ $labels.node }} takes {{ $value | humanizeDuration }} in the stage '{{ $labels.stage }}'. See `weft status`."
 
+      - alert: WeftNodeNeedsAttention
+        expr: max by (job, node, kind) (weft_cluster_warning)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Node {{ $labels.node }} has trouble with its {{ $labels.kind }}. See `weft status`."
+
       - alert: WeftAcknowledgementsSlow
         expr: >
           histogram_quantile(0.99,

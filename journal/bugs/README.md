@@ -26,9 +26,6 @@ Each has a line under the [known issues](../../docs/known-issues.md), and an `@E
 | [second-first-bookmark-false-loss](second-first-bookmark-false-loss.md) | A bookmark from before the first poll, at a position before its topic's creation, is told of tombstones that had already gone |
 | [slow-reader-told-of-losses-for-ever](slow-reader-told-of-losses-for-ever.md) | A reader in the archive gets nowhere while each `seek(e.start())` is overtaken by a further loss |
 | [small-reads-get-reader-cut-off](small-reads-get-reader-cut-off.md) | A slow reader is disconnected when the memory for answers fills while its small reads are on the disk |
-| [report-drained-listener-keeps-its-producers](report-drained-listener-keeps-its-producers.md) | A drained listener keeps its Kafka producers, and they hang when it stops |
-| [report-expired-node-keeps-kafka-partitions](report-expired-node-keeps-kafka-partitions.md) | A node whose certificate has expired keeps its Kafka partitions, and status shows nothing |
-| [report-reader-waits-20-s-on-dead-connections](report-reader-waits-20-s-on-dead-connections.md) | A reader whose connections die silently waits 20 s, though new ones would work |
 | [replaced-value-from-before-upgrade-stays](replaced-value-from-before-upgrade-stays.md) | If a floor hid a key's newer value before format 6 and the log has trimmed it, an older value in another partition stays |
 | [reused-offset-resets-commit](reused-offset-resets-commit.md) | After a forced trim or a recovery, a Kafka commit that has lost nothing is out of range if a lost record has taken its number |
 | [late-readers-are-paced-into-a-trap](late-readers-are-paced-into-a-trap.md) | Late readers can lose ground on an idle cluster, and readers at the tail are held when a gap closes |
@@ -81,6 +78,9 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [ready-ignores-replacement-under-new-id](ready-ignores-replacement-under-new-id.md) | Replacing brokers under new ids behind `/ready` loses messages |
 | [ready-waits-for-repair-without-room](ready-waits-for-repair-without-room.md) | A restarted broker's `/ready` stays 503 while a small rack has no room for repair |
 | [refused-objects-delay-later-deletions](refused-objects-delay-later-deletions.md) | Objects that the store refused to delete delayed the deletion of later ones |
+| [report-drained-listener-keeps-its-producers](report-drained-listener-keeps-its-producers.md) | A drained listener keeps its Kafka producers, and they hang when it stops |
+| [report-expired-node-keeps-kafka-partitions](report-expired-node-keeps-kafka-partitions.md) | A node whose certificate has expired keeps its Kafka partitions, and status shows nothing |
+| [report-reader-waits-20-s-on-dead-connections](report-reader-waits-20-s-on-dead-connections.md) | A reader whose connections die silently waits 20 s, though new ones would work |
 | [report-ready-before-copies-are-back](report-ready-before-copies-are-back.md) | `/ready` let the next node go before the copies were back |
 | [report-silent-first-server-stalls-commands](report-silent-first-server-stalls-commands.md) | `weft status` takes over 20 s if the first of its servers is silent |
 | [restore-on-new-host-revokes-voters-key](rights/restore-on-new-host-revokes-voters-key.md) | A restore with one node on a new host revoked a key that another node had |

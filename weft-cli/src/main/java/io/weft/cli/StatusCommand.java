@@ -166,6 +166,8 @@ final class StatusCommand implements Callable<Integer> {
         report.slowStages()
                 .forEach(slow -> System.out.println(
                         "NODE " + slow.node() + " IS SLOW in the stage " + slow.stage() + ": " + slow.detail()));
+        report.warnings()
+                .forEach(each -> System.out.println("NODE " + each.node() + " NEEDS ATTENTION: " + each.detail()));
         if (behind) {
             System.out.println(
                     "RETENTION IS BEHIND: a trim waits for the topic index. Start any nodes that are down, or see `weft admin trim --force`");

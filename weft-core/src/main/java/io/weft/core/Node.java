@@ -157,8 +157,8 @@ public final class Node {
     }
 
     /** For a host with TLS. Tells the root this node's key, and {@code onRevoked} the keys that have been revoked. */
-    public void useKey(KeyId own, Consumer<List<KeyId>> onRevoked) {
-        KeyReporter.start(host, agent, front, own, onRevoked);
+    public void useKey(KeyId own, long certificateEndMs, Consumer<List<KeyId>> onRevoked) {
+        KeyReporter.start(host, agent, front, own, certificateEndMs, onRevoked);
     }
 
     /** The node's settings, with the cluster's in their place. It is the same object until they change. For any thread. */

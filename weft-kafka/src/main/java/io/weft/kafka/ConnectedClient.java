@@ -120,7 +120,7 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
                 new BatchOrigin(
                         lane.control().liveness::endBeforeAccept,
                         lane.control().liveness::settledEnd,
-                        () -> lane.loop().execute(this::onLateBatch)));
+                        () -> lane.loop().execute(this::sendAway)));
         this.fetchHandler = new FetchHandler(lane.fetching());
         this.dispatcher = new Dispatcher(lane, peer, producer, fetchHandler);
     }
@@ -130,6 +130,9 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
         usedNs = lane.loop().nowNs();
         checks = lane.loop().every(CHECK_NS, this::closeIfUnused);
         lane.control().liveness.closeWhenLost(channel);
+        Runnable forget =
+                lane.control().listeners.whenPassedOver(() -> lane.loop().execute(this::sendAway));
+        channel.closeFuture().addListener(closed -> forget.run());
     }
 
     @Override
@@ -201,7 +204,8 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
         endIfDrained();
     }
 
-    private void onLateBatch() {
+    /** Loses nothing that it has sent. A client whose connection closes asks who leads now. */
+    private void sendAway() {
         if (waitsForNothing) {
             hangUp();
         } else {
@@ -212,7 +216,9 @@ final class ConnectedClient extends ChannelInboundHandlerAdapter {
     /** With no acknowledgement, a close is the only way to tell of a failure. What was sent until the client sees it is still published. */
     private void hangUp() {
         if (!hungUp && !draining) {
-            LOG.info("Closing the Kafka connection of {}: a batch with acks=0 failed", channel.remoteAddress());
+            LOG.info(
+                    "Closing the Kafka connection of {}: its batches with acks=0 cannot go on there",
+                    channel.remoteAddress());
             hungUp = true;
             skimming = true;
             producer.abandon();

@@ -1,11 +1,13 @@
 package io.weft.node;
 
+import io.micrometer.core.instrument.Gauge;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
 import io.weft.core.Node;
 import io.weft.core.host.Disk;
 import io.weft.protocol.admin.AccessMessages.KeyId;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.util.List;
 import java.util.Set;
@@ -42,7 +44,10 @@ final class RevokedKeys {
     static RevokedKeys start(ProcessHost host, Configuration configuration, Node node) throws IOException {
         RevokedKeys keys = new RevokedKeys(host.folders().home().folder(DataFolders.REVOKED_KEYS));
         host.transport().onSecured(keys::watchDialed);
-        node.useKey(KeyId.of(configuration.path(ProcessSettings.TLS_CERT)), keys::addAll);
+        Path certificate = configuration.path(ProcessSettings.TLS_CERT);
+        long endMs = CertificateEnd.ms(certificate, configuration.path(ProcessSettings.TLS_CA));
+        Gauge.builder("weft.tls.certificate.end.seconds", () -> endMs / 1000).register(host.metrics());
+        node.useKey(KeyId.of(certificate), endMs, keys::addAll);
         return keys;
     }
 

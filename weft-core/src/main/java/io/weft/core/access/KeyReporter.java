@@ -14,19 +14,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** A node's side of {@link NodeKeys}: it tells the root its key, and passes on which keys are revoked. */
+/** A node's side of {@link NodeKeys}: it tells the root its key and its certificate's end, and passes on which keys are revoked. */
 public final class KeyReporter {
     private final Host host;
     private final Cluster cluster;
     private final KeyId own;
+    private final long endMs;
     private final Consumer<List<KeyId>> onRevoked;
     private Map<?, ?> facts = Map.of();
     private boolean reported;
+    private long reportedEndMs;
 
-    private KeyReporter(Host host, Cluster cluster, KeyId own, Consumer<List<KeyId>> onRevoked) {
+    private KeyReporter(Host host, Cluster cluster, KeyId own, long endMs, Consumer<List<KeyId>> onRevoked) {
         this.host = host;
         this.cluster = cluster;
         this.own = own;
+        this.endMs = endMs;
         this.onRevoked = onRevoked;
     }
 
@@ -36,9 +39,10 @@ public final class KeyReporter {
     }
 
     /** {@code onRevoked} gets all the revoked keys, on the front's loop, whenever there may be more. */
-    public static void start(Host host, Agent agent, FrontRoutes front, KeyId own, Consumer<List<KeyId>> onRevoked) {
+    public static void start(
+            Host host, Agent agent, FrontRoutes front, KeyId own, long endMs, Consumer<List<KeyId>> onRevoked) {
         agent.onJoined(front.loop(), cluster -> {
-            KeyReporter reporter = new KeyReporter(host, cluster, own, onRevoked);
+            KeyReporter reporter = new KeyReporter(host, cluster, own, endMs, onRevoked);
             cluster.onChange(reporter::update);
             reporter.update();
         });
@@ -50,9 +54,12 @@ public final class KeyReporter {
             onRevoked.accept(NodeKeys.revoked(cluster.view()));
         }
         Member self = cluster.self();
-        if (!reported && self.up()) {
+        long knownEndMs = cluster.view().hasFormat(6) ? endMs : 0;
+        if ((!reported || knownEndMs != reportedEndMs) && self.up()) {
             reported = true;
-            cluster.askRoot(new NodeKeys.UseKey(self.id(), self.incarnation(), own), done -> {}, this::onFailure);
+            reportedEndMs = knownEndMs;
+            cluster.askRoot(
+                    new NodeKeys.UseKey(self.id(), self.incarnation(), own, knownEndMs), done -> {}, this::onFailure);
         }
     }
 

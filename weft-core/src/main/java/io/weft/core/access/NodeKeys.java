@@ -13,6 +13,8 @@ import io.weft.core.view.ViewChange;
 import io.weft.protocol.admin.AccessMessages.KeyId;
 import io.weft.protocol.admin.AccessMessages.LeftKeys;
 import io.weft.protocol.admin.AccessMessages.ListLeftKeys;
+import io.weft.protocol.front.Status;
+import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
@@ -46,20 +48,23 @@ public final class NodeKeys implements RootPart {
     /** The keys of a backup that their nodes have not come back with. A snapshot has them under id 0. */
     private final List<KeyId> unclaimed = new ArrayList<>();
 
+    private final CertificateEnds ends = new CertificateEnds();
+
     /** The fact. */
     @Tag(0xA4CB5A7E)
     record Revoked(List<KeyId> keys) {}
 
     /** Counts only while that incarnation is up, so a late copy cannot bring a replaced key back. */
     @Tag(0x978F8B78)
-    record UseKey(int node, long incarnation, KeyId key) implements Request<Done>, Upgrade.Required {}
+    record UseKey(
+            int node, long incarnation, KeyId key, @Added long endMs) implements Request<Done>, Upgrade.Required {}
 
     @Tag(0x91B3FAA6)
     record Revoke(KeyId key) implements Request<Done>, Upgrade.Required {}
 
     private record Use(int node, KeyId key) {}
 
-    private record Saved(List<Use> uses) {}
+    private record Saved(List<Use> uses, @Added List<CertificateEnds.End> ends) {}
 
     public NodeKeys(RootState state) {
         this.state = state;
@@ -94,11 +99,23 @@ public final class NodeKeys implements RootPart {
     public void onRestored() {
         restored.putAll(keys);
         keys.clear();
+        ends.load(List.of());
+    }
+
+    @Override
+    public List<Status.Warning> warnings(long wallMs) {
+        return ends.warnings(wallMs);
+    }
+
+    @Override
+    public boolean hasExpired(int node, long wallMs) {
+        return ends.hasPassed(node, wallMs);
     }
 
     @Override
     public void onMemberRemoved(int node) {
         retire(keys.remove(node));
+        ends.set(node, 0);
         KeyId kept = restored.remove(node);
         if (kept != null) {
             unclaimed.add(kept);
@@ -125,6 +142,7 @@ public final class NodeKeys implements RootPart {
                     });
         }
         retire(keys.put(command.node, command.key));
+        ends.set(command.node, command.endMs);
         retireUnclaimed();
         return new Done();
     }
@@ -189,7 +207,7 @@ public final class NodeKeys implements RootPart {
         keys.forEach((node, key) -> uses.add(new Use(node, key)));
         restored.forEach((node, key) -> uses.add(new Use(-node, key)));
         unclaimed.forEach(key -> uses.add(new Use(0, key)));
-        Wire.write(out, Saved.class, new Saved(uses));
+        Wire.write(out, Saved.class, new Saved(uses, ends.save()));
     }
 
     @Override
@@ -197,7 +215,9 @@ public final class NodeKeys implements RootPart {
         keys.clear();
         restored.clear();
         unclaimed.clear();
-        for (Use use : Wire.read(in, Saved.class).uses) {
+        Saved saved = Wire.read(in, Saved.class);
+        ends.load(saved.ends);
+        for (Use use : saved.uses) {
             if (use.node == 0) {
                 unclaimed.add(use.key);
             } else {

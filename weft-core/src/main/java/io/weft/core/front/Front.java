@@ -11,6 +11,7 @@ import io.weft.core.membership.MemberMessages.DrainBeside;
 import io.weft.core.membership.NodeAgent;
 import io.weft.core.membership.StatusService;
 import io.weft.core.view.ClusterView;
+import io.weft.core.view.CutOffListeners;
 import io.weft.core.view.Member;
 import io.weft.protocol.admin.AdminChange;
 import io.weft.protocol.admin.AdminMessages.Consented;
@@ -41,6 +42,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** The {@code FRONT} service, which every node runs from its start: a client's first stop, and the operator's. */
 public final class Front implements FrontRoutes {
@@ -53,6 +55,7 @@ public final class Front implements FrontRoutes {
     private final Routes routes = new Routes();
     private final AdminChanges changes = new AdminChanges(this);
     private SortedMap<Integer, Member> described = ClusterView.EMPTY.members();
+    private CutOffListeners cutOff = CutOffListeners.in(ClusterView.EMPTY);
     private List<Describe.Server> servers = List.of();
 
     public Front(Host host, NodeAgent agent) {
@@ -160,24 +163,29 @@ public final class Front implements FrontRoutes {
         });
     }
 
-    /** Clients are steered away from draining nodes for as long as there is another broker, and Kafka's while there is another listener. */
+    /** Clients are steered away from draining nodes for as long as there is another broker, and Kafka's also from those that are cut off, while there is another listener. */
     private Describe.Topology describe() {
         ClusterView view = cluster.view();
-        if (view.members() != described) {
+        if (view.members() != described || !CutOffListeners.in(view).equals(cutOff)) {
+            cutOff = CutOffListeners.in(view);
             described = view.members();
             boolean hasOthers = described.values().stream().anyMatch(member -> member.takes(Role.BROKER));
             Predicate<Member> isOffered = member -> member.up() && !(member.draining() && hasOthers);
             Predicate<Member> listens =
                     member -> member.up() && !member.kafkaAddress().isEmpty();
-            boolean hasListener = described.values().stream().anyMatch(isOffered.and(listens));
+            Predicate<Member> reached = listens.and(member -> !cutOff.includes(member));
+            Predicate<Member> servesKafka = Stream.of(reached.and(member -> !member.draining()), reached)
+                    .filter(choice -> described.values().stream().anyMatch(choice))
+                    .findFirst()
+                    .orElse(listens);
             servers = described.values().stream()
-                    .filter(hasListener ? isOffered : isOffered.or(listens))
+                    .filter(isOffered.or(servesKafka))
                     .map(member -> new Describe.Server(
                             member.id(),
                             member.address(),
                             member.has(Role.BROKER) && isOffered.test(member),
                             member.has(Role.RELAY) && isOffered.test(member),
-                            member.kafkaAddress()))
+                            servesKafka.test(member) ? member.kafkaAddress() : ""))
                     .toList();
         }
         return new Describe.Topology(view.version(), servers, view.format());

@@ -96,7 +96,8 @@ final class LeaderlessStatus {
                 false,
                 -1,
                 List.of(),
-                false);
+                false,
+                List.of());
     }
 
     private static Status.Node withUp(Status.Node node, boolean up) {

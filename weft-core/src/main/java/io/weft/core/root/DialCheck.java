@@ -33,12 +33,32 @@ final class DialCheck {
 
     private final Loop loop;
     private final RoundTrips trips;
+    private final Consumer<Set<Long>> onCutOff;
     private Set<Long> failing = Set.of();
     private boolean hasNews;
     private boolean checking;
     private long checkedNs;
 
-    DialCheck(Loop loop, RoundTrips trips) {
+    /** {@code silent} did not answer the leader, which may have no old connection to them, and nobody who did could dial them. */
+    private record Found(Set<Long> failing, Set<Long> silent) {
+        static final Found NOTHING = new Found(Set.of(), Set.of());
+
+        Set<Long> all() {
+            return Stream.concat(failing.stream(), silent.stream()).collect(Collectors.toSet());
+        }
+
+        Found inBoth(Found other) {
+            return new Found(common(failing, other.failing), common(all(), other.all()));
+        }
+
+        private static Set<Long> common(Set<Long> some, Set<Long> others) {
+            return some.stream().filter(others::contains).collect(Collectors.toSet());
+        }
+    }
+
+    /** After each check, {@code onCutOff} gets the failing incarnations, and those that nobody could dial. */
+    DialCheck(Loop loop, RoundTrips trips, Consumer<Set<Long>> onCutOff) {
+        this.onCutOff = onCutOff;
         this.loop = loop;
         this.trips = trips;
         this.checkedNs = loop.nowNs();
@@ -61,6 +81,10 @@ final class DialCheck {
     }
 
     void start(List<Member> voters, List<Member> others, int faults, long failureTimeoutNs) {
+        if (voters.size() == 1 && voters.containsAll(others)) {
+            end(Found.NOTHING);
+            return;
+        }
         checking = true;
         new Check(voters, faults, Math.max(LEAST_TIMEOUT_NS, failureTimeoutNs))
                 .dialRing(Stream.concat(voters.stream(), others.stream())
@@ -68,8 +92,9 @@ final class DialCheck {
                         .toList());
     }
 
-    private void end(Set<Long> found) {
-        failing = found;
+    private void end(Found found) {
+        onCutOff.accept(found.all());
+        failing = found.failing;
         hasNews = true;
         checking = false;
         checkedNs = loop.nowNs();
@@ -94,7 +119,7 @@ final class DialCheck {
                         .flatMap(member -> Stream.of(member, next.apply(member)))
                         .toList();
                 if (suspects.isEmpty()) {
-                    end(Set.of());
+                    end(Found.NOTHING);
                 } else {
                     // The fault may be their machine's, and the ring need not lead into it at each of its nodes.
                     Set<String> machines =
@@ -113,18 +138,18 @@ final class DialCheck {
             List<Member> group =
                     all.stream().limit(voters.size() + MOST_SUSPECTS).toList();
             dialAll(group, first -> {
-                if (first.isEmpty()) {
-                    end(first);
+                if (first.failing.isEmpty()
+                        && group.stream()
+                                .noneMatch(member -> !member.kafkaAddress().isEmpty()
+                                        && first.silent.contains(member.incarnation()))) {
+                    end(Found.NOTHING);
                 } else {
-                    dialAll(
-                            group,
-                            second ->
-                                    end(second.stream().filter(first::contains).collect(Collectors.toSet())));
+                    dialAll(group, second -> end(first.inBoth(second)));
                 }
             });
         }
 
-        private void dialAll(List<Member> group, Consumer<Set<Long>> onFound) {
+        private void dialAll(List<Member> group, Consumer<Found> onFound) {
             ask(group, member -> group.stream().filter(other -> !other.equals(member)), failed -> {
                 List<Member> answered = group.stream()
                         .filter(member -> failed.containsKey(member.incarnation()))
@@ -136,8 +161,16 @@ final class DialCheck {
                 onFound.accept(Stream.of(withMachines, nodes)
                         .filter(found -> leavesMostVoters(found, failed.keySet()))
                         .findFirst()
-                        .orElse(Set.of()));
+                        .map(found -> new Found(found, undialed(group, failed)))
+                        .orElse(Found.NOTHING));
             });
+        }
+
+        private static Set<Long> undialed(List<Member> group, Map<Long, List<Long>> failed) {
+            return group.stream()
+                    .map(Member::incarnation)
+                    .filter(node -> failed.values().stream().allMatch(nodes -> nodes.contains(node)))
+                    .collect(Collectors.toSet());
         }
 
         private boolean leavesMostVoters(Set<Long> found, Set<Long> answered) {
@@ -157,7 +190,7 @@ final class DialCheck {
                         .filter(other -> !place.apply(other).equals(place.apply(node)))
                         .map(Member::incarnation)
                         .toList();
-                if (failsOneWay(node.incarnation(), others, failed)) {
+                if (!others.isEmpty() && failsOneWay(node.incarnation(), others, failed)) {
                     found.add(node.incarnation());
                 }
             }

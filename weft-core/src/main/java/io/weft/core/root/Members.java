@@ -12,6 +12,7 @@ import io.weft.core.membership.MemberMessages.Joined;
 import io.weft.core.timeline.LeaderTerms;
 import io.weft.core.timeline.Rollback;
 import io.weft.core.timeline.TermStart;
+import io.weft.core.view.CutOffListeners;
 import io.weft.core.view.FailedDisks;
 import io.weft.core.view.Member;
 import io.weft.core.view.Tree;
@@ -108,6 +109,10 @@ final class Members implements RootPart {
 
     @Override
     public void register(Requests requests) {
+        requests.command(CutOffListeners.DeclareCutOff.class, command -> {
+            machine.change(ViewChange.FactSet.of(command.listeners()));
+            return new Done();
+        });
         requests.command(TakeLead.class, this::takeLead);
         requests.command(
                 PassLeaderTerm.class,

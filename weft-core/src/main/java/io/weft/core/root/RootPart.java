@@ -120,6 +120,16 @@ public interface RootPart {
         return List.of();
     }
 
+    /** On the leader, for the status. */
+    default List<Status.Warning> warnings(long wallMs) {
+        return List.of();
+    }
+
+    /** On the leader: whether a node's certificate has ended. */
+    default boolean hasExpired(int node, long wallMs) {
+        return false;
+    }
+
     /** On the leader: the nodes on which work that goes with their shards is stuck, while another node could do it. */
     default List<Integer> stuckNodes() {
         return List.of();

@@ -65,6 +65,7 @@ final class SlowNodeDetector {
     private final SettingsInForce.Follower settings;
     private final RoundTrips trips;
     private final DialCheck dials;
+    private final ListenerCheck listeners;
     private final Backoff handOvers = new Backoff(FIRST_PAUSE_NS, LONGEST_WAIT_NS);
     private final Backoff disputes = new Backoff(FIRST_PAUSE_NS, FIRST_WAIT_NS);
     private Map<Long, Trend> trends = Map.of();
@@ -92,7 +93,7 @@ final class SlowNodeDetector {
     SlowNodeDetector(
             Leadership leadership,
             Cluster cluster,
-            RootState state,
+            RootMachine state,
             Consensus consensus,
             FailureDetector failureDetector,
             Stalls stalls,
@@ -111,7 +112,8 @@ final class SlowNodeDetector {
             noiseNs = timeoutNs / 50;
         });
         this.trips = new RoundTrips(loop);
-        this.dials = new DialCheck(loop, trips);
+        this.listeners = new ListenerCheck(cluster, state);
+        this.dials = new DialCheck(loop, trips, listeners::onChecked);
         this.measuredNs = loop.nowNs();
         this.listedNs = loop.nowNs();
         this.nextHandOverNs = loop.nowNs();
@@ -129,14 +131,20 @@ final class SlowNodeDetector {
         ClusterView view = state.view();
         settings.onView(view);
         loop.schedule(tickNs, this::tick);
+        SlowNodes slow = SlowNodes.in(view);
         if (state.faults() == 0) {
+            if (dials.isDue()) {
+                checkDials(listeners.next());
+            }
             return;
         }
-        SlowNodes slow = SlowNodes.in(view);
         updateTrends();
         updateCalm(view);
         ping(view, slow);
-        checkDials(view, slow);
+        if (dials.isDue()) {
+            checkDials(Stream.of(view.shards().stream().map(ShardInfo::node), slow.nodes().stream(), listeners.next())
+                    .flatMap(nodes -> nodes));
+        }
         if (loop.nowNs() - listedNs > SETTLE_TICKS * tickNs) {
             handOverIfListed(slow, member -> true);
         }
@@ -158,11 +166,8 @@ final class SlowNodeDetector {
         }
     }
 
-    private void checkDials(ClusterView view, SlowNodes slow) {
-        if (dials.isDue()) {
-            Stream<Integer> others = Stream.concat(view.shards().stream().map(ShardInfo::node), slow.nodes().stream());
-            dials.start(up(voterIds()).toList(), up(others).toList(), state.faults(), Pinger.TICKS * tickNs);
-        }
+    private void checkDials(Stream<Integer> others) {
+        dials.start(up(voterIds()).toList(), up(others).toList(), state.faults(), Pinger.TICKS * tickNs);
     }
 
     private boolean hasNewDialFailure(SlowNodes slow) {

@@ -7,6 +7,7 @@ import io.weft.core.stage.SlowStages;
 import io.weft.core.stage.StageReporter.ReportStages;
 import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.ClusterView;
+import io.weft.core.view.CutOffListeners;
 import io.weft.core.view.Member;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.net.Loop;
@@ -25,6 +26,7 @@ import java.util.stream.Stream;
  */
 final class StatusReporter {
     private static final long GAP_FOR_EACH_MEMBER_NS = 20_000;
+    private static final int MOST_WARNINGS = 64;
     private static final long LONGEST_WAIT_NS = 500_000_000L;
 
     private final Loop loop;
@@ -154,7 +156,12 @@ final class StatusReporter {
                         .max()
                         .orElse(-1),
                 StartWaits.of(machine, awaitingSpares.get()),
-                RackRule.isInsisted(view, copies));
+                RackRule.isInsisted(view, copies),
+                Stream.concat(
+                                CutOffListeners.warnings(view),
+                                machine.parts().stream().flatMap(part -> part.warnings(loop.wallMs()).stream()))
+                        .limit(MOST_WARNINGS)
+                        .toList());
     }
 
     /** Those that store nothing, and those that are no members, as a first voter that has never joined. */

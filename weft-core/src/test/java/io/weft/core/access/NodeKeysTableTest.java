@@ -178,6 +178,6 @@ class NodeKeysTableTest {
         List<Role> roles = node <= voters ? List.of(Role.ROOT) : List.of();
         root.change(new ViewChange.MemberSet(
                 new Member(node, incarnation, "n:" + node, "", "", "", roles, true, false, false)));
-        return new UseKey(node, incarnation, key);
+        return new UseKey(node, incarnation, key, 0);
     }
 }

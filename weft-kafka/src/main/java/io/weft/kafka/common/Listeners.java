@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.Node;
@@ -42,6 +43,7 @@ public final class Listeners {
     private final DisconnectedOnce disconnectedOnce = new DisconnectedOnce();
     private final Map<Integer, Move> lastMoves = new ConcurrentHashMap<>();
     private final ArrayDeque<Earlier> earlier = new ArrayDeque<>();
+    private final Set<Runnable> onPassedOver = ConcurrentHashMap.newKeySet();
     private volatile List<Node> nodes = List.of();
     private volatile OptionalLong tookOverNs = OptionalLong.empty();
     private long version;
@@ -85,6 +87,18 @@ public final class Listeners {
     public boolean leads(String topic, int partition, int spaced) {
         List<Node> now = nodes;
         return !now.isEmpty() && leader(now, topic, partition, spaced).id() == selfId;
+    }
+
+    /** Whether clients are sent to others only, as when this node drains. */
+    public boolean isPassedOver() {
+        List<Node> now = nodes;
+        return !now.isEmpty() && !hasSelf(now);
+    }
+
+    /** From any thread. Runs a task on the loop soon after this listener has come to be passed over, until the returned one is run. */
+    public Runnable whenPassedOver(Runnable task) {
+        onPassedOver.add(task);
+        return () -> onPassedOver.remove(task);
     }
 
     /** Those that have gone since a time, or may have lost partitions to one that came. */
@@ -172,13 +186,25 @@ public final class Listeners {
                         tookOverNs = OptionalLong.of(loop.nowNs());
                     }
                     noteMoves(now);
+                    boolean wasPassedOver = isPassedOver();
+                    boolean hasServed = !nodes.isEmpty();
                     nodes = now;
+                    if (hasServed && !wasPassedOver && isPassedOver()) {
+                        loop.schedule(SKEW_NS, this::tellIfPassedOver);
+                    }
                 }
                 if (!isHome()) {
                     disconnectedOnce.clear();
                 }
             }
         });
+    }
+
+    /** By now the other listeners know too, and busy producers have asked who leads. */
+    private void tellIfPassedOver() {
+        if (isPassedOver()) {
+            onPassedOver.forEach(Runnable::run);
+        }
     }
 
     private void noteMoves(List<Node> now) {

@@ -145,6 +145,7 @@ public final class Producer {
                     append.isAwaited = request.acks() != 0;
                     append.timeoutMs = request.timeoutMs();
                     context.topics().checkBatch(topic.name(), append.batch.sizeInBytes());
+                    checkServed(caller, append);
                     Consumer<Append> queue =
                             append.batch.hasProducerId() ? sequence(caller, append)::add : writer(caller, append);
                     append.followsRefusal =
@@ -200,6 +201,15 @@ public final class Producer {
             throw Errors.INVALID_REQUIRED_ACKS.exception();
         }
         context.topics().check(principal, Right.PUBLISH, topic, partition).maybeThrow();
+    }
+
+    /** Only a refusal makes a client ask who leads now. It would lose a batch with acks=0, and kafkajs might not repeat one. */
+    private void checkServed(Caller caller, Append append) {
+        if (append.isAwaited
+                && context.listeners().isPassedOver()
+                && !caller.quirks().judgesWholeSends(caller.version())) {
+            throw Errors.NOT_LEADER_OR_FOLLOWER.exception("this listener is being taken out of service");
+        }
     }
 
     private Consumer<Append> writer(Caller caller, Append append) {

@@ -38,6 +38,7 @@ record HealthSummary(
                 && report.segmentsInTooFewRacks() == 0
                 && report.absentVoters().isEmpty()
                 && report.slowStages().isEmpty()
+                && report.warnings().isEmpty()
                 && disks.failedDisks().isEmpty()
                 && survives == report.faults()
                 && report.nodes().stream().allMatch(node -> node.up() && !disks.includes(node.id()));

@@ -102,6 +102,10 @@ public final class Metrics {
                 Tags tags = Tags.of("node", String.valueOf(slow.node()), "stage", slow.stage());
                 constant(registry, "weft.cluster.slow.stage.seconds", tags, slow.delayMs() / 1e3);
             }
+            for (Status.Warning warning : report.warnings()) {
+                Tags tags = Tags.of("node", String.valueOf(warning.node()), "kind", warning.kind());
+                constant(registry, "weft.cluster.warning", tags, 1);
+            }
             constant(registry, "weft.log.local.start", Tags.empty(), report.localStart());
             Status.Archive archive = Objects.requireNonNullElse(
                     report.archive(), new Status.Archive("", 0, 0, 0, List.of(), "", List.of(), false, List.of()));

@@ -156,6 +156,7 @@ function draw(overview, points) {
   if (!status.ready) showState('bad', 'waiting', `The cluster waits for ${status.waitingFor}.`);
   else if (survives === null) showState('warn', 'degraded', "The state of the brokers' disks is not known.");
   else if (status.slowStages.length > 0) showState('warn', survives < status.faults ? 'degraded' : 'slow', slowness(status));
+  else if (status.warnings.length > 0) showState('warn', 'degraded', `Node ${status.warnings[0].node}: ${status.warnings[0].detail}.`);
   else if (!healthy) showState('warn', 'degraded');
   else showState('good', 'healthy');
 

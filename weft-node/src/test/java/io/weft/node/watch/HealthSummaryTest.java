@@ -98,7 +98,8 @@ class HealthSummaryTest {
                 false,
                 0,
                 List.of(),
-                false));
+                false,
+                List.of()));
     }
 
     private static List<Status.Node> nodes(int size, IntPredicate up, int voters) {

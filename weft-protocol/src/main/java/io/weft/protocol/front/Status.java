@@ -26,6 +26,7 @@ public record Status() implements Request<Status.Report> {
      * @param latestIncarnation the report knows of no later start. It is -1 without a leader, and 0 from release 0.5
      * @param startWaits why nodes that have just started are not ready yet
      * @param needsTwoRacks whether {@code racks.min} has publishers wait for a second rack
+     * @param warnings up to 64
      */
     public record Report(
             String clusterId,
@@ -48,7 +49,8 @@ public record Status() implements Request<Status.Report> {
             @Added boolean oneRackLeft,
             @Added long latestIncarnation,
             @Added List<StartWait> startWaits,
-            @Added boolean needsTwoRacks) {
+            @Added boolean needsTwoRacks,
+            @Added List<Warning> warnings) {
         /** The first position on the brokers' disks. */
         public long localStart() {
             return archive == null ? start : archive.localStart;
@@ -97,7 +99,8 @@ public record Status() implements Request<Status.Report> {
                     oneRackLeft,
                     latestIncarnation,
                     startWaits,
-                    needsTwoRacks);
+                    needsTwoRacks,
+                    warnings);
         }
     }
 
@@ -148,6 +151,14 @@ public record Status() implements Request<Status.Report> {
      */
     @Sized
     public record SlowStage(int node, String stage, long delayMs, String detail) {}
+
+    /**
+     * What an operator must mend on a node.
+     *
+     * @param kind {@code certificate} or {@code connections}
+     */
+    @Sized
+    public record Warning(int node, String kind, String detail) {}
 
     /** A member. {@code segments} is how many still depend on it, and is counted only while it drains. */
     public record Node(

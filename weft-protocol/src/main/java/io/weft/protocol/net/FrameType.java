@@ -24,13 +24,15 @@ public enum FrameType {
     /** The length of the next frame. Only the transport sees it. */
     LENGTH,
     /** The node lives, but keeps this client waiting for its turn. Only the transport sees it. */
-    WAITING;
+    WAITING,
+    /** The connection works, though the node has nothing else to say. Only the transport sees it. */
+    ALIVE;
 
     private static final FrameType[] ALL = values();
 
     /** Whether only the transport sees it. */
     public boolean isOfTransport() {
-        return ordinal() <= GOODBYE.ordinal() || this == LENGTH || this == WAITING;
+        return ordinal() <= GOODBYE.ordinal() || this == LENGTH || this == WAITING || this == ALIVE;
     }
 
     public static FrameType of(int code) {

@@ -47,6 +47,7 @@ class StatusReportTest {
                 false,
                 0,
                 List.of(),
-                false);
+                false,
+                List.of());
     }
 }

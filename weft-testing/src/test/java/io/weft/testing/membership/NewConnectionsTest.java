@@ -3,11 +3,19 @@ package io.weft.testing.membership;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weft.protocol.admin.AccessMessages.KeyId;
+import io.weft.protocol.front.Describe;
 import io.weft.protocol.front.Status;
+import io.weft.protocol.net.Endpoint;
+import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.OneCall;
+import io.weft.protocol.net.Service;
+import io.weft.protocol.time.Times;
 import io.weft.testing.cluster.SimCluster;
 import io.weft.testing.sim.SimHost;
 import io.weft.testing.sim.SimMachine;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -199,6 +207,74 @@ class NewConnectionsTest {
         }
 
         assertThat(cluster.metric(FOUND)).isZero();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aVotersListenerIsNotOfferedUntilItHeals(Way way) {
+        cluster.set("kafka.port", "9092");
+        assertPassedOver(start().rootLeader(), way);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void norIsANodeThatOnlyListens(int faults) {
+        SimCluster other = new SimCluster(1, faults).set("kafka.port", "9092");
+        other.addNode("kafka");
+        int node = other.ids().size();
+        other.start().world().run(ofSeconds(15));
+        other.machines().forEach(from -> other.world().network().dropDials(from, other.machine(node)));
+
+        other.world().run(ofSeconds(25));
+
+        assertThat(listeners(other, 1)).hasSize(node - 1).doesNotContain(node);
+    }
+
+    @Test
+    void norOneWhoseCertificateHasEnded() {
+        cluster.set("kafka.port", "9092");
+        start();
+        long endMs = cluster.machine(cluster.status().rootLeader()).newLoop().wallMs() + 20_000;
+        cluster.node(2).useKey(new KeyId(2, 2), endMs, revoked -> {});
+        cluster.world().run(ofSeconds(10));
+        assertThat(cluster.status().warnings()).extracting(Status.Warning::kind).containsExactly("certificate");
+        assertThat(listeners(cluster, 1)).hasSize(3);
+
+        cluster.world().run(ofSeconds(15));
+
+        assertThat(listeners(cluster, 1)).containsExactly(1, 3);
+    }
+
+    private void assertPassedOver(int node, Way way) {
+        assertThat(listeners(cluster, node)).hasSize(3);
+        dropDials(node, way);
+        cluster.world().run(ofSeconds(15));
+        for (int second = 0; second < 60; second++) {
+            cluster.world().run(ofSeconds(1));
+            assertThat(listeners(cluster, node % 3 + 1)).hasSize(2).doesNotContain(node);
+        }
+        Status.Report report = cluster.status();
+        assertThat(report.warnings())
+                .as("it is named, unless it has been declared dead")
+                .extracting(warning -> warning.node() + " " + warning.kind())
+                .isEqualTo(report.nodes().get(node - 1).up() ? List.of(node + " connections") : List.of());
+
+        cluster.world().network().heal();
+        cluster.world().run(ofSeconds(30));
+
+        assertThat(listeners(cluster, node)).hasSize(3);
+        assertThat(cluster.status().warnings()).isEmpty();
+    }
+
+    private static List<Integer> listeners(SimCluster cluster, int asked) {
+        Loop loop = cluster.machine(asked).newLoop();
+        CompletableFuture<Describe.Topology> topology = new CompletableFuture<>();
+        Endpoint front = new Endpoint(cluster.machine(asked).address(), Service.FRONT);
+        loop.execute(() -> OneCall.send(loop, front, new Describe(), Times.CALL_NS, topology::complete, failure -> {}));
+        return cluster.await(topology).servers().stream()
+                .filter(server -> !server.kafkaAddress().isEmpty())
+                .map(Describe.Server::id)
+                .toList();
     }
 
     private Status.Report start() {

@@ -73,7 +73,7 @@ class RestoredKeysTest {
     private void start(int node, int key) {
         cluster.start(node);
         cluster.world().run(ofMillis(10));
-        cluster.node(node).useKey(key(key), revoked::addAll);
+        cluster.node(node).useKey(key(key), 0, revoked::addAll);
         cluster.world().run(ofSeconds(10));
     }
 

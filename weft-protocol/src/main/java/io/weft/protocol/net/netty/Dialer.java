@@ -51,6 +51,7 @@ final class Dialer {
             return connection;
         }
         connection.sayHello(
+                endpoint,
                 new Hello(credentials.clusterId(), endpoint.service(), endpoint.lane(), credentials.token()),
                 loop.transport().historyGate().expectedAt(endpoint));
         if (NetUtil.createByteArrayFromIpAddressString(address.getHostString()) != null) {

@@ -222,8 +222,8 @@ final class Handshake extends ChannelInboundHandlerAdapter implements Gate.Visit
         lane = target;
         acceptQueue.add(loop.nowNs());
         channel.deregister()
-                .addListener(left ->
-                        loop.execute(() -> target.loop().execute(() -> arrive(target, principal, client))));
+                .addListener(left -> loop.execute(
+                        () -> target.loop().execute(() -> arrive(target, greeting.service(), principal, client))));
     }
 
     private @Nullable Failure admitNode(Hello greeting) {
@@ -238,7 +238,7 @@ final class Handshake extends ChannelInboundHandlerAdapter implements Gate.Visit
         return refusal;
     }
 
-    private void arrive(Listener.Lane target, Principal principal, boolean client) {
+    private void arrive(Listener.Lane target, Service service, Principal principal, boolean client) {
         listener.acceptQueueAt(target).take();
         ByteBuf pipelined = early;
         early = null;
@@ -256,6 +256,7 @@ final class Handshake extends ChannelInboundHandlerAdapter implements Gate.Visit
         }
         channel.pipeline().replace(this, null, accepted);
         accepted.setPeerRelease(peer.release());
+        accepted.showLife(service);
         History own = target.accept(accepted, peer.history(), accepted::setReceiver);
         accepted.send(Greeting.write(Hello.writePreamble(accepted.frame(FrameType.WELCOME, 32)), own));
         accepted.setReading(true);

@@ -10,11 +10,13 @@ import io.netty.util.NetUtil;
 import io.weft.protocol.memory.MemoryBudget;
 import io.weft.protocol.memory.Reservation;
 import io.weft.protocol.net.Connection;
+import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.FlowControl;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.History;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Receiver;
+import io.weft.protocol.net.Service;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
 import io.weft.protocol.wire.Wire;
@@ -35,6 +37,12 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     private final SocketWriter writer;
     private @Nullable Receiver receiver;
     private @Nullable FlowControl flow;
+    private @Nullable Vigil vigil;
+    private @Nullable Endpoint dialed;
+    private final long madeNs = System.nanoTime();
+    /** Signs of life say nothing of the service, so they do not count as received. */
+    private long aliveBytes;
+
     private boolean delivering;
     private int peerRelease;
     private boolean awaitsWelcome;
@@ -67,7 +75,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
 
     /** Has this client's frames take their turns for a node's memory. */
     void chargeTo(MemoryBudget memory) {
-        flow = new FlowControl(loop, memory, new Metered());
+        flow = new FlowControl(loop, memory, new MeteredSocket(this));
         writer.chargeTo(flow);
     }
 
@@ -83,7 +91,25 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
         }
     }
 
-    void sayHello(Hello hello, History expected) {
+    /** At the node's end, once the peer's release is known. */
+    void showLife(Service service) {
+        if (service.isOpenToClients() && peerRelease >= Vigil.RELEASE) {
+            vigil = new SignsOfLife(loop, this);
+        }
+    }
+
+    void sayAlive() {
+        if (writer.backlog().memoryBytes() == 0) {
+            send(frame(FrameType.ALIVE, 0));
+        }
+    }
+
+    boolean isReading() {
+        return channel.config().isAutoRead();
+    }
+
+    void sayHello(Endpoint to, Hello hello, History expected) {
+        dialed = to;
         awaitsWelcome = true;
         send(Greeting.write(hello.write(frame(FrameType.HELLO, 128)), expected));
     }
@@ -104,6 +130,9 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
         writer.writeFrame(frame);
         writer.write(tail);
         writer.write(trailer);
+        if (vigil != null) {
+            vigil.onSent();
+        }
     }
 
     /** Gives a frame its length, and returns what must follow its tail. */
@@ -153,9 +182,12 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
         updateReading();
     }
 
-    private void updateReading() {
+    void updateReading() {
         if (open) {
             channel.config().setAutoRead(!paused && !reader.isHeldBack() && (flow == null || flow.wantsToRead()));
+            if (vigil != null && !isReading()) {
+                vigil.onPaused();
+            }
         }
     }
 
@@ -202,7 +234,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
 
     @Override
     public long receivedBytes() {
-        return reader.receivedBytes();
+        return reader.receivedBytes() - aliveBytes;
     }
 
     @Override
@@ -291,6 +323,9 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
         } else if (type == FrameType.WAITING) {
             waitsUntilNs = loop.nowNs() + WAITING_NS;
             tellArriving();
+        } else if (type == FrameType.ALIVE) {
+            framed = true;
+            aliveBytes += HEADER_BYTES + (tls ? 0 : Checksums.TRAILER_BYTES);
         } else if (receiver != null) {
             framed = true;
             receiver.onFrame(type, body);
@@ -306,6 +341,9 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
         awaitsWelcome = false;
         loop.transport().welcomed();
         setPeerRelease(welcome.release());
+        if (dialed != null && dialed.service().isOpenToClients() && peerRelease >= Vigil.RELEASE) {
+            vigil = new SilenceWatch(loop, dialed, this, System.nanoTime() - madeNs);
+        }
         if (receiver != null) {
             receiver.onWelcome(welcome.history());
         }
@@ -318,6 +356,9 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
+        if (vigil != null) {
+            vigil.onReceived();
+        }
         take((ByteBuf) message);
     }
 
@@ -330,7 +371,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
         framed = false;
     }
 
-    private void tellArriving() {
+    void tellArriving() {
         if (open && receiver != null) {
             receiver.onArriving();
         }
@@ -400,6 +441,9 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
         open = false;
         writer.close();
         reader.end();
+        if (vigil != null) {
+            vigil.end();
+        }
         if (flow != null) {
             flow.close();
         }
@@ -413,47 +457,5 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
                 last.onClose(cause);
             }
         });
-    }
-
-    /** What flow control sees of this connection. */
-    private final class Metered implements FlowControl.Socket {
-        @Override
-        public long receivedBytes() {
-            return reader.receivedBytes();
-        }
-
-        @Override
-        public long sentBytes() {
-            return SocketConnection.this.sentBytes();
-        }
-
-        @Override
-        public long unsentBytes() {
-            return SocketConnection.this.unsentBytes();
-        }
-
-        @Override
-        public void updateReading() {
-            SocketConnection.this.updateReading();
-        }
-
-        @Override
-        public void tellArriving() {
-            SocketConnection.this.tellArriving();
-        }
-
-        @Override
-        public void sayWaiting() {
-            SocketConnection.this.sayWaiting();
-        }
-
-        @Override
-        public void cutOff(Failure why) {
-            if (writer.backlog().memoryBytes() == 0) {
-                refuse(why);
-            } else {
-                fail(why);
-            }
-        }
     }
 }

@@ -1,0 +1,46 @@
+package io.weft.node;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import javax.security.auth.x500.X500Principal;
+
+/** When peers stop taking a node's certificate. */
+final class CertificateEnd {
+    private CertificateEnd() {}
+
+    /** The first end in its chain. Of the CA's certificates that could have issued it, as after a renewal, the last to end counts. */
+    static long ms(Path chainFile, Path caFile) throws IOException {
+        List<X509Certificate> chain = read(chainFile);
+        X500Principal issuer = chain.get(chain.size() - 1).getIssuerX500Principal();
+        long caEndMs = read(caFile).stream()
+                .filter(ca -> ca.getSubjectX500Principal().equals(issuer))
+                .mapToLong(CertificateEnd::endMs)
+                .max()
+                .orElse(Long.MAX_VALUE);
+        return chain.stream().mapToLong(CertificateEnd::endMs).reduce(caEndMs, Math::min);
+    }
+
+    private static long endMs(X509Certificate certificate) {
+        return certificate.getNotAfter().getTime();
+    }
+
+    private static List<X509Certificate> read(Path file) throws IOException {
+        try (InputStream pem = Files.newInputStream(file)) {
+            List<X509Certificate> all = CertificateFactory.getInstance("X.509").generateCertificates(pem).stream()
+                    .map(X509Certificate.class::cast)
+                    .toList();
+            if (all.isEmpty()) {
+                throw new CertificateException();
+            }
+            return all;
+        } catch (CertificateException e) {
+            throw new IOException(file + " is not a certificate in PEM format", e);
+        }
+    }
+}
