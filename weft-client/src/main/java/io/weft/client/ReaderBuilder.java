@@ -350,7 +350,7 @@ public final class ReaderBuilder {
         Bounds bounds = new Bounds(floors.bounds().start(), floors.bounds().end());
         if (!kept) {
             PassedFloors held = given.handedAtMostTo(bounds.end());
-            return checkStart(home, options, floors.bounds(), asked, end, held)
+            return checkStart(home, options, floors, asked, end, held)
                     .thenApply(position -> new Bookmark(position, held.isNew(asked) ? held.newAt(position) : held));
         }
         long first = Math.max(bounds.start(), Math.min(floors.lowest(), bounds.end()));
@@ -360,7 +360,8 @@ public final class ReaderBuilder {
 
     /** A start outside the log will do for a group that has a position, and a trimmed one if none of the reader's messages is gone. */
     private CompletableFuture<Long> checkStart(
-            ReadLoop home, ReadOptions options, ReadBounds kept, long position, long end, PassedFloors given) {
+            ReadLoop home, ReadOptions options, Floors floors, long position, long end, PassedFloors given) {
+        ReadBounds kept = floors.bounds();
         Bounds bounds = new Bounds(kept.start(), kept.end());
         if (position >= bounds.start() && position <= bounds.end()) {
             return CompletableFuture.completedFuture(position);
@@ -372,9 +373,10 @@ public final class ReaderBuilder {
                                 home.loop(),
                                 ResumePoint.find(
                                         home, filter, options.readScope(), position, end, slot -> position, given))
-                        .thenApply(found -> found < bounds.start()
-                                ? bounds.check(position, kept.clearOfTrim())
-                                : Math.max(position, Math.min(found, end)));
+                        .thenCompose(found -> found < bounds.start()
+                                ? CompletableFuture.completedFuture(bounds.check(position, kept.clearOfTrim()))
+                                : Weft.start(home.loop(), ResumePoint.mayPassTombstones(home, floors, position, given))
+                                        .thenApply(stays -> stays ? position : Math.max(position, Math.min(found, end))));
         // Should the group be deleted just now, a start that has been trimmed still fails, at the first poll.
         return hasPosition(options.group())
                 .thenCompose(has ->

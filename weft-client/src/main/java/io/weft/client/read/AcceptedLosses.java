@@ -99,8 +99,9 @@ public final class AcceptedLosses {
             for (String name : floors.topics()) {
                 Topic topic = floors.topic(name);
                 boolean mayHaveFiles = topic == null || topic.settings().outlivesLog();
-                if (mayHaveFiles && own.border(name, position) > position) {
-                    borders.merge(name, own.border(name, position), Math::max);
+                long border = own.border(name, topic == null || topic.settings().compact(), position);
+                if (mayHaveFiles && border > position) {
+                    borders.merge(name, border, Math::max);
                 }
             }
         }

@@ -117,14 +117,14 @@ public final class Floors {
     }
 
     /**
-     * For a hidden tombstone: whether another partition may have shown an older value of its key. Only a reader whose marks are from
-     * before format 6 meets such a one, since any other gets there only what clean files have.
+     * For a hidden tombstone: whether another partition may have shown an older value of its key. That takes marks from before
+     * format 6. With later ones, a reader gets there only what clean files have, unless it set out before the topic was compacted.
      */
     public boolean mayHaveShownValue(String name, long position, PassedFloors passed) {
         Topic topic = latest.topics.get(name);
         return topic != null
                 && topic.settings().compact()
-                && position >= passed.in(topic).lowestFloor();
+                && position >= Math.max(passed.in(topic).lowestFloor(), passed.cleanToOfFloors(name));
     }
 
     public List<String> topics() {

@@ -13,6 +13,18 @@ public final class ResumePoint {
     private ResumePoint() {}
 
     /**
+     * For a reader that {@link #find} lets go on: whether the archive must see it at its own position first. The counts do not tell where
+     * dropped tombstones lay, and a reader that has moved up is no longer told of them. Ask it after that call, since tombstones may go meanwhile.
+     */
+    public static Call<Boolean> mayPassTombstones(ReadLoop home, Floors floors, long position, PassedFloors passed) {
+        if (!floors.hasArchive() || floors.topics().isEmpty() || passed.isNew(position)) {
+            return (onFound, onFailure) -> onFound.accept(false);
+        }
+        return (onFound, onFailure) -> ReadBounds.find(home, floors.topics())
+                .start(now -> onFound.accept(new PassedFloors(now.gone()).passesTombstones(position)), onFailure);
+    }
+
+    /**
      * Gives the position from which it goes on, which is below the log's start unless it has lost nothing. It fails only for a
      * passing cause.
      *

@@ -52,6 +52,9 @@ public final class Subscription implements ChunkSource.Listener {
     /** Below this position it reads from the archive. */
     private long archiveEnd;
 
+    /** The trimmed position from which it has last asked the archive, before moving up. */
+    private long askedAt = -1;
+
     private List<GroupMessages.Progress> ahead = List.of();
     private @Nullable AcceptedLosses accepted;
 
@@ -158,8 +161,10 @@ public final class Subscription implements ChunkSource.Listener {
             fail(failure);
             return;
         }
+        boolean mayMoveUp =
+                askedAt != nextPosition || !failure.message().startsWith(ArchiveMessages.TOMBSTONES_DROPPED);
         askBounds(bounds -> {
-            if (nextPosition < bounds.start()) {
+            if (nextPosition < bounds.start() && mayMoveUp) {
                 passTrimmed(bounds, this::readAlone);
             } else if (wasArchived) {
                 stop();
@@ -244,7 +249,8 @@ public final class Subscription implements ChunkSource.Listener {
     private void passTrimmed(ReadBounds bounds, Runnable goOn) {
         long[] bySlot = floors;
         AcceptedLosses losses = accepted;
-        if (bySlot == null || losses == null || closed) {
+        Floors known = hidden;
+        if (bySlot == null || losses == null || known == null || closed) {
             endOutside(nextPosition, bounds);
             return;
         }
@@ -253,16 +259,24 @@ public final class Subscription implements ChunkSource.Listener {
                 endOutside(nextPosition, bounds);
                 return;
             }
-            losses.onMovedUp(wish.filter().slots(), this::positionOf, position);
-            onChunk(ReadChunk.empty(nextPosition, Math.min(position, to)));
-            goOn.run();
+            Consumer<Boolean> moveUp = mayPassTombstones -> {
+                if (mayPassTombstones && askedAt != nextPosition) {
+                    askedAt = nextPosition;
+                } else if (!closed) {
+                    losses.onMovedUp(wish.filter().slots(), this::positionOf, position);
+                    onChunk(ReadChunk.empty(nextPosition, Math.min(position, to)));
+                }
+                goOn.run();
+            };
+            ResumePoint.mayPassTombstones(home, known, nextPosition, passed(losses))
+                    .start(moveUp, failure -> askBounds(later -> passTrimmed(later, goOn)));
         };
         ResumePoint.find(
                         home,
                         wish.filter(),
                         options.readScope(),
                         nextPosition,
-                        hidden == null ? to : hidden.lastMessage().endBefore(to),
+                        known.lastMessage().endBefore(to),
                         slot -> Math.max(bySlot[slot], losses.of(slot).start()),
                         passed(losses))
                 .start(onFound, failure -> passTrimmed(bounds, goOn));

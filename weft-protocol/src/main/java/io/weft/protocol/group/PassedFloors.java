@@ -96,10 +96,13 @@ public final class PassedFloors {
                 .toList());
     }
 
-    /** Goes with the marks {@link #of} these topics if cleanings flag replaced messages, as they do from format 6 on. See {@link #cleanTo}. */
+    /**
+     * Goes with the marks {@link #of} these topics if cleanings flag replaced messages, as they do from format 6 on. See {@link #cleanTo}.
+     * A topic that is not compacted gets one too, since it may be before the reader has passed its floors.
+     */
     public static PassedFloors cleanUnder(Collection<Topic> topics) {
         return new PassedFloors(topics.stream()
-                .filter(Topic::mayHideSuccessors)
+                .filter(Topic::hasUnevenFloors)
                 .map(topic -> new Offset(PREFIX + topic.name() + CLEAN, topic.highestFloor(), ""))
                 .toList());
     }
@@ -237,8 +240,9 @@ public final class PassedFloors {
     }
 
     /** Below this position, a reader at another gets only those of a topic's messages that its files have. */
-    public long border(String topic, long position) {
-        return Math.max(cleanTo(topic, position), tombstones(topic, position));
+    public long border(String topic, boolean isCompacted, long position) {
+        long cleanTo = isCompacted ? cleanTo(topic, position) : cleanToOfTombstones(topic, position);
+        return Math.max(cleanTo, tombstones(topic, position));
     }
 
     /**
@@ -246,7 +250,11 @@ public final class PassedFloors {
      * may have got a value whose successor it passes over in another partition.
      */
     public long cleanTo(String topic, long position) {
-        return Math.max(get(PREFIX + topic + CLEAN), cleanToOfTombstones(topic, position));
+        return Math.max(cleanToOfFloors(topic), cleanToOfTombstones(topic, position));
+    }
+
+    public long cleanToOfFloors(String topic) {
+        return get(PREFIX + topic + CLEAN);
     }
 
     public long cleanToOfTombstones(String topic, long position) {

@@ -250,7 +250,11 @@ public record Topic(
 
     /** Whether a partition's floor may hide a key's last message, while another partition has an older one above its own. */
     public boolean mayHideSuccessors() {
-        return settings.compact() && highestFloor() > lowestFloor();
+        return settings.compact() && hasUnevenFloors();
+    }
+
+    public boolean hasUnevenFloors() {
+        return highestFloor() > lowestFloor();
     }
 
     /** Below this position it had one partition. */

@@ -111,7 +111,7 @@ final class Borders {
         return border == null || kept.isEmpty()
                 ? 0
                 : kept.stream()
-                        .mapToLong(files -> passed.border(files.kept.name(), request.from()))
+                        .mapToLong(files -> passed.border(files.kept.name(), files.kept.compact(), request.from()))
                         .reduce(border.position(), Math::max);
     }
 
