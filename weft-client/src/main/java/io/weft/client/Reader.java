@@ -195,6 +195,7 @@ public final class Reader implements AutoCloseable {
                 if (membership != null && !isActive() && membership.groupHasFinished() && cursor.position() < end()) {
                     supply.stop(end());
                 }
+                supply.keepToNewBorders();
                 boolean leaseless = membership != null && !membership.hasLease();
                 boolean waits = leaseless || floors.isAwaited();
                 int count = waits ? 0 : delivery.deliver(maxMessages, taker);

@@ -26,6 +26,7 @@ final class Supply {
     private final @Nullable Membership membership;
     private @Nullable Subscription subscription;
     private long until;
+    private long compactionsBegun;
     private boolean closed;
 
     /** The pass whose end the group has been told of. */
@@ -55,6 +56,7 @@ final class Supply {
 
     void subscribe(long position, boolean check) {
         stop(position);
+        compactionsBegun = floors.compactionsBegun();
         if (!owned.slots().isEmpty()) {
             Filter filter = new Filter(options.topics(), owned.slots(), options.partitions());
             cursor.use(filter, options.key());
@@ -62,6 +64,13 @@ final class Supply {
             subscription = new Subscription(home, options, filter, readScope, position, until, inbox);
             subscription.open(check, owned, floors, accepted);
             floors.refreshIfStale(inbox);
+        }
+    }
+
+    /** What it has fetched before a topic was compacted may have values whose successors it passes over. */
+    void keepToNewBorders() {
+        if (compactionsBegun != floors.compactionsBegun() && isRunning() && cursor.position() < floors.end()) {
+            subscribe(cursor.position(), false);
         }
     }
 

@@ -45,9 +45,9 @@ public final class Floors {
         LOST
     }
 
-    /** At least the topics that have floors. Nothing from {@code end} on is hidden. */
-    private record Table(Map<String, Topic> topics, long end) {
-        static final Table NONE = new Table(Map.of(), 0);
+    /** At least the topics that have floors. Nothing from {@code end} on is hidden. See also {@link #compactionsBegun}. */
+    private record Table(Map<String, Topic> topics, long end, long compactionsBegun) {
+        static final Table NONE = new Table(Map.of(), 0, 0);
     }
 
     /** With no topics, nothing is ever hidden. */
@@ -87,6 +87,11 @@ public final class Floors {
         return latest.end;
     }
 
+    /** How often it has seen a topic with floors become compacted. That can give a reader a border. */
+    public long compactionsBegun() {
+        return latest.compactionsBegun;
+    }
+
     /** Below this position, every message of its topics is hidden. */
     public long lowest() {
         Table table = latest;
@@ -117,14 +122,14 @@ public final class Floors {
     }
 
     /**
-     * For a hidden tombstone: whether another partition may have shown an older value of its key. That takes marks from before
-     * format 6. With later ones, a reader gets there only what clean files have, unless it set out before the topic was compacted.
+     * For a hidden tombstone: whether another partition may have shown an older value of its key. Only a reader whose marks are from
+     * before format 6 meets such a one, since any other gets there only what clean files have.
      */
     public boolean mayHaveShownValue(String name, long position, PassedFloors passed) {
         Topic topic = latest.topics.get(name);
         return topic != null
                 && topic.settings().compact()
-                && position >= Math.max(passed.in(topic).lowestFloor(), passed.cleanToOfFloors(name));
+                && position >= passed.in(topic).lowestFloor();
     }
 
     public List<String> topics() {
@@ -277,9 +282,15 @@ public final class Floors {
                         latest.topics.values().stream(), records.stream().map(Topic::forReaders))
                 .collect(Collectors.toMap(
                         Topic::name, topic -> topic, BinaryOperator.maxBy(Comparator.comparingLong(Topic::version))));
+        long begun = latest.topics.values().stream()
+                .filter(old -> !old.settings().compact()
+                        && newest.getOrDefault(old.name(), old).settings().compact())
+                .filter(old -> old.highestFloor() > 0)
+                .count();
         latest = new Table(
                 newest,
-                newest.values().stream().mapToLong(Topic::highestFloor).max().orElse(0));
+                newest.values().stream().mapToLong(Topic::highestFloor).max().orElse(0),
+                latest.compactionsBegun + begun);
         // Until then, a running reader may still deliver a message that has been hidden.
         dueNs = home.loop().nowNs() + Times.CACHED_NS;
     }
