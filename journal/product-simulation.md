@@ -98,4 +98,4 @@ It leaves out `IndexCheck`, which needs every message to be read before it is tr
 The first version of the rule was too strict. It kept a key's last message in each partition, although a key that added partitions have moved is compacted across them. It also expected every conditional call to have a known outcome under faults,
 and forgot that a reader which crashes before it stores its place is told again.
 
-On 0fde80d2, with scattered keys and racks, 198 of the seeds 7000 to 7199 pass. [The other two](bugs/model-notice-names-later-position.md) are not traced.
+On 0fde80d2, with scattered keys and racks, 198 of the seeds 7000 to 7199 pass. The other two found [a dropped tombstone that a floor passed](bugs/model-notice-names-later-position.md), and [a hidden one that was shown](bugs/model-late-compaction-shows-hidden-tombstone.md).

@@ -29,7 +29,6 @@ Each has a line under the [known issues](../../docs/known-issues.md), and an `@E
 | [replaced-value-from-before-upgrade-stays](replaced-value-from-before-upgrade-stays.md) | If a floor hid a key's newer value before format 6 and the log has trimmed it, an older value in another partition stays |
 | [reused-offset-resets-commit](reused-offset-resets-commit.md) | After a forced trim or a recovery, a Kafka commit that has lost nothing is out of range if a lost record has taken its number |
 | [late-readers-are-paced-into-a-trap](late-readers-are-paced-into-a-trap.md) | Late readers can lose ground on an idle cluster, and readers at the tail are held when a gap closes |
-| [model-notice-names-later-position](model-notice-names-later-position.md) | A group far behind a compacted topic's floor is told of a later position than it has lost from |
 
 ## Limits, and other programs' behaviour
 
@@ -63,6 +62,8 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [absent-node-keeps-replaced-keys-good](rights/absent-node-keeps-replaced-keys-good.md) | After a restore, one absent node kept the others' replaced keys good |
 | [bucket-device-clone-deletes-objects](bucket-device-clone-deletes-objects.md) | A clone of an idle cluster's whole machines, at the same addresses, can delete that cluster's objects |
 | [fifth-kafka-tombstone-of-moved-key-dropped-untold](fifth-kafka-tombstone-of-moved-key-dropped-untold.md) | A reader can keep a moved key, untold, if its hidden tombstone names a partition and follows a newer value |
+| [model-notice-names-later-position](model-notice-names-later-position.md) | A reader below a compacted topic's floor passed a dropped tombstone untold |
+| [model-late-compaction-shows-hidden-tombstone](model-late-compaction-shows-hidden-tombstone.md) | A reader that began before its topic was compacted got a hidden tombstone |
 | [floor-hides-tombstone-in-other-partition](floor-hides-tombstone-in-other-partition.md) | A deleted key comes back when a size or `DeleteRecords` hides its tombstone, and its value is in another partition |
 | [forced-trim-past-every-sample-resets-commits](forced-trim-past-every-sample-resets-commits.md) | A forced trim almost to the log's end, or a recovery that lost all stored counts, put Kafka commits out of range that had lost nothing |
 | [fourth-held-purge-with-retention-bytes-erases](fourth-held-purge-with-retention-bytes-erases.md) | If a topic has `retention.bytes`, librdkafka's held deletion of all records erases newer ones, although it was repeated meanwhile |

@@ -376,7 +376,8 @@ public final class ReaderBuilder {
                         .thenCompose(found -> found < bounds.start()
                                 ? CompletableFuture.completedFuture(bounds.check(position, kept.clearOfTrim()))
                                 : Weft.start(home.loop(), ResumePoint.mayPassTombstones(home, floors, position, given))
-                                        .thenApply(stays -> stays ? position : Math.max(position, Math.min(found, end))));
+                                        .thenApply(
+                                                stays -> stays ? position : Math.max(position, Math.min(found, end))));
         // Should the group be deleted just now, a start that has been trimmed still fails, at the first poll.
         return hasPosition(options.group())
                 .thenCompose(has ->
