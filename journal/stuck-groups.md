@@ -20,3 +20,23 @@ Names and times are not recorded. A heartbeat brings them back within 250 ms of 
 message that a handler is shown. A commit counts if it differs from the last, which spares a program of 0.5 that works through a large poll and commits as it goes. An event loop polls only when it is woken, so the heartbeat wakes it once it has been idle for a second.
 
 **A wrong guess.** Every dropped member was at first made to wait for a poll before it joined again. Two fault tests showed that programs can see the difference after a mere pause. Now only a member waits that was dropped while its lease held.
+
+## Counting deliveries
+
+A crashed member cannot say what it had been handed. The options were weighed against one loop: set a message aside once its count is 3, and commit after each poll.
+
+| Option | Verdict |
+| --- | --- |
+| Count, for each slot, the owners since its last commit | Free, but all of a backlog gets the poison message's count, and the loop sets it all aside |
+| Heartbeats report what has been handed over | A poison message kills its worker long before the next heartbeat |
+| Take a crash as one delivery of all up to the log's end, and count exactly only after one | On by default at no cost to a healthy group. But fresh messages are reported as repeats, and after two crashes a member that never asked for counts crawls through its backlog |
+| **The member has each poll counted before it returns** | Chosen. It is exact, and costs a round trip for each poll, so it is an option |
+
+A count for each poll would still rise for all that come with the poison message. So a message that has come twice comes alone. Doing that from the first repeat would make every ordinary crash cost two round trips for each uncommitted message.
+
+The window is of positions, since the reader cannot see ahead without expanding batches. A limit of *n* messages is therefore a limit of *n* positions. A wider window would count messages that the poll does not return.
+
+## Skipping
+
+Moving the slot's commit past the message would pass the slot's earlier uncommitted messages too. So the group records the one position, and members leave it out. The shard does not know the message's slot, and keeps the position until all slots are past it.
+A position beyond the log's end is refused, since a typing mistake would drop a message that nobody has seen. A recovery that gives positions out again drops the skips among them.

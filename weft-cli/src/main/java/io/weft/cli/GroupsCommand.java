@@ -35,6 +35,7 @@ import picocli.CommandLine.Parameters;
             GroupsCommand.ListAll.class,
             GroupsCommand.Describe.class,
             GroupsCommand.Evict.class,
+            GroupsCommand.Skip.class,
             GroupsCommand.Reset.class,
             GroupsCommand.Delete.class
         })
@@ -191,6 +192,39 @@ final class GroupsCommand {
                     .filter(meant)
                     .map(GroupInfo.Member::id)
                     .toList();
+        }
+    }
+
+    @Command(
+            name = "skip",
+            description = "Has a group pass over one message. It moves no commit, and the group may be running.")
+    static final class Skip implements Callable<Integer> {
+        @Mixin
+        private ServerOptions server = new ServerOptions();
+
+        @Mixin
+        private Name group = new Name();
+
+        @Parameters(index = "1", paramLabel = "POSITION", description = "The message's position.")
+        private long position;
+
+        @Override
+        public Integer call() {
+            String name = group.checked();
+            UsageException.require(position >= 0, "a position is 0 or more");
+            try (Weft weft = server.connect()) {
+                GroupInfo known = weft.groups().describe(name);
+                if (position < known.position().orElse(0)) {
+                    throw new IllegalStateException("group " + name + " has committed past " + position
+                            + " already: it is at " + known.position().getAsLong());
+                }
+                weft.groups().skip(name, position);
+                if (known.members().stream()
+                        .anyMatch(member -> member.activity().isEmpty())) {
+                    System.err.println("weft: some members seem to use the client of release 0.5, which skips nothing");
+                }
+            }
+            return 0;
         }
     }
 

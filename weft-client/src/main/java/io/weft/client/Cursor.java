@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class Cursor implements MessageView {
     private static final int BATCHES_AHEAD = 32;
 
+    /** Of the current message. */
+    int earlierDeliveries = Receipt.UNCOUNTED;
+
     private final BatchReader batch = new BatchReader();
     private final BufferView keyView = new BufferView();
     private final BufferView valueView = new BufferView();
@@ -191,7 +194,7 @@ final class Cursor implements MessageView {
 
     @Override
     public Receipt receipt() {
-        return new Receipt(owned.pass(), position + 1);
+        return new Receipt(owned.pass(), position + 1, earlierDeliveries);
     }
 
     @Override

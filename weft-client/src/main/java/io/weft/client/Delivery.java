@@ -2,6 +2,7 @@ package io.weft.client;
 
 import io.weft.client.read.AcceptedLosses;
 import io.weft.client.read.AssignedSlots;
+import io.weft.client.read.DeliveryCounts;
 import io.weft.client.read.FirstDeliveries;
 import io.weft.client.read.Floors;
 import io.weft.client.read.Floors.Fate;
@@ -12,6 +13,7 @@ import io.weft.client.read.ReadFailure;
 import io.weft.protocol.group.PassedFloors;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hands a reader's application the messages that have arrived, and are in its share and not hidden.
@@ -25,6 +27,7 @@ record Delivery(
         Floors floors,
         AcceptedLosses accepted,
         FirstDeliveries first,
+        @Nullable DeliveryCounts counts,
         LongConsumer onLost) {
     /** A poll returns once it has gone through about this much of the log, or has copied as much, even if there is more. */
     static final int POLL_BYTES = 4 << 20;
@@ -48,7 +51,8 @@ record Delivery(
                 } else if (fate == Fate.LOST) {
                     break;
                 } else if (fate == Fate.KEPT) {
-                    if (!first.admitsAll() && !first.admits(cursor.topic(), cursor.position())) {
+                    if ((!first.admitsAll() && !first.admits(cursor.topic(), cursor.position()))
+                            || !isCounted(count == 0 ? maxMessages : 0)) {
                         count = count == 0 ? HELD : count;
                         break;
                     }
@@ -86,6 +90,18 @@ record Delivery(
             }
             new Bounds(bounds.start(), bounds.end()).check(outside.position(), bounds.clearOfTrim());
         }
+    }
+
+    /** For how long the next message has been {@link #HELD}. */
+    long heldNs() {
+        return counts != null && counts.isWaiting() ? counts.heldNs() : first.heldNs();
+    }
+
+    private boolean isCounted(int room) {
+        if (counts != null) {
+            cursor.earlierDeliveries = counts.take(cursor.slot(), cursor.position(), room);
+        }
+        return counts == null || cursor.earlierDeliveries != DeliveryCounts.HELD;
     }
 
     private Fate fate(long hiddenEnd) {

@@ -15,6 +15,7 @@ import io.weft.protocol.group.GroupMessages.ListGroups;
 import io.weft.protocol.group.GroupMessages.Offset;
 import io.weft.protocol.group.GroupMessages.ReadFence;
 import io.weft.protocol.group.GroupMessages.ResetGroup;
+import io.weft.protocol.group.GroupMessages.SkipMessage;
 import io.weft.protocol.group.PassedFloors;
 import io.weft.protocol.group.PresenceMessages.DescribeMembers;
 import io.weft.protocol.group.PresenceMessages.MemberReport;
@@ -102,6 +103,38 @@ public final class Groups {
 
     public CompletableFuture<Void> evictAsync(String group, long member) {
         return ask(new LeaveGroup(checkName(group), member)).thenAccept(done -> {});
+    }
+
+    /**
+     * Has a group pass over the message at one position. Its members hear of that within a moment, and no commit moves, so all other
+     * uncommitted messages still arrive. It holds until the group has committed past it or is reset. Clients of release 0.5 do not heed it.
+     *
+     * @throws WeftException if the log has no such position yet
+     */
+    public void skip(String group, long position) {
+        weft.await(skipAsync(group, position));
+    }
+
+    public CompletableFuture<Void> skipAsync(String group, long position) {
+        Bounds.checkPosition(position);
+        return turns.take(
+                checkName(group),
+                () -> log.boundsAsync().thenCompose(bounds -> {
+                    if (position >= bounds.end()) {
+                        throw new WeftException(
+                                Failure.Code.INVALID,
+                                "there is no message at " + position + ": the log ends before " + bounds.end());
+                    }
+                    return change(revision -> new SkipMessage(group, position, revision));
+                }));
+    }
+
+    /** The positions that a group {@linkplain #skip skips}, in order. */
+    public CompletableFuture<List<Long>> skippedAsync(String group) {
+        return askIfUpgraded(new DescribeMembers(checkName(group)))
+                .thenApply(answer -> answer.stream()
+                        .flatMap(reports -> Arrays.stream(reports.skipped()).boxed())
+                        .toList());
     }
 
     /** How many of its own messages a group has not committed. Empty if it has neither a position nor Kafka's offsets. */

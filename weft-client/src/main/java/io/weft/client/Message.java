@@ -65,6 +65,15 @@ public record Message(
         return Slots.ofRouting(routing);
     }
 
+    /**
+     * How often its group has handed it out before, to any member that {@linkplain ReaderBuilder#countDeliveries counts}.
+     *
+     * @throws IllegalStateException if its reader does not count
+     */
+    public int earlierDeliveries() {
+        return receipt.earlierDeliveries();
+    }
+
     @Override
     public boolean equals(@Nullable Object other) {
         return other instanceof Message message

@@ -47,6 +47,11 @@ public interface MessageView {
         return Slots.ofRouting(routing());
     }
 
+    /** See {@link Message#earlierDeliveries}. */
+    default int earlierDeliveries() {
+        return receipt().earlierDeliveries();
+    }
+
     /** It stays valid. */
     Receipt receipt();
 

@@ -2,6 +2,7 @@ package io.weft.client;
 
 import io.weft.client.read.AcceptedLosses;
 import io.weft.client.read.AssignedSlots;
+import io.weft.client.read.DeliveryCounts;
 import io.weft.client.read.FirstDeliveries;
 import io.weft.client.read.Floors;
 import io.weft.client.read.Inbox;
@@ -80,7 +81,9 @@ public final class Reader implements AutoCloseable {
         this.polls = new PollWatch(member);
         this.membership = options.group().isEmpty() ? null : new Membership(home, options, polls, inbox, until);
         FirstDeliveries first = new FirstDeliveries(home, owned, accepted, floors, membership);
-        this.delivery = new Delivery(inbox, cursor, owned, floors, accepted, first, this::onLost);
+        DeliveryCounts counts =
+                membership != null && member.counts() ? new DeliveryCounts(home, inbox, owned, membership) : null;
+        this.delivery = new Delivery(inbox, cursor, owned, floors, accepted, first, counts, this::onLost);
         this.supply = new Supply(home, options, delivery, membership, until);
         this.seeker = new Seeker(delivery, supply);
         this.commits =
@@ -428,6 +431,7 @@ public final class Reader implements AutoCloseable {
         if (membership == null || next == null) {
             return;
         }
+        owned.skip(membership.skipped());
         Slots lost = owned.lostBy(next);
         announcer.lose(lost);
         owned.disown(lost);

@@ -45,6 +45,7 @@ public final class ReaderBuilder {
     private long pollTimeoutNs = Duration.ofMinutes(5).toNanos();
     private String memberName;
     private String host = "";
+    private boolean counts;
     private LongSupplier clientIdleNs = () -> 0;
     private RelayUse relays = RelayUse.IF_SHARED;
     private int bufferBytes = 64 << 20;
@@ -135,6 +136,16 @@ public final class ReaderBuilder {
     public ReaderBuilder pollTimeout(Duration timeout) {
         check(timeout.compareTo(Duration.ofSeconds(1)) >= 0, "pollTimeout must be at least 1 s");
         this.pollTimeoutNs = TimeUnit.NANOSECONDS.convert(timeout);
+        return this;
+    }
+
+    /**
+     * Has its group count each message before a poll returns it, so that {@link Message#earlierDeliveries} can tell of a poison
+     * message. One that has been handed out twice comes in a poll of its own. It is off by default, since each poll then waits for the
+     * group as a commit does: turn it on where a message can fail the work again and again. journal/stuck-groups.md has the figures.
+     */
+    public ReaderBuilder countDeliveries() {
+        this.counts = true;
         return this;
     }
 
@@ -280,6 +291,7 @@ public final class ReaderBuilder {
     CompletableFuture<Reader> openAsync(ReadLoop home, boolean asStored) {
         check(!shared || !group.isEmpty(), "sharedByKey needs a group");
         check(key == null || group.isEmpty(), "a group reads every key: leave out key or group");
+        check(!counts || !group.isEmpty(), "countDeliveries needs a group");
         check(listener == null || !group.isEmpty(), "a listener needs a group");
         check(group.isEmpty() || slots.equals(Slots.ALL), "a group divides the keys itself: use sharedByKey");
         ReadOptions options = new ReadOptions(
@@ -295,7 +307,7 @@ public final class ReaderBuilder {
                 key,
                 endMoves,
                 readScope);
-        MemberOptions member = new MemberOptions(memberName, host, pollTimeoutNs, clientIdleNs);
+        MemberOptions member = new MemberOptions(memberName, host, pollTimeoutNs, clientIdleNs, counts);
         Start first = from;
         boolean kept = fromKept;
         PassedFloors given = filesFirst ? PassedFloors.NOT_EVEN_TOMBSTONES : passed;

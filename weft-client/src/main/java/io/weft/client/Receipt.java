@@ -10,13 +10,21 @@ import java.util.Set;
  * <p>Any thread may keep one, for as long as it likes. Only the reader that gave it takes it.
  */
 public final class Receipt {
+    static final int UNCOUNTED = -1;
+
     /** That of a message which no reader has returned. */
     static final Receipt NONE = new Receipt(Pass.NONE, 0);
 
     private final Pass pass;
     private final long position;
+    private final int earlierDeliveries;
 
     Receipt(Pass pass, long position) {
+        this(pass, position, UNCOUNTED);
+    }
+
+    Receipt(Pass pass, long position, int earlierDeliveries) {
+        this.earlierDeliveries = earlierDeliveries;
         this.pass = pass;
         this.position = position;
     }
@@ -29,6 +37,13 @@ public final class Receipt {
     /** The slots that the reader had. */
     public Set<Integer> slots() {
         return SlotAnnouncer.toSet(pass.slots());
+    }
+
+    int earlierDeliveries() {
+        if (earlierDeliveries == UNCOUNTED) {
+            throw new IllegalStateException("its reader does not count deliveries: open it with countDeliveries()");
+        }
+        return earlierDeliveries;
     }
 
     Pass pass() {

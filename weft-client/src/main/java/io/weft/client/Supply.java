@@ -108,7 +108,7 @@ final class Supply {
         if (membership == null) {
             return Long.MAX_VALUE;
         }
-        long waitedNs = noting ? delivery.first().heldNs() : membership.unansweredNs();
+        long waitedNs = noting ? delivery.heldNs() : membership.unansweredNs();
         long leftNs = options.stallTimeoutNs() - waitedNs;
         if (leftNs < 0 && (leaseless || noting || owned.slots().isEmpty())) {
             throw Groups.unanswered(options.group(), waitedNs);

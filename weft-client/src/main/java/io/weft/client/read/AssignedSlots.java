@@ -3,6 +3,7 @@ package io.weft.client.read;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages.Assignment;
 import io.weft.protocol.group.GroupMessages.Progress;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
@@ -36,6 +37,7 @@ public final class AssignedSlots {
     private Pass pass = new Pass(this, 0, Slots.NONE, floors);
     private Slots slots;
     private Slots lost = Slots.NONE;
+    private long[] skipped = {};
     private @Nullable Assignment assignment;
 
     public AssignedSlots(Slots slots) {
@@ -52,7 +54,13 @@ public final class AssignedSlots {
     }
 
     public boolean wants(int routing, long position) {
-        return position >= floors[Slots.ofRouting(routing)];
+        return position >= floors[Slots.ofRouting(routing)]
+                && (skipped.length == 0 || Arrays.binarySearch(skipped, position) < 0);
+    }
+
+    /** From now on it wants none of these positions, which are in order. */
+    public void skip(long[] positions) {
+        skipped = positions;
     }
 
     public Pass pass() {

@@ -73,6 +73,7 @@ public final class FirstDeliveries {
         }
         heldSinceNs = noting == null ? home.loop().nowNs() : heldSinceNs;
         noting = Objects.requireNonNull(membership)
+                .notes
                 .note(
                         Objects.requireNonNull(owned.assignment()),
                         accepted.noteFor(owned.slots(), owned::doneTo, created));

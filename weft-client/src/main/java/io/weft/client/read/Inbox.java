@@ -19,6 +19,7 @@ public final class Inbox {
     private @Nullable CompletableFuture<Void> firstsRoom;
 
     private int round;
+    private long takenEnd;
     private @Nullable ReadFailure failure;
     private @Nullable ReadFailure groupFailure;
     private @Nullable Assignment assignment;
@@ -146,7 +147,22 @@ public final class Inbox {
             return null;
         }
         firstsRoom = null;
+        takenEnd = chunks.isEmpty() ? takenEnd : chunks.element().endPosition();
         return chunks.poll();
+    }
+
+    /** The end of the chunk that was taken last, and of as many further ones as fit in some bytes. */
+    synchronized long endWithin(int bytes) {
+        long end = takenEnd;
+        long left = bytes;
+        for (ReadChunk chunk : chunks) {
+            left -= chunk.bytes();
+            if (left < 0) {
+                break;
+            }
+            end = chunk.endPosition();
+        }
+        return end;
     }
 
     /** Why nothing more will come, once no chunk lies before that. */

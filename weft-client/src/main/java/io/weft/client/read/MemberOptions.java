@@ -8,4 +8,4 @@ import java.util.function.LongSupplier;
  * @param host empty for the address that its node sees
  * @param clientIdleNs for how long the client of a gateway has done nothing
  */
-public record MemberOptions(String name, String host, long pollTimeoutNs, LongSupplier clientIdleNs) {}
+public record MemberOptions(String name, String host, long pollTimeoutNs, LongSupplier clientIdleNs, boolean counts) {}

@@ -16,7 +16,6 @@ import io.weft.protocol.group.GroupMessages.Joined;
 import io.weft.protocol.group.GroupMessages.KeepMember;
 import io.weft.protocol.group.GroupMessages.LeaveGroup;
 import io.weft.protocol.group.GroupMessages.News;
-import io.weft.protocol.group.GroupMessages.NoteDelivery;
 import io.weft.protocol.group.GroupMessages.Progress;
 import io.weft.protocol.group.GroupMessages.ReleaseSlots;
 import io.weft.protocol.group.PassedFloors;
@@ -34,7 +33,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Any thread may call the public methods. The calls that they return are to be started on the loop.
  */
 public final class Membership {
-    private static final long MAX_BEAT_NS = 250_000_000;
+    static final long MAX_BEAT_NS = 250_000_000;
 
     private static final long LEAVE_TIMEOUT_NS = 3_000_000_000L;
     private static final long NOT_ASKING = Long.MIN_VALUE;
@@ -60,6 +58,7 @@ public final class Membership {
     private final PollWatch polls;
     private final Inbox inbox;
     private final MemberSteps steps;
+    final DeliveryNotes notes;
     private final long until;
     private long start;
     private long member;
@@ -80,6 +79,7 @@ public final class Membership {
     private volatile long askedNs = NOT_ASKING;
 
     private volatile long readScope = Principal.UNKNOWN_SCOPE;
+    private volatile long[] skipped = {};
     private boolean describing;
     private volatile boolean groupHasFinished;
 
@@ -97,9 +97,6 @@ public final class Membership {
     /** That of the application's last commit. It belongs to the application's thread. */
     private List<Progress> lastProgress = List.of();
 
-    /** What the group could not be told of handed messages, since an upgrade had not ended. */
-    private long owedHandedTo;
-
     /** A commit replaces what an earlier one stores, and fares as that would, if both agree in all of this. */
     private record Subject(long member, long generation, Slots slots, boolean check) {}
 
@@ -112,6 +109,8 @@ public final class Membership {
         this.timeoutNs = options.sessionTimeoutMs() * 1_000_000L;
         this.inbox = inbox;
         this.steps = new MemberSteps(loop, ReadLoop.TIMEOUT_NS);
+        this.notes = new DeliveryNotes(
+                home, options.group(), inbox, steps, () -> ++sequence, () -> leaving, beatTimeoutNs());
     }
 
     /** Completes once the first assignment is in the inbox. {@code newGroupStart} counts only if the group is new. */
@@ -168,22 +167,9 @@ public final class Membership {
                 steps.add(subject, after(losses, check ? ifInLog(progress, store) : store), onDone, onFailure);
     }
 
-    /** Completes with the note's position, or after a pause with 0 if it failed. Reading does not wait for an upgrade's end. */
-    CompletableFuture<Long> note(Assignment under, FirstDeliveries.Note note) {
-        CompletableFuture<Long> noted = new CompletableFuture<>();
-        LongConsumer end = handedTo -> {
-            noted.complete(handedTo);
-            inbox.signal();
-        };
-        loop.execute(() -> send(under, note, done -> end.accept(note.handedTo()), failure -> {
-            if (failure.equals(Request.TOO_NEW)) {
-                owe(note.handedTo());
-                end.accept(note.handedTo());
-            } else {
-                loop.schedule(MAX_BEAT_NS, () -> end.accept(0));
-            }
-        }));
-        return noted;
+    /** The positions that its group skips. They are known before the assignment that brings them is in the inbox. */
+    public long[] skipped() {
+        return skipped;
     }
 
     /** Says that the application has stopped reading an assignment's revoked slots. */
@@ -250,40 +236,6 @@ public final class Membership {
                         .above(lowest)
                         .forGroup()
                         .equals(losses.passed().forGroup());
-    }
-
-    private void send(Assignment under, FirstDeliveries.Note note, Consumer<Done> onDone, Consumer<Failure> onFailure) {
-        MemberSteps.Action step = (leftNs, onReply, onRefusal) -> home.client()
-                .ask(
-                        new NoteDelivery(
-                                options.group(),
-                                under.member(),
-                                ++sequence,
-                                under.generation(),
-                                note.handedTo(),
-                                note.slots(),
-                                note.sought(),
-                                note.tombstones().forGroup()),
-                        beatTimeoutNs(),
-                        onReply,
-                        onRefusal);
-        steps.add(null, step, onDone, onFailure);
-    }
-
-    private void owe(long handedTo) {
-        owedHandedTo = Math.max(owedHandedTo, handedTo);
-    }
-
-    private void sendOwedNote() {
-        long owed = owedHandedTo;
-        if (owed > 0 && latest != null && !leaving) {
-            owedHandedTo = 0;
-            send(
-                    latest,
-                    new FirstDeliveries.Note(owed, Slots.NONE, Slots.NONE, PassedFloors.NONE),
-                    done -> {},
-                    failure -> owe(owed));
-        }
     }
 
     /** A report that fails, as all do until an upgrade has ended, is made again after the next heartbeat. */
@@ -371,7 +323,7 @@ public final class Membership {
                 options.group(), member, options.shared(), options.topics(), start, options.sessionTimeoutMs(), 0);
         Consumer<Joined> onReply = joined -> {
             readScope = joined.readScope();
-            hear(sentNs, new News(Objects.requireNonNull(joined.assignment())));
+            hear(sentNs, new News(Objects.requireNonNull(joined.assignment()), joined.skipped()));
             onJoined.run();
         };
         GuardedChange.of(
@@ -420,6 +372,7 @@ public final class Membership {
     private void hear(long sentNs, News news) {
         Assignment assignment = news.assignment();
         askedNs = NOT_ASKING;
+        skipped = assignment == null ? skipped : news.skipped();
         // An assignment that must wait may take slots away, so it renews no lease.
         if (assignment == null || inbox.assign(assignment)) {
             latest = assignment == null ? latest : assignment;
@@ -437,7 +390,7 @@ public final class Membership {
             askIfGroupHasFinished();
         }
         reportFinish();
-        sendOwedNote();
+        notes.sendOwed(latest);
         beatLater();
     }
 

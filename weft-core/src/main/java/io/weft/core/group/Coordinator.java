@@ -13,6 +13,7 @@ import io.weft.protocol.group.GroupMessages.Change;
 import io.weft.protocol.group.GroupMessages.CommitOffsets;
 import io.weft.protocol.group.GroupMessages.CommitPassing;
 import io.weft.protocol.group.GroupMessages.CommitSlots;
+import io.weft.protocol.group.GroupMessages.CountHandout;
 import io.weft.protocol.group.GroupMessages.DeleteGroup;
 import io.weft.protocol.group.GroupMessages.DescribeGroup;
 import io.weft.protocol.group.GroupMessages.Fence;
@@ -30,6 +31,7 @@ import io.weft.protocol.group.GroupMessages.ReadFence;
 import io.weft.protocol.group.GroupMessages.ReleaseSlots;
 import io.weft.protocol.group.GroupMessages.ResetGroup;
 import io.weft.protocol.group.GroupMessages.ShareFences;
+import io.weft.protocol.group.GroupMessages.SkipMessage;
 import io.weft.protocol.group.PresenceMessages.DescribeMembers;
 import io.weft.protocol.group.PresenceMessages.Presence;
 import io.weft.protocol.net.Reply;
@@ -133,6 +135,8 @@ public final class Coordinator implements Tenant<GroupTable> {
         route(routes, lane, FinishMember.class, members::finish);
         route(routes, lane, LeaveGroup.class, members::leave);
         route(routes, lane, DescribeMembers.class, members::describe);
+        route(routes, lane, CountHandout.class, members::count);
+        route(routes, lane, SkipMessage.class, Coordinator::skip);
         route(routes, lane, ResetGroup.class, this::reset);
         route(routes, lane, DeleteGroup.class, Coordinator::delete);
         route(routes, lane, CommitOffsets.class, Coordinator::commitOffsets);
@@ -204,6 +208,27 @@ public final class Coordinator implements Tenant<GroupTable> {
         KafkaUse.checkMayGetPosition(reset.group(), existingOrNew(bucket, reset.group()));
         GroupQuota.check(bucket, asked, List.of(), reset.passed());
         return recordIf(existingOrNew(bucket, reset.group()).changedAt() <= reset.revision(), bucket, reset);
+    }
+
+    private static Attempt skip(Owned<GroupTable> bucket, SkipMessage skip) {
+        Group group = existing(bucket, skip.group());
+        if (group.lowestPosition() == GroupMessages.NO_POSITION) {
+            throw new Refusal(
+                    Failure.Code.INVALID,
+                    "group " + skip.group()
+                            + " has only named offsets. For Kafka's consumers, use `kafka-consumer-groups --reset-offsets`");
+        }
+        if (skip.position() < group.lowestPosition() || group.uncommitted.skips(skip.position())) {
+            return new Attempt(skip.mayTakeEffect(), bucket.state().revision());
+        }
+        if (group.uncommitted.skipped().length >= Uncommitted.MAX_SKIPPED) {
+            throw new Refusal(
+                    Failure.Code.FULL,
+                    "group " + skip.group() + " skips " + Uncommitted.MAX_SKIPPED
+                            + " messages, the limit: let it commit past some first");
+        }
+        GroupQuota.checkGrowth(bucket, skip.group(), Uncommitted.SKIP_BYTES);
+        return recordIf(group.resetAt() <= skip.revision(), bucket, skip);
     }
 
     private static Attempt delete(Owned<GroupTable> bucket, DeleteGroup delete) {

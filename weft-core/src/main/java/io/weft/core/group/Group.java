@@ -10,6 +10,7 @@ import io.weft.protocol.group.GroupMessages.Assignment;
 import io.weft.protocol.group.GroupMessages.CommitOffsets;
 import io.weft.protocol.group.GroupMessages.CommitPassing;
 import io.weft.protocol.group.GroupMessages.CommitSlots;
+import io.weft.protocol.group.GroupMessages.CountHandout;
 import io.weft.protocol.group.GroupMessages.GroupState;
 import io.weft.protocol.group.GroupMessages.JoinGroup;
 import io.weft.protocol.group.GroupMessages.NoteDelivery;
@@ -49,6 +50,7 @@ final class Group {
     private static final int TOPIC_BYTES = 48;
 
     final Roster roster;
+    final Uncommitted uncommitted = new Uncommitted();
 
     private final SortedMap<String, Offset> offsets = new TreeMap<>();
     /** For each offset, the revision that stored it. */
@@ -139,7 +141,7 @@ final class Group {
 
     /** At least its size when it is saved. */
     int bytes() {
-        return FIXED_BYTES + variableBytes;
+        return FIXED_BYTES + variableBytes + uncommitted.bytes();
     }
 
     /** How much it would grow, at most. */
@@ -151,7 +153,7 @@ final class Group {
         return bytes;
     }
 
-    /** About what it takes on the heap. Only joins, and changes that store named offsets or marks, make that grow. */
+    /** About what it takes on the heap. Only joins, and changes that store named offsets, marks, skips or counts, make that grow. */
     int memoryBytes() {
         int tables = roster.tableBytes() + positions.length * Long.BYTES;
         return OBJECT_BYTES
@@ -159,7 +161,7 @@ final class Group {
                 + MEMBER_BYTES * members().size()
                 + OFFSET_BYTES * offsets.size()
                 + TOPIC_BYTES * topics.size()
-                + Character.BYTES * variableBytes;
+                + Character.BYTES * (variableBytes + uncommitted.bytes());
     }
 
     /** How much {@link #memoryBytes} would grow, at most. */
@@ -200,6 +202,10 @@ final class Group {
     /** The lowest revision that a join must name. One on the present terms overwrites nothing that other members have done. */
     long joinableFrom(JoinGroup join) {
         return roster.isShared() == join.shared() && !changesTopics(join) ? resetAt : Math.max(resetAt, leftAt);
+    }
+
+    long resetAt() {
+        return resetAt;
     }
 
     /** Comes before every change. */
@@ -268,6 +274,9 @@ final class Group {
     }
 
     void join(JoinGroup join) {
+        if (changesTopics(join)) {
+            uncommitted.onTopicsChanged();
+        }
         takenBack(join).stream().filter(mark -> Dropped.clears(join, mark)).forEach(this::remove);
         dropped(join).stream()
                 .filter(mark -> !offsets.containsKey(mark.name()))
@@ -292,6 +301,17 @@ final class Group {
     void commit(CommitSlots commit) {
         roster.onStep(commit.member(), commit.sequence());
         Progress.copy(commit.progress(), positions);
+        uncommitted.onCommitted(positions);
+    }
+
+    void count(CountHandout count) {
+        roster.onStep(count.member(), count.sequence());
+        uncommitted.count(count.handout());
+    }
+
+    void skip(long position) {
+        uncommitted.skip(position);
+        roster.announce();
     }
 
     void commit(CommitPassing passing) {
@@ -325,6 +345,7 @@ final class Group {
         setMarks(passed);
         Arrays.fill(positions, position);
         resetAt = changedAt;
+        uncommitted.cutAt(0);
         List.copyOf(offsets.values()).stream()
                 .filter(Dropped::isMark)
                 .forEach(mark -> setOffset(Dropped.afterReset(mark, position), changedAt));
@@ -343,6 +364,7 @@ final class Group {
 
     /** Brings back to a position all that is beyond it, and Kafka's offsets to the highest of their topics. */
     void cutAt(long position, ToLongFunction<String> highestOffset) {
+        uncommitted.cutAt(position);
         Arrays.setAll(positions, slot -> Math.min(position, positions[slot]));
         LogOffsets.lowered(offsets.values(), position, highestOffset).forEach(offset -> setOffset(offset, changedAt));
     }

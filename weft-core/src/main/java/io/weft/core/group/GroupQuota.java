@@ -41,6 +41,15 @@ final class GroupQuota {
         }
     }
 
+    /** For what an existing group keeps of {@link Uncommitted} messages. */
+    static void checkGrowth(Owned<GroupTable> bucket, String name, int bytes) {
+        Refusal refusal =
+                refusal(bucket, name, bucket.state().existingOrNew(name).user, bytes, Character.BYTES * bytes);
+        if (refusal != null) {
+            throw refusal;
+        }
+    }
+
     static boolean fits(Owned<GroupTable> bucket, String name, List<Offset> marks) {
         return refusal(bucket, name, 0, false, List.of(), marks) == null;
     }
@@ -50,6 +59,12 @@ final class GroupQuota {
         Group group = bucket.state().existingOrNew(name);
         boolean isNew = bucket.state().get(name) == null;
         int growth = group.growthBytes(topics, offsets) + (isNew ? group.bytes() : 0);
+        int memory = group.memoryGrowthBytes(join, topics, offsets) + (isNew ? GroupTable.memoryBytes(name, group) : 0);
+        return refusal(bucket, name, user, growth, memory);
+    }
+
+    private static @Nullable Refusal refusal(Owned<GroupTable> bucket, String name, long user, int growth, int memory) {
+        boolean isNew = bucket.state().get(name) == null;
         Group table = bucket.state().get(KafkaGroups.PARTITION_COUNTS);
         int tableBytes = table == null ? 0 : table.bytes();
         Reserve.Claim claim = new Reserve.Claim(user != 0, bucket.state().bytesOf(user), growth);
@@ -61,7 +76,6 @@ final class GroupQuota {
                     Failure.Code.FULL,
                     "there is no room for group " + name + " to grow: delete groups or offsets that are not in use");
         }
-        int memory = group.memoryGrowthBytes(join, topics, offsets) + (isNew ? GroupTable.memoryBytes(name, group) : 0);
         if (memory > 0
                 && !bucket.hasMemory(
                         memory, isNew && !GroupMessages.isReserved(name) ? NEW_GROUPS_PERCENT : 100, user)) {

@@ -11,6 +11,7 @@ import io.weft.protocol.group.GroupMessages.Change;
 import io.weft.protocol.group.GroupMessages.CommitOffsets;
 import io.weft.protocol.group.GroupMessages.CommitPassing;
 import io.weft.protocol.group.GroupMessages.CommitSlots;
+import io.weft.protocol.group.GroupMessages.CountHandout;
 import io.weft.protocol.group.GroupMessages.DeleteGroup;
 import io.weft.protocol.group.GroupMessages.FinishMember;
 import io.weft.protocol.group.GroupMessages.JoinGroup;
@@ -20,6 +21,7 @@ import io.weft.protocol.group.GroupMessages.OwnGroup;
 import io.weft.protocol.group.GroupMessages.ReleaseSlots;
 import io.weft.protocol.group.GroupMessages.ResetGroup;
 import io.weft.protocol.group.GroupMessages.ShareFences;
+import io.weft.protocol.group.GroupMessages.SkipMessage;
 import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.MalformedException;
@@ -88,7 +90,8 @@ public final class GroupTable implements Tenant.State<GroupTable> {
     record Extras(
             boolean sharesFences,
             List<FinishMember> finished,
-            @Added List<OwnGroup> owned) {}
+            @Added List<OwnGroup> owned,
+            @Added List<Uncommitted.Saved> uncommitted) {}
 
     static byte[] encode(Change change) {
         ByteBuf out = Unpooled.buffer().writeByte(VERSION);
@@ -234,6 +237,10 @@ public final class GroupTable implements Tenant.State<GroupTable> {
             group.roster.finish(finish);
         } else if (change instanceof NoteDelivery note) {
             group.note(note);
+        } else if (change instanceof CountHandout count) {
+            group.count(count);
+        } else if (change instanceof SkipMessage skip) {
+            group.skip(skip.position());
         } else if (change instanceof LeaveGroup leave) {
             group.leave(leave.member());
             leftAt = leftAt == null ? new long[LEAVE_MARKS] : leftAt;
@@ -269,7 +276,9 @@ public final class GroupTable implements Tenant.State<GroupTable> {
                 dropped.add(name);
             } else {
                 group.beginChange(++revision);
+                addMemory(name, -1);
                 group.cutAt(position, highestOffset);
+                addMemory(name, 1);
             }
         }
         return dropped;
@@ -286,13 +295,17 @@ public final class GroupTable implements Tenant.State<GroupTable> {
                 .map(entry -> new OwnGroup(entry.getKey(), entry.getValue().user))
                 .filter(own -> own.user() != 0)
                 .toList();
-        boolean hasExtras = deleted.isShared() || !finished.isEmpty() || !owned.isEmpty();
+        List<Uncommitted.Saved> uncommitted = groups.entrySet().stream()
+                .filter(entry -> entry.getValue().uncommitted.bytes() > 0)
+                .map(entry -> entry.getValue().uncommitted.save(entry.getKey()))
+                .toList();
+        boolean hasExtras = deleted.isShared() || !uncommitted.isEmpty() || !finished.isEmpty() || !owned.isEmpty();
         out.writeByte(hasExtras ? EXTRAS_VERSION : PACKED_VERSION);
         out.writeLong(revision).writeLong(deletedAt).writeInt(groups.size());
         groups.forEach((name, group) -> Wire.write(out, Group.Saved.class, group.save(name)));
         deleted.save(out);
         if (hasExtras) {
-            Wire.write(out, Extras.class, new Extras(deleted.isShared(), finished, owned));
+            Wire.write(out, Extras.class, new Extras(deleted.isShared(), finished, owned, uncommitted));
         }
     }
 
@@ -311,6 +324,11 @@ public final class GroupTable implements Tenant.State<GroupTable> {
             Extras extras = Wire.read(in, Extras.class);
             deleted.setShared(extras.sharesFences());
             extras.owned().forEach(own -> apply(encode(own)));
+            for (Uncommitted.Saved saved : extras.uncommitted()) {
+                addMemory(saved.group(), -1);
+                existingOrNew(saved.group()).uncommitted.load(saved);
+                addMemory(saved.group(), 1);
+            }
             for (FinishMember finish : extras.finished()) {
                 GroupMember member = existingOrNew(finish.group()).member(finish.member());
                 if (member == null) {

@@ -8,12 +8,15 @@ import io.weft.core.group.Coordinator.CommitLimited;
 import io.weft.core.group.Coordinator.KeepLimited;
 import io.weft.core.root.Refusal;
 import io.weft.core.shard.Tenant.Owned;
+import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages.Assignment;
 import io.weft.protocol.group.GroupMessages.Change;
 import io.weft.protocol.group.GroupMessages.CommitOffsets;
 import io.weft.protocol.group.GroupMessages.CommitPassing;
 import io.weft.protocol.group.GroupMessages.CommitSlots;
+import io.weft.protocol.group.GroupMessages.CountHandout;
 import io.weft.protocol.group.GroupMessages.FinishMember;
+import io.weft.protocol.group.GroupMessages.Handouts;
 import io.weft.protocol.group.GroupMessages.JoinAt;
 import io.weft.protocol.group.GroupMessages.JoinGroup;
 import io.weft.protocol.group.GroupMessages.Joined;
@@ -23,6 +26,7 @@ import io.weft.protocol.group.GroupMessages.News;
 import io.weft.protocol.group.GroupMessages.NoteDelivery;
 import io.weft.protocol.group.GroupMessages.Offset;
 import io.weft.protocol.group.GroupMessages.ReleaseSlots;
+import io.weft.protocol.group.Handout;
 import io.weft.protocol.group.PassedFloors;
 import io.weft.protocol.group.PresenceMessages.DescribeMembers;
 import io.weft.protocol.group.PresenceMessages.MemberReports;
@@ -38,6 +42,7 @@ import org.slf4j.LoggerFactory;
 final class MemberRequests {
     private static final Logger LOG = LoggerFactory.getLogger(MemberRequests.class);
     private static final Done DONE = new Done();
+    private static final News NO_NEWS = new News(null, new long[0]);
 
     private final LongSupplier logStart;
 
@@ -48,8 +53,8 @@ final class MemberRequests {
     Joined join(Owned<GroupTable> bucket, JoinAt at) {
         Assignment assignment = admit(bucket, at);
         // An earlier copy of the join may have come through a node that gave it other rights.
-        long readScope = existingOrNew(bucket, at.group()).readScope();
-        return new Joined(assignment, bucket.state().revision(), readScope);
+        Group group = existingOrNew(bucket, at.group());
+        return new Joined(assignment, bucket.state().revision(), group.readScope(), group.uncommitted.skipped());
     }
 
     News keep(Owned<GroupTable> bucket, KeepLimited limited) {
@@ -63,7 +68,9 @@ final class MemberRequests {
             record(bucket, new LeaveGroup(keep.group(), keep.member()));
             throw dropped(keep.group());
         }
-        return new News(group.generation() == keep.generation() ? null : group.assignment(keep.member()));
+        return group.generation() == keep.generation()
+                ? NO_NEWS
+                : new News(group.assignment(keep.member()), group.uncommitted.skipped());
     }
 
     Done commit(Owned<GroupTable> bucket, CommitLimited limited) {
@@ -83,9 +90,28 @@ final class MemberRequests {
     }
 
     MemberReports describe(Owned<GroupTable> bucket, DescribeMembers describe) {
-        return new MemberReports(existingOrNew(bucket, describe.group()).members().stream()
-                .flatMap(member -> member.report().stream())
-                .toList());
+        Group group = existingOrNew(bucket, describe.group());
+        return new MemberReports(
+                group.members().stream()
+                        .flatMap(member -> member.report().stream())
+                        .toList(),
+                group.uncommitted.skipped());
+    }
+
+    /** Like a note, it is taken on full disks. */
+    Handouts count(Owned<GroupTable> bucket, CountHandout count) {
+        GroupMember member = heardFrom(bucket, count.group(), count.member());
+        Group group = existing(bucket, count.group());
+        Slots owned = group.roster.ownedSince(count.member(), count.generation());
+        Handout handout = count.handout();
+        if (!handout.slots().without(owned).isEmpty()) {
+            throw keysGone(count.group());
+        }
+        if (count.sequence() > member.sequence && handout.to() > handout.from()) {
+            GroupQuota.checkGrowth(bucket, count.group(), Uncommitted.HANDOUT_BYTES);
+            record(bucket, count);
+        }
+        return new Handouts(group.uncommitted.handoutsOf(owned));
     }
 
     /** Null if the join may be a late copy. */
@@ -124,10 +150,7 @@ final class MemberRequests {
         if (commit.sequence() > member.sequence) {
             Group group = existing(bucket, commit.group());
             if (!group.isCurrent(commit)) {
-                throw new Refusal(
-                        Failure.Code.FENCED,
-                        "some of this reader's keys in group " + commit.group()
-                                + " have gone to another member: poll again to get the new share");
+                throw keysGone(commit.group());
             }
             if (change instanceof CommitSlots) {
                 remove(bucket, commit.group(), OlderMarks.lapsedBy(commit, group, member.logStart));
@@ -194,6 +217,13 @@ final class MemberRequests {
         member.silentTicks = 0;
         member.logStart = Math.min(member.logStart, logStart.getAsLong());
         return member;
+    }
+
+    private static Refusal keysGone(String group) {
+        return new Refusal(
+                Failure.Code.FENCED,
+                "some of this reader's keys in group " + group
+                        + " have gone to another member: poll again to get the new share");
     }
 
     private static Refusal dropped(String group) {

@@ -134,6 +134,11 @@ final class Roster {
         rebalance();
     }
 
+    /** Has every member get its assignment again. With none, the next join does that. */
+    void announce() {
+        generation += members.isEmpty() ? 0 : 1;
+    }
+
     private void rebalance() {
         generation++;
         reshape(SlotTables::whole);

@@ -120,8 +120,13 @@ public final class GroupMessages {
      * With no assignment, the sender is not a member.
      *
      * @param readScope the one that the group has on record
+     * @param skipped the positions that the group {@linkplain SkipMessage skips}, in order
      */
-    public record Joined(@Nullable Assignment assignment, long revision, long readScope) implements Guarded.Answer {
+    public record Joined(
+            @Nullable Assignment assignment,
+            long revision,
+            long readScope,
+            @Added long[] skipped) implements Guarded.Answer {
         @Override
         public boolean made() {
             return assignment != null;
@@ -132,9 +137,10 @@ public final class GroupMessages {
     @Tag(0xBA3C069F)
     public record KeepMember(String group, long member, long generation) implements GroupRequest<News> {}
 
-    /** The member's assignment, if its generation is not the one that it knew. */
+    /** The member's assignment, if its generation is not the one that it knew, and then also the positions that the group skips. */
     @Tag(0x0024FEF3)
-    public record News(@Nullable Assignment assignment) {}
+    public record News(
+            @Nullable Assignment assignment, @Added long[] skipped) {}
 
     /**
      * What one member should read.
@@ -242,6 +248,41 @@ public final class GroupMessages {
         @Override
         public int release() {
             return 5;
+        }
+    }
+
+    /**
+     * Counts messages that a member is about to hand over. It is fenced like a commit. With none it only asks for the counts.
+     */
+    @Sized
+    @Tag(0x2F93C6B1)
+    public record CountHandout(String group, long member, long sequence, long generation, Handout handout)
+            implements GroupRequest<Handouts>, Change {
+        public CountHandout {
+            check(handout.times() == 1);
+        }
+
+        @Override
+        public int release() {
+            return 6;
+        }
+    }
+
+    /** Those that concern a member's slots, with the one that it has just had counted. */
+    public record Handouts(List<Handout> handouts) {}
+
+    /** Has the members pass over one position, until the group has committed past it or is reset. It moves no position. */
+    @Sized
+    @Tag(0x7A35E0D6)
+    public record SkipMessage(String group, long position, long revision)
+            implements GroupRequest<Attempt>, Change, Guarded {
+        public SkipMessage {
+            check(position >= 0);
+        }
+
+        @Override
+        public int release() {
+            return 6;
         }
     }
 

@@ -63,8 +63,11 @@ public final class PresenceMessages {
         }
     }
 
-    /** It lacks clients of release 0.5, and members that have sent no heartbeat since their shard moved. */
-    public record MemberReports(List<MemberReport> members) {}
+    /**
+     * @param members without clients of release 0.5, and members that have sent no heartbeat since their shard moved
+     * @param skipped the positions that they pass over, in order
+     */
+    public record MemberReports(List<MemberReport> members, long[] skipped) {}
 
     @Sized
     public record MemberReport(long member, Presence presence) {}

@@ -34,6 +34,18 @@ class GroupCommandsTest {
     }
 
     @Test
+    void oneMessageIsSkipped() throws IOException {
+        weft.run("groups reset g --to start").expect(0);
+        assertThat(weft.run("groups skip g 3").expect(1).err()).contains("no message at 3");
+        weft.run("groups skip g x").expect(2);
+
+        weft.run("groups skip g 1").expect(0);
+
+        assertThat(weft.run("read --group g").expect(0).lines()).containsExactly("a", "c");
+        assertThat(weft.run("groups skip g 0").expect(1).err()).contains("committed past 0");
+    }
+
+    @Test
     void aMemberIsFoundByItsNameAndEvicted() throws IOException {
         try (Weft client = cluster.connect();
                 Reader hung = client.reader().group("g").memberName("worker-é").open()) {

@@ -2,9 +2,12 @@ package io.weft.testing.product;
 
 import io.weft.testing.product.Removal.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -27,6 +30,14 @@ final class Account {
     private final NavigableMap<Long, Long> gotNs = new TreeMap<>();
 
     private final List<Notice> notices = new ArrayList<>();
+
+    /** How often it has got each position. */
+    private final Map<Long, Integer> times = new HashMap<>();
+
+    private final Set<Long> mayBeSkipped = new HashSet<>();
+
+    /** When each skip was known to be made. */
+    private final Map<Long, Long> skippedNs = new HashMap<>();
 
     private Predicate<Sent> alarms;
     private int storedNotices;
@@ -80,6 +91,36 @@ final class Account {
         });
     }
 
+    /** Its group's count may be too high by the handouts that no poll returned, but never too low. */
+    void onCounted(long position, int earlier) {
+        int got = times.merge(position, 1, Integer::sum) - 1;
+        if (earlier < got) {
+            throw violation("is told of %d earlier deliveries of %d, after %d", earlier, position, got);
+        }
+    }
+
+    /** The first message that it wants and has not got, of those that no later one makes up for. */
+    Optional<Sent> nextToSkip() {
+        return ledger.messages.tailMap(gotNs.isEmpty() ? 0 : gotNs.lastKey() + 1).values().stream()
+                .filter(wants.and(sent -> !TopicOperator.COMPACTED.contains(sent.topic())))
+                .findFirst();
+    }
+
+    void mayMiss(long position) {
+        mayBeSkipped.add(position);
+    }
+
+    void onSkipped(long position) {
+        skippedNs.put(position, stage.world.nowNs());
+    }
+
+    /** A member that has joined since a skip knows of it. */
+    void checkNotSkipped(long position, long openingNs) {
+        if (skippedNs.getOrDefault(position, Long.MAX_VALUE) < openingNs) {
+            throw violation("got %d, which its group skips", position);
+        }
+    }
+
     void onTold(long position, Claim claim, String text) {
         stage.note("%s is told at %d: %s", name, position, text);
         notices.add(new Notice(stage.world.nowNs(), position, claim, text));
@@ -106,7 +147,9 @@ final class Account {
             });
         }
         List<Sent> wanted = ledger.messages.values().stream().filter(wants).toList();
-        wanted.stream().filter(sent -> !gotNs.containsKey(sent.position())).forEach(this::checkMissed);
+        wanted.stream()
+                .filter(sent -> !gotNs.containsKey(sent.position()) && !mayBeSkipped.contains(sent.position()))
+                .forEach(this::checkMissed);
         Set<Removal> told = new HashSet<>();
         for (Notice notice : notices) {
             if (!isTrue(

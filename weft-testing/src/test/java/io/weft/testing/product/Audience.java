@@ -53,6 +53,9 @@ final class Audience {
     void onRecovery(RecoveryPlan plan) {
         boolean setsBack = plan.setBackBuckets().length + plan.emptiedBuckets().length > 0;
 
+        if (setsBack) {
+            groups.clear();
+        }
         followers.removeIf(follower -> setsBack && follower instanceof WeftFollower own && own.isInGroup());
     }
 
@@ -148,6 +151,7 @@ final class Audience {
             followers.add(new WeftFollower(stage, account, kind, filter.andThen(builder -> switch (kind) {
                 case BOOKMARK -> builder;
                 case GROUP -> builder.group(name);
+                case COUNTING -> builder.group(name).countDeliveries();
                 case SHARED -> builder.group(name).sharedByKey();
             })));
         }

@@ -25,6 +25,19 @@ final class GroupOperator {
         });
     }
 
+    void skip() {
+        describeAny().ifPresent(group -> {
+            Account account = audience.groups.get(group.name());
+            account.nextToSkip().map(Sent::position).ifPresent(position -> {
+                account.mayMiss(position);
+                if (operator.command(
+                        "skip " + position + " in " + group.name(), () -> groups().skipAsync(group.name(), position))) {
+                    account.onSkipped(position);
+                }
+            });
+        });
+    }
+
     private Optional<GroupInfo> describeAny() {
         List<GroupInfo> found = new ArrayList<>();
         if (!audience.groups.isEmpty()) {

@@ -100,6 +100,7 @@ public final class ProductSimulation {
                         operator::forceTrim,
                         backups::begin,
                         groups::evict,
+                        groups::skip,
                         audience::addAny)
                 .filter(command -> stage.random.nextBoolean())
                 .forEach(commands::add);

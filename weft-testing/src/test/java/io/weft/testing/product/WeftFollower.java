@@ -32,10 +32,13 @@ final class WeftFollower extends Follower implements GroupListener {
     private String bookmark;
     private long storedPosition;
     private long lastPosition;
+    private long openingNs;
 
     enum Kind {
         BOOKMARK,
         GROUP,
+        /** The only member of a group that counts deliveries. */
+        COUNTING,
         /** One of several members that share the keys, and an account. */
         SHARED
     }
@@ -108,6 +111,7 @@ final class WeftFollower extends Follower implements GroupListener {
     }
 
     private void open() {
+        openingNs = stage.world.nowNs();
         when((bookmark == null ? builder() : builder().from(Bookmark.parse(bookmark))).openAsync(), this::onOpened);
     }
 
@@ -130,6 +134,10 @@ final class WeftFollower extends Follower implements GroupListener {
                 }
                 lastPosition = message.position();
                 account.onMessage(message.position(), sent -> sent.matches(message));
+                account.checkNotSkipped(message.position(), openingNs);
+                if (kind == Kind.COUNTING) {
+                    account.onCounted(message.position(), message.earlierDeliveries());
+                }
                 account.states.onMessage(message, kind == Kind.SHARED);
             }
         } catch (TrimmedException told) {

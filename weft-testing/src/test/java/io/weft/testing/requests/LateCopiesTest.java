@@ -28,6 +28,7 @@ import io.weft.protocol.group.GroupMessages;
 import io.weft.protocol.group.GroupMessages.CommitOffsets;
 import io.weft.protocol.group.GroupMessages.CommitPassing;
 import io.weft.protocol.group.GroupMessages.CommitSlots;
+import io.weft.protocol.group.GroupMessages.CountHandout;
 import io.weft.protocol.group.GroupMessages.DeleteGroup;
 import io.weft.protocol.group.GroupMessages.FinishMember;
 import io.weft.protocol.group.GroupMessages.JoinAt;
@@ -36,6 +37,7 @@ import io.weft.protocol.group.GroupMessages.LeaveGroup;
 import io.weft.protocol.group.GroupMessages.NoteDelivery;
 import io.weft.protocol.group.GroupMessages.ReleaseSlots;
 import io.weft.protocol.group.GroupMessages.ResetGroup;
+import io.weft.protocol.group.GroupMessages.SkipMessage;
 import io.weft.protocol.publish.ClosePublisher;
 import io.weft.protocol.publish.DeleteName;
 import io.weft.protocol.publish.NameNote;
@@ -53,6 +55,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -131,7 +134,8 @@ class LateCopiesTest {
     }
 
     static Stream<Case> cases() {
-        return Stream.of(adminsCases(), groupsCases(), publishersCases()).flatMap(List::stream);
+        return Stream.of(adminsCases(), groupsCases(), deliveriesCases(), publishersCases())
+                .flatMap(List::stream);
     }
 
     private static List<Case> adminsCases() {
@@ -239,7 +243,7 @@ class LateCopiesTest {
                 new Case(
                         "a first delivery, then a reset to the start",
                         List.of(NoteDelivery.class),
-                        LateCopiesTest::readWithoutCommit,
+                        o -> readWithoutCommit(o, terms -> terms),
                         o -> o.await(o.groups.resetToStartAsync(GROUP))),
                 new Case(
                         "a member's finish, then its leave and another member",
@@ -282,6 +286,23 @@ class LateCopiesTest {
                             commit(o, 5, GroupMessages.FORGET, 0);
                             commit(o, 6, "orders", 2);
                         }));
+    }
+
+    private static List<Case> deliveriesCases() {
+        return List.of(
+                new Case(
+                        "a skip, then a reset",
+                        List.of(SkipMessage.class),
+                        o -> {
+                            o.await(o.groups.resetAsync(GROUP, 0));
+                            o.await(o.groups.skipAsync(GROUP, 50));
+                        },
+                        o -> o.await(o.groups.resetAsync(GROUP, 10))),
+                new Case(
+                        "a count of deliveries, then a reset",
+                        List.of(CountHandout.class),
+                        o -> readWithoutCommit(o, ReaderBuilder::countDeliveries),
+                        o -> o.await(o.groups.resetAsync(GROUP, 0))));
     }
 
     private static List<Case> publishersCases() {
@@ -367,7 +388,9 @@ class LateCopiesTest {
                 o.await(o.admin.topics().records(List.of("clicks"))).stream()
                         .map(Topic::version)
                         .toList()));
-        o.await(o.groups.listAsync()).forEach(group -> seen.add(o.await(o.groups.describeAsync(group))));
+        o.await(o.groups.listAsync())
+                .forEach(group -> seen.add(
+                        List.of(o.await(o.groups.describeAsync(group)), o.await(o.groups.skippedAsync(group)))));
         return seen;
     }
 
@@ -388,8 +411,8 @@ class LateCopiesTest {
         o.await(o.admin.topics().create("clicks", partitions, Map.of()));
     }
 
-    private static void readWithoutCommit(Operator o) {
-        Reader member = o.member(terms -> terms.topics("orders"));
+    private static void readWithoutCommit(Operator o, UnaryOperator<ReaderBuilder> settings) {
+        Reader member = o.member(terms -> settings.apply(terms.topics("orders")));
         o.cluster.world().runUntil("it has a message", Duration.ofSeconds(10), () -> {
             member.poll(Duration.ZERO);
             return member.position() > 0;
