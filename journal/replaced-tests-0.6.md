@@ -57,6 +57,7 @@ A verdict comes from reading both versions, unless it names a run.
 | `OldRequestsTest.itsTrimTakesEffectOnlyWhereItsSummariesLeaveNoDoubt` | The same three trims, on a lone root in format 3, with one topic | Old logs still hold those commands |
 | `OldRequestsTest`, its three other tests | Deleted | No leader or client of 0.3 gets past the greeting, as `OldPeersTest` checks for 0.1 to 0.4 |
 | `OverloadTest.lastingOverloadIsCarriedNearThePeakAndSharedFairly`, `UserQuotaTest` | The overload of 0.3's clients is deleted. The other cases run with today's client, at the limits that 0.4's had | Likewise |
+| `PreambleTest.anEarlierFormatLeavesPinsUncompressed` | Deleted | No batch is built for format 3 |
 | `OverloadTest.aSaturatedLaneDoesNotInviteResends` | `aSaturatedLaneAnswersEveryQuestionButNoPadding` | Answers were held back only from clients of 0.3 |
 | `ClusterSettingsTest.untilAnUpgradeHasEndedTheyDoIfAllStateTheSame` | Ported to `UnfinishedUpgradesTest`, on disks that 0.5 wrote | The change must be replayed, and files must make no further one |
 | `OwnOffsetsTest.aBucketsFenceIsSharedOnlyOnceTheUpgradeHasEnded` | Ported likewise | A fence from format 3 must become its bucket's |

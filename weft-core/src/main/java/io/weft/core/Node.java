@@ -273,12 +273,12 @@ public final class Node {
         ArchiveRegistry archive = root.add(new ArchiveRegistry(root.state(), catalog, topics, host.settings()));
         archive.laterParts().forEach(root::add);
         root.add(new VoterPlaces(archive, place, root::voters));
-        root.add(new Trims(root.state(), catalog, index, lags, archive, table::trimCommand));
+        root.add(new Trims(root.state(), catalog, index, lags, archive, table::mustTellOfLosses));
         root.add(new Recovery(host, agent, root, catalog, checkpoints, log, index, archive, groups()));
         BackupSource.addTo(root, catalog, archive);
     }
 
     private Coordinator groups() {
-        return new Coordinator(() -> agent.format() >= 4, () -> ArchiveBounds.logStart(agent.latestView()));
+        return new Coordinator(() -> ArchiveBounds.logStart(agent.latestView()));
     }
 }

@@ -34,7 +34,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
-import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -73,7 +72,6 @@ public final class KafkaListener {
      * @param cacheBytes how much of the log is kept for fetches
      * @param shared is cheap, and any thread may ask it
      * @param epochs the same
-     * @param format the same. It is the newest that the cluster may use
      */
     public record Options(
             String clusterId,
@@ -89,8 +87,7 @@ public final class KafkaListener {
             Accounts accounts,
             long cacheBytes,
             Supplier<SharedSettings> shared,
-            Supplier<LeaderEpochs> epochs,
-            IntSupplier format) {}
+            Supplier<LeaderEpochs> epochs) {}
 
     /** Binds the port, and serves it for as long as the loops run. */
     public KafkaListener(Options options, Function<String, NettyLoop> newLoop) throws IOException {

@@ -58,7 +58,7 @@ record Lane(
                         IssuedIds.of(weft, options.history()),
                         control.listeners,
                         control.topics,
-                        new Unpacker(options.format()),
+                        new Unpacker(),
                         cache.produced(),
                         new Budget(loop, requests, 2 * options.threads()),
                         new BusyProducers(weft),

@@ -69,8 +69,7 @@ final class KafkaRole {
                 host.accounts(),
                 settings.get(CACHE_BYTES),
                 new Shared(node),
-                () -> epochs(node.lineage()),
-                node::format);
+                () -> epochs(node.lineage()));
         KafkaListener listener = new KafkaListener(options, name -> (NettyLoop) host.newLoop(name));
         host.metrics().gauge("weft.kafka.connections", listener, KafkaListener::connections);
     }

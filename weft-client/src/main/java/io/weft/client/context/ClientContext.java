@@ -57,11 +57,6 @@ public final class ClientContext {
         return loop;
     }
 
-    /** The newest format that the cluster may use, or 0 if that is not known. Any thread may call it. */
-    public int format() {
-        return topology.format();
-    }
-
     /** The address of the node that this client is a part of, or empty. */
     public String ownNode() {
         return ownNode;

@@ -65,8 +65,6 @@ final class Batch {
 
     final ByteBuf bytes;
     final int messages;
-    /** The newest that it was allowed to use. */
-    final int format;
 
     final int bufferedBytes;
     /** When its delivery timeout began: no earlier than its last message came, and no later than it was first sent. */
@@ -142,9 +140,8 @@ final class Batch {
     /** All that was in that window when it was sent. */
     long onTheWayBytes;
 
-    Batch(BatchBuilder builder, Compression compression, int format, long createdNs, PublishReceipt receipt) {
-        this.bytes = builder.finish(compression, format);
-        this.format = format;
+    Batch(BatchBuilder builder, Compression compression, long createdNs, PublishReceipt receipt) {
+        this.bytes = builder.finish(compression);
         this.messages = builder.messages();
         // Here the bytes are still in the cache, and the loop has no time to spare when one publisher fills it.
         this.crcAfterHeader = bytes.readableBytes() > SUMMED_LATE_BYTES ? builder.crcAfterHeader() : 0;

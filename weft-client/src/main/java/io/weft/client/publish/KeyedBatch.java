@@ -25,7 +25,7 @@ public final class KeyedBatch {
 
     /** Takes over the builder's buffer, until {@link #release}. */
     public KeyedBatch(BatchBuilder builder, int routing, long nowNs, Listener listener) {
-        this.batch = new Batch(builder, Compression.NONE, 0, nowNs, listener);
+        this.batch = new Batch(builder, Compression.NONE, nowNs, listener);
         this.publisher = KeyedBatches.publisher(routing);
         this.listener = listener;
     }

@@ -8,7 +8,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +32,6 @@ public final class Outbox {
     private final Loop loop;
     private final BufferBudget budget;
     private final Options options;
-    private final IntSupplier format;
     private final Runnable callLoop;
     private @Nullable Batch firstFinished;
     private @Nullable Batch lastFinished;
@@ -53,11 +51,10 @@ public final class Outbox {
     private boolean closed;
     private long openDueNs = DeadlineTimer.NEVER;
 
-    Outbox(Loop loop, BufferBudget budget, Options options, IntSupplier format, Runnable callLoop) {
+    Outbox(Loop loop, BufferBudget budget, Options options, Runnable callLoop) {
         this.loop = loop;
         this.budget = budget;
         this.options = options;
-        this.format = format;
         this.callLoop = callLoop;
         this.keylessRouting = loop.random().nextInt();
     }
@@ -283,7 +280,7 @@ public final class Outbox {
     private void accept(BatchBuilder builder, long createdNs, PublishReceipt receipt) {
         expectedBytes = builder.bytes();
         largestRecentBytes = Math.max(expectedBytes, largestRecentBytes - largestRecentBytes / 32);
-        Batch batch = new Batch(builder, options.compression(), format.getAsInt(), createdNs, receipt);
+        Batch batch = new Batch(builder, options.compression(), createdNs, receipt);
         if (lastFinished == null) {
             firstFinished = batch;
         } else {

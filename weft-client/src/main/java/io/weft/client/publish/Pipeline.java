@@ -68,7 +68,7 @@ public final class Pipeline implements Waiters.Waiter, Batch.Owner {
         this.inFlight = new InFlight(options.keptOutcomes());
         this.links = links;
         this.chooser = new BrokerChooser(brokers, links, options.spread(), options.ownConnections());
-        this.outbox = new Outbox(loop, budget, options, home.context()::format, () -> home.call(this));
+        this.outbox = new Outbox(loop, budget, options, () -> home.call(this));
         this.deadlines = new Deadlines(brokers, options, inFlight);
         this.retries = new Retries(this, loop, options, inFlight, outbox, deadlines, home.checksums());
         this.deadline = new DeadlineTimer(brokers.timers, this::onDeadline);

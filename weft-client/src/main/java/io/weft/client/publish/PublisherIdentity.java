@@ -73,7 +73,7 @@ final class PublisherIdentity {
             }
         };
         context.ask(
-                options.user() != 0 && context.format() >= 5 ? new OpenForUser(options.user(), request) : request,
+                options.user() != 0 ? new OpenForUser(options.user(), request) : request,
                 deadlineNs - askedNs,
                 onResult,
                 failure -> {

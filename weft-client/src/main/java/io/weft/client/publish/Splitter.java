@@ -56,7 +56,7 @@ final class Splitter {
             do {
                 copy(next++, builder);
             } while (next < whole.messages && !startsPart(next) && fits(next, builder));
-            Batch part = new Batch(builder, compression, whole.format, whole.createdNs, whole.receipt);
+            Batch part = new Batch(builder, compression, whole.createdNs, whole.receipt);
             // Its messages have left this process, so only the shard can say that they are lost.
             part.sends = 1;
             part.isPart = true;

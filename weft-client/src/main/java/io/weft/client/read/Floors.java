@@ -6,7 +6,6 @@ import io.weft.protocol.time.Times;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topic.TopicMessages.DescribeTopics;
 import io.weft.protocol.wire.Failure;
-import io.weft.protocol.wire.Request;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -252,7 +251,6 @@ public final class Floors {
         ask(onlyWithFloors, check, onFailure);
     }
 
-    /** While a node of release 0.3 runs, no topic has a floor. */
     private void ask(boolean onlyWithFloors, Runnable onAnswered, Consumer<Failure> onFailure) {
         if (topics.isEmpty()) {
             onAnswered.run();
@@ -268,11 +266,7 @@ public final class Floors {
                 },
                 failure -> {
                     take(List.of());
-                    if (failure.equals(Request.TOO_NEW)) {
-                        onAnswered.run();
-                    } else {
-                        onFailure.accept(failure);
-                    }
+                    onFailure.accept(failure);
                 });
     }
 

@@ -7,7 +7,6 @@ import io.weft.client.context.ClientContext;
 import io.weft.client.context.GuardedChange;
 import io.weft.protocol.feed.FeedMessages.PlanSelectedRead;
 import io.weft.protocol.front.Describe;
-import io.weft.protocol.front.Describe.Topology;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.net.History;
 import io.weft.protocol.net.Loop;
@@ -206,25 +205,14 @@ public final class ReadLoop {
         return archiveTurns;
     }
 
-    /** Asks the topic index, as {@link TopicIndexClient#ask} does. During an upgrade it fails as {@link AskIndexers#NOT_COUNTED}. */
+    /** Asks the topic index, as {@link TopicIndexClient#ask} does. Until old messages are counted it fails as {@link AskIndexers#NOT_COUNTED}. */
     public void askPlaces(
             long atLeast, List<Question> questions, Consumer<List<Answer>> onAnswers, Consumer<Failure> onFailure) {
         topicIndex.ask(atLeast, questions, TIMEOUT_NS, onAnswers, onFailure);
     }
 
-    /** A connection's release may be that of a process which is long gone. Only a fresh answer on it shows that the upgrade goes on. */
     private void findIndexers(Consumer<AskIndexers.Owners> onFound, Consumer<Failure> onFailure) {
-        Consumer<Topology> askAgain = described -> askFront(
-                new AskIndexers(),
-                onFound,
-                failure -> onFailure.accept(failure.equals(Request.TOO_NEW) ? AskIndexers.NOT_COUNTED : failure));
-        askFront(new AskIndexers(), onFound, failure -> {
-            if (failure.equals(Request.TOO_NEW)) {
-                client.describe(TIMEOUT_NS, askAgain, onFailure);
-            } else {
-                onFailure.accept(failure);
-            }
-        });
+        askFront(new AskIndexers(), onFound, onFailure);
     }
 
     /** Asks any index server. */

@@ -126,12 +126,10 @@ public final class ArchiveRegistry implements RootPart {
 
     /** On the leader, for a backup that has taken no hold: whether the object store will keep what it lists now. If not, it soon will. */
     public boolean prepareBackup(long run) {
-        boolean hasHolds = root.view().hasFormat(5);
-        if (!hasWholeLog() || (hasHolds ? holds.find(run).isPresent() : manifest.isBackupAnnounced())) {
+        if (!hasWholeLog() || holds.find(run).isPresent()) {
             return true;
         }
-        tellPlanner(told ->
-                told.announceBackup(hasHolds ? new BeginBackup(run, true, holds.nextNumber()) : new AnnounceBackup()));
+        tellPlanner(told -> told.announceBackup(new BeginBackup(run, true, holds.nextNumber())));
         return false;
     }
 

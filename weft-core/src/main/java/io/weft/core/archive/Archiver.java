@@ -118,9 +118,7 @@ public final class Archiver {
             return;
         }
         String url = host.settings().get(StoreSettings.ARCHIVE_URL);
-        if (url.isEmpty()
-                ? ArchiveBounds.in(cluster.view()).inUse()
-                : cluster.view().hasFormat(4)) {
+        if (!url.isEmpty() || ArchiveBounds.in(cluster.view()).inUse()) {
             enlistedIncarnation = self.incarnation();
             boolean hasRole = host.settings().get(NodeSettings.ROLES).contains(NodeSettings.Role.ARCHIVER);
             cluster.askRoot(

@@ -306,9 +306,7 @@ final class JobPlanner {
     }
 
     private long salt() {
-        return archive.hasWholeLog() && archive.root.view().hasFormat(5)
-                ? loop.random().nextLong(1, Long.MAX_VALUE)
-                : 0;
+        return archive.hasWholeLog() ? loop.random().nextLong(1, Long.MAX_VALUE) : 0;
     }
 
     private Stream<Task> due(Task.Kind kind) {
@@ -321,8 +319,7 @@ final class JobPlanner {
             return refills.due().filter(task -> task.kind() == kind);
         } else if (archive.mending.isUnchecked() && !mustFold) {
             return when(kind == Task.Kind.CHECK && archive.mending.isCheckDue(), Task.of(kind));
-        } else if ((!surveyed || archive.ownership.owesMark())
-                && archive.root.view().hasFormat(5)) {
+        } else if (!surveyed || archive.ownership.owesMark()) {
             return when(kind == Task.Kind.SURVEY, archive.ownership.survey());
         } else if (mustFold) {
             return when(kind == Task.Kind.FOLD, Task.of(kind));
@@ -347,9 +344,7 @@ final class JobPlanner {
                         when(
                                 archive.hasExpiredLogFiles(),
                                 new Task(kind, FileEntry.WHOLE_LOG, 0, ArchiveBounds.logStart(archive.root.view()))),
-                        Stream.concat(
-                                when(manifest.hasHeldDue(wallMs()), new Task(kind, FileEntry.HELD, 0, wallMs())),
-                                archive.endedSeries().map(series -> new Task(kind, series, 0, Long.MAX_VALUE))));
+                        archive.endedSeries().map(series -> new Task(kind, series, 0, Long.MAX_VALUE)));
             case FOLD ->
                 when(
                         manifest.edits() >= FOLDED_EDITS

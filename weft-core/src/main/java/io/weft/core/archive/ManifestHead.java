@@ -194,10 +194,6 @@ final class ManifestHead {
         }
     }
 
-    boolean hasHeldDue(long wallMs) {
-        return !root.view().hasFormat(5) && firstHeld <= Math.min(lastHeld, wallMs);
-    }
-
     void onHeldExpired(long firstLeft) {
         firstHeld = Math.min(firstLeft, lastHeld + 1);
     }

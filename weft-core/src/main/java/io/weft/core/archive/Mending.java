@@ -85,9 +85,9 @@ public final class Mending implements RootPart {
         this.root = archive.root;
     }
 
-    /** On the leader: the state for a plan. There is none before format 5, where a fold finds out afterwards what is lost. */
+    /** On the leader: the state for a plan, if the archive is in use. */
     public ArchiveSalvage.@Nullable Taken take(List<Losses.Listed> segments) {
-        if (!root.view().hasFormat(5) || !ArchiveBounds.in(root.view()).inUse()) {
+        if (!ArchiveBounds.in(root.view()).inUse()) {
             return null;
         }
         List<Leases.Lease> leases = archive.leases.all();

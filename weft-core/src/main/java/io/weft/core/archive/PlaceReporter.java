@@ -25,7 +25,6 @@ public final class PlaceReporter {
 
     private void report() {
         if (reportedTerm != cluster.view().leaderTerm()
-                && cluster.view().hasFormat(5)
                 && ArchiveBounds.in(cluster.view()).hasWholeLog()) {
             reportedTerm = cluster.view().leaderTerm();
             cluster.askRoot(

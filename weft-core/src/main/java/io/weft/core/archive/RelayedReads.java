@@ -160,10 +160,7 @@ public final class RelayedReads {
 
     private List<Endpoint> peers() {
         List<Endpoint> all = cluster.view().members().values().stream()
-                .filter(member -> cluster.view().hasFormat(5)
-                        && member.up()
-                        && member.id() != cluster.self().id()
-                        && isServedBy(member.roles()))
+                .filter(member -> member.up() && member.id() != cluster.self().id() && isServedBy(member.roles()))
                 .map(member -> new Endpoint(member.address(), Service.ARCHIVE))
                 .collect(Collectors.toCollection(ArrayList::new));
         Collections.rotate(all, cluster.loop().random().nextInt());

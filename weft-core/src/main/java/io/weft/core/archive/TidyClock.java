@@ -32,14 +32,9 @@ final class TidyClock implements RootPart {
         this.archive = archive;
     }
 
-    /** For the leader's plans, and never for a command. In format 4 it is the time of day, by which the next leader may go. */
+    /** For the leader's plans, and never for a command. */
     long nowMs() {
-        if (running == null) {
-            return storedMs;
-        }
-        return archive.root.view().hasFormat(5)
-                ? running.advance()
-                : Math.max(running.leadership.loop().wallMs(), archive.root.wallMs());
+        return running == null ? storedMs : running.advance();
     }
 
     @Override
@@ -111,7 +106,7 @@ final class TidyClock implements RootPart {
         /** A long gap is a pause, in which perhaps nobody could read. */
         long advance() {
             long nowNs = leadership.loop().nowNs();
-            if (archive.root.view().hasFormat(5) && !archive.kept.all().isEmpty()) {
+            if (!archive.kept.all().isEmpty()) {
                 clockNs += Math.min(nowNs - advancedNs, 2 * Times.SLOW_TICK_NS);
             }
             advancedNs = nowNs;

@@ -120,9 +120,7 @@ final class TidyJob {
                     Math.max(cleaned.cleanTo(), to),
                     Math.max(cleaned.tombstonesFrom(), result.tombstoneEnds().getOrDefault(topic.name(), 0L)),
                     isAging ? cleaned.agingTo() : result.keptTombstones() > 0 ? to : 0,
-                    isAging
-                            ? cleaned.agingSinceMs()
-                            : job.worker.cluster().view().hasFormat(5) ? TidyClock.NOT_YET : nowMs,
+                    isAging ? cleaned.agingSinceMs() : TidyClock.NOT_YET,
                     rules.flags() ? to : cleaned.flaggedTo(),
                     rules.flags() ? Math.min(to, result.firstKept()) : cleaned.emptyTo());
             seenFiles = compact && !isUnfinished ? kept.copiedFiles() : seenFiles;

@@ -185,7 +185,6 @@ record UpkeepJobs(Job job, JobInput input) {
                                         .handle((done, thrown) -> thrown == null ? null : refused.put(file, thrown))))
                         .toArray(CompletableFuture<?>[]::new))
                 .thenCompose(done -> refused.size() >= MOST_REFUSED
-                                && job.worker.cluster().view().hasFormat(5)
                         ? job.askRoot(new JobMessages.PutOffDeletions(job.generation, List.copyOf(refused.keySet())))
                         : completedFuture(null))
                 .thenCompose(done ->

@@ -131,10 +131,8 @@ public final class Broker {
             reply.fail(Failure.Code.DENIED, RESERVED_NAMES + ": use another");
             return;
         }
-        ShardRequests.Open open = cluster.view().hasFormat(5)
-                ? new ShardRequests.Open(
-                        sender(reply).id(), request, user, sender(reply).mayAll(Right.ADMIN), acceptsRepeats)
-                : new ShardRequests.Open(sender(reply).id(), request);
+        ShardRequests.Open open = new ShardRequests.Open(
+                sender(reply).id(), request, user, sender(reply).mayAll(Right.ADMIN), acceptsRepeats);
         if (request.name().isEmpty()) {
             forward(cluster, request.bucket(), open, reply);
         } else {

@@ -71,7 +71,6 @@ final class BrokerLane {
     private final Records checksums = new Records();
     private final Function<Session, LaneClient> newClient;
     private final Runnable tick = this::onTick;
-    private boolean digesting;
     private boolean ticking;
     private long nextSampleNs = Long.MIN_VALUE;
     private Map<Integer, Member> members = Map.of();
@@ -236,10 +235,8 @@ final class BrokerLane {
         if (ring.isCrowdedBy(shard)) {
             client.report(BrokerOutcomes.SHARD_BEHIND, publisher, sequence, 0);
         }
-        if (digesting) {
-            slot.digest.copyFrom(digests.header());
-            writer.prepend(digests.rows(), batchBytes);
-        }
+        slot.digest.copyFrom(digests.header());
+        writer.prepend(digests.rows(), batchBytes);
         writer.append(frame, index, batchBytes, crc, slot.token);
     }
 
@@ -339,7 +336,6 @@ final class BrokerLane {
 
     @SuppressWarnings("ReferenceEquality")
     private void onView() {
-        digesting = cluster.view().hasFormat(4);
         shards.onView(cluster.view());
         // Most changes of the view are about segments, and leave the same map of members.
         if (members != cluster.view().members()) {

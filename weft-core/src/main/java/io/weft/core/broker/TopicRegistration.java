@@ -27,8 +27,7 @@ public final class TopicRegistration {
             @Added String owner,
             @Added @Since(5) long viewVersion) implements Request<Registered> {
         public static RegisterTopics of(List<String> topics, int quota, String owner, ClusterView view) {
-            return new RegisterTopics(
-                    topics, quota, view.hasFormat(4) ? owner : "", view.hasFormat(5) ? view.version() : 0);
+            return new RegisterTopics(topics, quota, owner, view.version());
         }
     }
 

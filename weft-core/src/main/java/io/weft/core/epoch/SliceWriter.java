@@ -3,7 +3,6 @@ package io.weft.core.epoch;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
-import io.weft.protocol.index.Entries;
 import io.weft.protocol.index.OrderedBatch;
 import io.weft.protocol.index.SlicePacking;
 import io.weft.protocol.index.Varints;
@@ -14,33 +13,16 @@ public final class SliceWriter {
     private final ByteBuf records = Unpooled.buffer();
     private final SlicePacking packing = new SlicePacking();
     private int count;
-    private boolean mayPack;
-    private boolean packed;
-
-    /** Says that the cluster has format 4. A digest says so too. */
-    public void allowPacking() {
-        mayPack = true;
-    }
 
     public void add(OrderedBatch batch) {
-        mayPack |= batch.digest.isKnown();
         if (count++ == 0) {
-            packed = mayPack;
             packing.reset();
         }
-        if (packed) {
-            packing.write(batch, entries);
-        } else {
-            Entries.write(entries, batch.segment, batch.offset, batch.length, batch.messages, batch.tag);
-        }
+        packing.write(batch, entries);
     }
 
     public int count() {
         return count;
-    }
-
-    public boolean isPacked() {
-        return packed;
     }
 
     /** Where the shard appends its own records. */
@@ -52,7 +34,7 @@ public final class SliceWriter {
     public ByteBuf finish(ByteBufAllocator allocator) {
         ByteBuf out = allocator.directBuffer(
                 Slice.HEADER_BYTES + Integer.BYTES + entries.readableBytes() + records.readableBytes());
-        if (packed) {
+        if (count > 0) {
             Varints.write(out.writeByte(Slice.PACKED), count);
             Varints.write(out, entries.readableBytes());
         } else {
@@ -62,7 +44,6 @@ public final class SliceWriter {
         entries.clear();
         records.clear();
         count = 0;
-        packed = false;
         return out;
     }
 }

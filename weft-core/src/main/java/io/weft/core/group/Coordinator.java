@@ -44,7 +44,6 @@ import io.weft.protocol.wire.Tag;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -58,13 +57,11 @@ public final class Coordinator implements Tenant<GroupTable> {
     /** A list of groups ends with the bucket that takes its names past this. */
     private static final int LIST_CHARS = 128 << 10;
 
-    private final BooleanSupplier upgraded;
     private final LongSupplier logStart;
     private final MemberRequests members;
 
-    /** {@code upgraded} tells any thread whether the cluster has format 4. {@code logStart} may lag. */
-    public Coordinator(BooleanSupplier upgraded, LongSupplier logStart) {
-        this.upgraded = upgraded;
+    /** {@code logStart} may lag. */
+    public Coordinator(LongSupplier logStart) {
         this.logStart = logStart;
         this.members = new MemberRequests(logStart);
     }
@@ -191,16 +188,13 @@ public final class Coordinator implements Tenant<GroupTable> {
     /** A bucket that has never had a deletion needs no record. */
     private void shareFences(Owned<GroupTable> bucket, GroupRequest<?> request) {
         DeletedFences deleted = bucket.state().deleted();
-        if (!deleted.isShared() && (request instanceof DeleteGroup || deleted.size() > 0) && upgraded.getAsBoolean()) {
+        if (!deleted.isShared() && (request instanceof DeleteGroup || deleted.size() > 0)) {
             record(bucket, new ShareFences());
         }
     }
 
     private Attempt reset(Owned<GroupTable> bucket, ResetGroup asked) {
-        // A shard of release 0.3 would never remove a mark. No topic has a floor while one may run.
-        ResetGroup reset = upgraded.getAsBoolean()
-                ? OlderMarks.asMeant(asked, logStart.getAsLong())
-                : new ResetGroup(asked.group(), asked.position(), asked.revision(), List.of(), asked.onlyIfNew());
+        ResetGroup reset = OlderMarks.asMeant(asked, logStart.getAsLong());
         if (reset.onlyIfNew() && existingOrNew(bucket, reset.group()).hasBegun()) {
             return new Attempt(true, bucket.state().revision());
         }

@@ -222,19 +222,18 @@ public final class GroupRoutes {
         } else if (!cluster.view().hasFormat(request.release())) {
             reply.fail(Request.TOO_NEW);
         } else {
-            router(cluster)
-                    .askAboutName(Buckets.ofName(group), withUser(cluster, request, reply), onReply, reply::fail);
+            router(cluster).askAboutName(Buckets.ofName(group), withUser(request, reply), onReply, reply::fail);
         }
     }
 
-    /** A node passes on the user that it serves. An earlier release's shard could not replay the record of a group's user. */
-    private static <R> GroupRequest<R> withUser(Cluster cluster, GroupRequest<R> request, Reply<?> reply) {
+    /** A node passes on the user that it serves. */
+    private static <R> GroupRequest<R> withUser(GroupRequest<R> request, Reply<?> reply) {
         if (!(request instanceof GroupMessages.Creating<R> creating)) {
             return request;
         }
         Principal sender = reply.session().connection().principal();
         long user = sender.mayAll(Right.ADMIN) ? creating.user() : sender.id();
-        return creating.forUser(cluster.view().hasFormat(5) ? user : 0);
+        return creating.forUser(user);
     }
 
     private void list(Cluster cluster, ListGroups request, Reply<GroupNames> reply) {

@@ -59,7 +59,6 @@ final class SubstituteTables {
             return entries;
         }
         SliceWriter out = new SliceWriter();
-        out.allowPacking();
         while (entries.next()) {
             long next = entries.firstPosition();
             while (!left.isEmpty() && left.element().position() < entries.endPosition()) {

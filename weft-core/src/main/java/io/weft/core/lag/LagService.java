@@ -9,11 +9,7 @@ import io.weft.core.front.FrontRoutes;
 import io.weft.core.front.RequestLimiter;
 import io.weft.core.group.GroupRoutes;
 import io.weft.core.host.Host;
-import io.weft.core.legacy.SummaryMessages.AskSummaries;
-import io.weft.core.legacy.SummaryMessages.Partitioned;
-import io.weft.core.legacy.SummaryMessages.Summaries;
 import io.weft.core.topicindex.Indexers;
-import io.weft.core.view.Upgrade;
 import io.weft.protocol.group.GroupMessages;
 import io.weft.protocol.group.GroupMessages.GroupState;
 import io.weft.protocol.lag.LagMessages.AskGivenUp;
@@ -34,8 +30,6 @@ import io.weft.protocol.net.Routes;
 import io.weft.protocol.net.Service;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topic.TopicFollower;
-import io.weft.protocol.topicindex.AskIndexers;
-import io.weft.protocol.topicindex.AskPlaces;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import java.util.HashMap;
@@ -63,10 +57,9 @@ public final class LagService {
     public LagService(Host host, Agent agent) {
         loop = host.newLoop("lag");
         routes.limitRequests(MAX_REQUEST_BYTES, host.memory().share(MemoryUse.REQUESTS));
-        onQuestion(AskLags.class, AskIndexers.NOT_COUNTED, this::countLags);
-        onQuestion(AskResume.class, AskIndexers.NOT_COUNTED, this::findResume);
-        onQuestion(AskTopicCounts.class, Upgrade.UNFINISHED, this::countTopics);
-        onQuestion(AskSummaries.class, Upgrade.UNFINISHED, this::summarize);
+        onQuestion(AskLags.class, this::countLags);
+        onQuestion(AskResume.class, this::findResume);
+        onQuestion(AskTopicCounts.class, this::countTopics);
         routes.onRequest(AskGivenUp.class, this::findGivenUp);
         agent.onJoined(
                 loop,
@@ -96,17 +89,10 @@ public final class LagService {
         return done;
     }
 
-    private <R, Q extends Request<R>> void onQuestion(
-            Class<Q> type, Failure inUpgrade, FrontRoutes.Handler<Q, R> handler) {
+    private <R, Q extends Request<R>> void onQuestion(Class<Q> type, FrontRoutes.Handler<Q, R> handler) {
         RequestLimiter<Q, R> limited = new RequestLimiter<>(QUESTIONS_AT_ONCE, handler);
-        routes.onRequest(type, (Q request, Reply<R> reply) -> {
-            Cluster cluster = sources().cluster();
-            if (cluster.view().hasFormat(4)) {
-                limited.handle(cluster, request, reply);
-            } else {
-                reply.fail(inUpgrade);
-            }
-        });
+        routes.onRequest(
+                type, (Q request, Reply<R> reply) -> limited.handle(sources().cluster(), request, reply));
     }
 
     private void countLags(Cluster cluster, AskLags request, Reply<Lags> reply) {
@@ -175,19 +161,6 @@ public final class LagService {
 
     private void countTopics(Cluster cluster, AskTopicCounts request, Reply<TopicCounts> reply) {
         new TopicCounter(sources()).count(sender(reply)::maySeeTopic, reply);
-    }
-
-    private void summarize(Cluster cluster, AskSummaries request, Reply<Summaries> reply) {
-        List<Partitioned> topics = request.topics();
-        if (topics.size() > AskPlaces.MAX_LOOKUPS
-                || topics.stream()
-                        .anyMatch(
-                                topic -> topic.partitions() > 1 || topic.topic().isEmpty())) {
-            reply.fail(
-                    Failure.Code.FULL, "only whole topics are summarized: upgrade the client, and ask the topic index");
-        } else if (mayRead(topics.stream().map(Partitioned::topic).toList(), reply)) {
-            new TopicCounter(sources()).summarize(topics, reply);
-        }
     }
 
     private void findGivenUp(AskGivenUp request, Reply<GivenUpTopics> reply) {

@@ -3,11 +3,6 @@ package io.weft.core.lag;
 import io.weft.core.lag.InheritedTotals.AskTrimmed;
 import io.weft.core.lag.InheritedTotals.Count;
 import io.weft.core.lag.InheritedTotals.Trimmed;
-import io.weft.core.legacy.SummaryMessages.Edge;
-import io.weft.core.legacy.SummaryMessages.Partitioned;
-import io.weft.core.legacy.SummaryMessages.Summaries;
-import io.weft.core.legacy.SummaryMessages.TopicSummary;
-import io.weft.core.legacy.Track;
 import io.weft.protocol.lag.LagMessages.NamedCount;
 import io.weft.protocol.lag.LagMessages.TopicCounts;
 import io.weft.protocol.net.Reply;
@@ -17,7 +12,6 @@ import io.weft.protocol.topicindex.AskPlaces;
 import io.weft.protocol.topicindex.AskPlaces.Answer;
 import io.weft.protocol.topicindex.AskPlaces.Question;
 import io.weft.protocol.topicindex.Lookup;
-import io.weft.protocol.topicindex.Place;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,25 +37,6 @@ record TopicCounter(LagSources sources) {
             });
         };
         sources.topics().sync(() -> sources.cluster().askRoot(new AskTrimmed(), count, reply::fail), reply::fail);
-    }
-
-    /** For a client of release 0.3, which asks this before it deletes topics: one run for what each has kept. */
-    void summarize(List<Partitioned> topics, Reply<Summaries> reply) {
-        ask(
-                topics.stream().map(Partitioned::topic).toList(),
-                List.of(Lookup.start(Lookup.WHOLE_TOPIC), Lookup.end(Lookup.WHOLE_TOPIC)),
-                reply,
-                answers -> reply.send(new Summaries(
-                        answers.stream().mapToLong(Answer::start).min().orElse(0),
-                        answers.stream().mapToLong(Answer::through).min().orElse(0),
-                        answers.stream().map(TopicCounter::summary).toList())));
-    }
-
-    private static TopicSummary summary(Answer answer) {
-        Place first = answer.places().get(0);
-        Place end = answer.places().get(1);
-        Track kept = end.messages() > first.messages() ? Track.of(first.position(), end.lastEnd()) : Track.EMPTY;
-        return new TopicSummary(List.of(Track.EMPTY), kept, answer.start(), Edge.NONE, 0);
     }
 
     private void ask(List<String> topics, List<Lookup> lookups, Reply<?> reply, Consumer<List<Answer>> onAnswers) {

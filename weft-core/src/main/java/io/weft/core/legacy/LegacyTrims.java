@@ -14,9 +14,6 @@ import io.weft.core.view.ViewChange;
 import io.weft.protocol.admin.AdminMessages.Trim;
 import io.weft.protocol.admin.AdminMessages.Trimmed;
 import io.weft.protocol.wire.Done;
-import io.weft.protocol.wire.Request;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The commands by which leaders of earlier releases trim. Each also writes down what Kafka's partitions lose. */
 record LegacyTrims(RootState root, SummaryTable summaries, Retention retention, Setting<Integer> kafkaPartitions) {
@@ -42,12 +39,6 @@ record LegacyTrims(RootState root, SummaryTable summaries, Retention retention, 
     int defaultPartitions() {
         Settings inForce = SettingsInForce.of(root.view());
         return root.view().hasFormat(3) && inForce.has(kafkaPartitions) ? inForce.get(kafkaPartitions) : 0;
-    }
-
-    /** Listeners of release 0.3 would pass over a loss that is not written down, so with those only a forced trim is made. */
-    @Nullable
-    Request<Trimmed> commandFor(long position, boolean forced) {
-        return forced || patience() != Wait.UNTIL_KNOWN ? new TrimAtEdges(position, false, List.of()) : null;
     }
 
     /** A leader of release 0.3 may have left its brokers slowed down. */

@@ -1,11 +1,9 @@
 package io.weft.core.legacy;
 
 import io.weft.protocol.batch.Topics;
-import io.weft.protocol.wire.Request;
-import io.weft.protocol.wire.Tag;
 import java.util.List;
 
-/** What clients of release 0.3 ask about summaries, and the parts of the answers. */
+/** The parts of the summaries that release 0.3 kept. */
 public final class SummaryMessages {
     /** Stands for a topic's name, and means every message. */
     public static final String WHOLE_LOG = "";
@@ -27,13 +25,6 @@ public final class SummaryMessages {
             }
         }
     }
-
-    /** The answer covers all that was acknowledged before this was sent. It needs the right to read the topics. */
-    @Tag(0xC336D86B)
-    public record AskSummaries(List<Partitioned> topics) implements Request<Summaries> {}
-
-    /** Its topics are in the order in which they were asked for. */
-    public record Summaries(long start, long end, List<TopicSummary> topics) {}
 
     /**
      * Any of the partitions may have further messages in {@code unknown}, and may have lost some below {@code blindEnd}

@@ -5,6 +5,7 @@ import static io.weft.core.legacy.TallyMessages.WHOLE_TOPIC;
 
 import io.netty.buffer.ByteBuf;
 import io.weft.core.catalog.GivenUp;
+import io.weft.core.catalog.LegacyRetention.Wait;
 import io.weft.core.catalog.Retention;
 import io.weft.core.host.Setting;
 import io.weft.core.legacy.SummaryMessages.Partitioned;
@@ -20,11 +21,9 @@ import io.weft.core.root.Leadership;
 import io.weft.core.root.Requests;
 import io.weft.core.root.RootPart;
 import io.weft.core.root.RootState;
-import io.weft.protocol.admin.AdminMessages.Trimmed;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.MalformedException;
-import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Wire;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,7 +33,6 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The root's summaries of what the log holds: a track for each topic and each Kafka partition, which outlives trims.
@@ -111,9 +109,9 @@ public final class SummaryTable implements RootPart {
         trims.lead(leadership);
     }
 
-    /** The command by which this release's leader trims during an upgrade, or null if it must wait. */
-    public @Nullable Request<Trimmed> trimCommand(long position, boolean forced) {
-        return trims.commandFor(position, forced);
+    /** Whether Kafka's consumers may have read the log that it summarizes. */
+    public boolean mustTellOfLosses() {
+        return trims.patience() == Wait.UNTIL_KNOWN;
     }
 
     @Override

@@ -43,7 +43,7 @@ final class StallWitness {
         routes.onRequest(ReportStall.class, (report, reply) -> {
             reply.send(new Done());
             Endpoint leader = cluster.rootLeader();
-            if (leader != null && cluster.view().hasFormat(5)) {
+            if (leader != null) {
                 send(leader, report);
             }
         });

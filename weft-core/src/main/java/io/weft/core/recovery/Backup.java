@@ -93,16 +93,15 @@ public final class Backup {
     private CompletableFuture<Snapshot> run() {
         Optional<Snapshot> earlier = onDisk(() -> Optional.ofNullable(folder.manifest()));
         earlier.ifPresent(last -> last.segments().forEach(segment -> inFolder.put(segment.id(), segment)));
-        return begin().thenCompose(lease -> readSnapshot(lease.isPresent() ? run : 0)
+        return beginAs(0)
+                .thenCompose(lease -> readSnapshot(run)
                         .thenCompose(taken -> {
                             earlier.ifPresent(last -> requireSuccessor(last, taken));
                             onDisk(() -> {
                                 folder.keepOnly(inFolder.values());
                                 return taken;
                             });
-                            return lease.map(held -> copyUnder(held, taken))
-                                    .orElseGet(() -> copyAll(taken))
-                                    .thenApply(done -> taken);
+                            return copyUnder(lease, taken).thenApply(done -> taken);
                         })
                         .exceptionallyCompose(thrown -> release(run, false).thenCompose(done -> failedFuture(thrown))))
                 .thenCompose(taken -> {
@@ -114,31 +113,9 @@ public final class Backup {
                 });
     }
 
-    /** A cluster whose upgrade has not ended gives no lease. */
-    private CompletableFuture<Optional<BackupLease>> begin() {
-        return beginAs(0)
-                .thenApply(Optional::of)
-                .exceptionallyCompose(
-                        thrown -> Steps.cause(thrown).equals(Request.TOO_NEW) ? withoutLease() : failedFuture(thrown));
-    }
-
     private CompletableFuture<BackupLease> beginAs(long number) {
         return ask(new BeginBackup(run, false, number))
                 .thenCompose(lease -> lease.run() == run ? completedFuture(lease) : beginAs(lease.number()));
-    }
-
-    /** A segment that goes makes the backup fail. An object would go unnoticed, afterwards. */
-    private CompletableFuture<Optional<BackupLease>> withoutLease() {
-        return ask(new Status()).thenApply(report -> {
-            Status.Archive archive = report.archive();
-            if (report.rootLeader() == 0) {
-                throw stopped("the cluster waits for " + report.waitingFor());
-            } else if (archive != null && !archive.url().isEmpty()) {
-                throw stopped(
-                        "the cluster cannot hold the object store's files until its upgrade has ended: finish that, or use the earlier release's command");
-            }
-            return Optional.empty();
-        });
     }
 
     /** If this fails, the cluster only keeps more than it must, and its status shows that. */

@@ -186,16 +186,8 @@ final class RecoveryPlanner {
                                 unconfirmed))
                 .thenCombine(
                         store(Kind.TOPIC_INDEX, index.unstored()),
-                        (giveUp, samples) -> root.view.hasFormat(5)
-                                ? new Recovery.GiveUpAndMend(
-                                        giveUp,
-                                        counts,
-                                        firstLost(),
-                                        mend,
-                                        index.mendWith(samples),
-                                        lostCounts,
-                                        substitutes)
-                                : counts == null ? giveUp : new Recovery.GiveUpAndSetBack(giveUp, counts, firstLost()));
+                        (giveUp, samples) -> new Recovery.GiveUpAndMend(
+                                giveUp, counts, firstLost(), mend, index.mendWith(samples), lostCounts, substitutes));
     }
 
     /** After {@link #plan}, for any thread. */
@@ -234,9 +226,7 @@ final class RecoveryPlanner {
     }
 
     private long firstLost() {
-        return root.view.hasFormat(4)
-                ? ranges.stream().mapToLong(PositionRange::first).min().orElse(root.end)
-                : 0;
+        return ranges.stream().mapToLong(PositionRange::first).min().orElse(root.end);
     }
 
     void close() {

@@ -82,9 +82,6 @@ record FeedServers(ClusterView view, int copies) {
     /** The relay from which a node should pull a position's block. With none, it reads from the brokers. */
     @Nullable
     String upstream(Member self, long position, Predicate<String> usable) {
-        if (!view.hasFormat(4)) {
-            return null; // Relays of release 0.3 rank the others differently, so two could wait for each other.
-        }
         List<String> above = Ranking.of(blockOf(position), peers(self)).stream()
                 .takeWhile(relay -> !relay.equals(self.address()))
                 .filter(usable)

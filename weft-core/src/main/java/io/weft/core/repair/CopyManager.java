@@ -247,8 +247,7 @@ public final class CopyManager {
 
     private void onInventoryPage(List<Closed> copies) {
         if (copies.isEmpty()) {
-            List<String> failedDisks = cluster.view().hasFormat(4) ? store.failedDisks() : List.of();
-            ask(new Inventoried(nextTurn(), retentionBytes, failedDisks), done -> {
+            ask(new Inventoried(nextTurn(), retentionBytes, store.failedDisks()), done -> {
                 inventoried = true;
                 step();
             });

@@ -36,7 +36,7 @@ public final class RoomReporter {
     public void start() {
         long periodNs = Math.max(Times.FAST_TICK_NS, Math.min(stepBytes, 100 * Times.FAST_TICK_NS));
         cluster.loop().schedule(periodNs / 2 + cluster.loop().random().nextLong(periodNs), () -> {
-            if (cluster.view().hasFormat(4) && manager.isInventoried()) {
+            if (manager.isInventoried()) {
                 boolean lackedADisk = lacksADisk();
                 disk.submit(
                         store::spareBytes, bytes -> onMeasured(bytes, lackedADisk || lacksADisk()), failure -> start());

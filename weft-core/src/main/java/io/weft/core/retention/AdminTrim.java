@@ -22,9 +22,6 @@ record AdminTrim(Cluster cluster, long position, PendingChange<Trimmed> change, 
     /** Less than a client waits for one node. */
     private static final int TICKS = 100;
 
-    private static final Failure CANNOT_WITHDRAW = new Failure(
-            Failure.Code.UNAVAILABLE, "the trim is held up, and cannot be withdrawn until the upgrade has ended");
-
     static void take(Cluster cluster, Trim request, PendingChange<Trimmed> change) {
         if (request.force()) {
             change.submit(new RequestForcedTrim(request.position()));
@@ -38,30 +35,21 @@ record AdminTrim(Cluster cluster, long position, PendingChange<Trimmed> change, 
             declare();
         } else if (ticksLeft > 0) {
             cluster.loop().schedule(Times.FAST_POLL_NS, () -> await(ticksLeft - 1));
-        } else if (cluster.view().hasFormat(4)) {
-            cluster.askRoot(new AskRetention(), this::onState, change::fail);
         } else {
-            change.fail(CANNOT_WITHDRAW);
+            cluster.askRoot(new AskRetention(), this::onState, change::fail);
         }
     }
 
     private void onState(AskRetention.RetentionState state) {
         if (state.worthWaitingFor()) {
             declare();
-        } else if (cluster.view().hasFormat(5)) {
-            change.begin(new WithdrawTrim(), this::onWithdrawn);
         } else {
-            change.fail(CANNOT_WITHDRAW);
+            change.begin(new WithdrawTrim(), this::onWithdrawn);
         }
     }
 
     private void declare() {
-        if (cluster.view().hasFormat(4)) {
-            change.submit(new RequestedTrim.Declare(position));
-        } else {
-            // There the command can answer with the position that it has only noted.
-            change.begin(new RequestedTrim.Declare(position), noted -> change.finish(new Trimmed(start())));
-        }
+        change.submit(new RequestedTrim.Declare(position));
     }
 
     private void onWithdrawn(Withdrawn withdrawn) {

@@ -12,7 +12,6 @@ import io.weft.core.topicindex.Indexers;
 import io.weft.core.view.ArchiveBounds;
 import io.weft.core.view.RequestedTrim;
 import io.weft.core.view.Shortage;
-import io.weft.protocol.admin.AdminMessages.Trimmed;
 import io.weft.protocol.front.Status;
 import io.weft.protocol.time.Times;
 import io.weft.protocol.topicindex.AskIndexers.Owners;
@@ -59,9 +58,6 @@ final class Trimmer {
     /** A busy log is trimmed many times a second, so one line tells of all that retention took in this long. */
     private static final long LOG_PERIOD_NS = 500 * TICK_NS;
 
-    private static final String UNTOLD =
-            "Kafka's consumers would not be told of the loss until the upgrade has ended: upgrade or remove the older nodes first";
-
     private final Leadership leadership;
     private final Trims trims;
     private final RootState root;
@@ -90,13 +86,9 @@ final class Trimmer {
     /** When the start last moved, or no admin waited for that. */
     private long requestMovedNs;
 
-    /** Whether the log was stopped for lack of space when that was last checked. */
-    private boolean full;
-
     /** When it first saw the admin's forced trim that is under way. */
     private long forcedSinceNs = Long.MAX_VALUE;
 
-    private long roomCheckedNs;
     private boolean waiting;
 
     /** When buckets of a growing log last changed their indexers, or this leader began. */
@@ -116,7 +108,6 @@ final class Trimmer {
         this.indexersMovedNs = begunNs - PATIENCE_NS;
         this.requestMovedNs = begunNs;
         this.notedNs = begunNs - DEFERRAL_NS;
-        this.roomCheckedNs = notedNs;
         this.loggedNs = leadership.loop().nowNs() - LOG_PERIOD_NS;
     }
 
@@ -135,28 +126,10 @@ final class Trimmer {
         return target > 0 && waitedNs() > LATE_NS;
     }
 
-    /** Whether an admin's trim is only slow, and needs nobody's help. One that can be withdrawn also waits out a short fault. */
+    /** Whether an admin's trim is only slow, and needs nobody's help. It also waits out a short fault. */
     boolean isWorthWaitingFor() {
         long stillNs = leadership.loop().nowNs() - requestMovedNs;
-        return needsHelp()
-                ? root.view().hasFormat(5) && stillNs < Times.REQUEST_NS
-                : stillNs < FULL_PATIENCE_NS + PATIENCE_NS;
-    }
-
-    /** Why an admin's trim would be held up until someone acts, or null. A stopped log's would force itself. */
-    @Nullable
-    Failure obstacleInUpgrade() {
-        boolean hasIndex = root.view().hasFormat(4);
-        if (trims.catalog.lostSegments() > 0
-                || (hasIndex ? !needsHelp() : trims.inUpgrade.commandFor(root.end(), false) != null)) {
-            return null;
-        } else if (leadership.loop().nowNs() - roomCheckedNs > Times.CACHED_NS) {
-            checkRoom(() -> {});
-            return new Failure(Failure.Code.UNAVAILABLE, "the brokers are being asked for their room: try again");
-        }
-        return full
-                ? null
-                : new Failure(Failure.Code.INVALID, "nothing is trimmed. " + (hasIndex ? Trims.HELD_UP : UNTOLD));
+        return needsHelp() ? stillNs < Times.REQUEST_NS : stillNs < FULL_PATIENCE_NS + PATIENCE_NS;
     }
 
     private boolean needsHelp() {
@@ -238,16 +211,13 @@ final class Trimmer {
     }
 
     private void pursue(long patienceNs) {
-        boolean hasIndex = root.view().hasFormat(4);
-        boolean wouldBeUntold = !trims.index.hasOffsets() && trims.inUpgrade.commandFor(target, false) == null;
+        boolean wouldBeUntold = !trims.index.hasOffsets() && trims.hasOldKafkaTopics.getAsBoolean();
         if (trims.isPrepared(target) && !wouldBeUntold) {
             trimOnceSurveyed();
-        } else if (hasIndex && trims.index.wantedTrimPoint() != target) {
+        } else if (trims.index.wantedTrimPoint() != target) {
             submit(new PrepareTrim(target, false), done -> {});
         } else if (waitedNs() > patienceNs) {
             forceIfStopped(target);
-        } else if (!hasIndex) {
-            trim(target, false);
         }
     }
 
@@ -286,7 +256,7 @@ final class Trimmer {
     /** Runs a task if the log is stopped for lack of space. Ticks wait until it has submitted a command, or paused. */
     private void ifFull(Runnable task) {
         waiting = true;
-        checkRoom(() -> {
+        checkRoom(full -> {
             if (leadership.isActive() && full) {
                 task.run();
             } else {
@@ -295,22 +265,17 @@ final class Trimmer {
         });
     }
 
-    private void checkRoom(Runnable then) {
-        Consumer<Boolean> note = isFull -> {
-            full = isFull;
-            roomCheckedNs = leadership.loop().nowNs();
-            then.run();
-        };
+    private void checkRoom(Consumer<Boolean> onFull) {
         if (Shortage.isIn(root.view())) {
-            note.accept(true);
+            onFull.accept(true);
         } else {
             BrokerRoom.findShortage(
                     leadership.loop(),
                     root.view().members().values(),
                     root.faults() + 1,
                     false,
-                    barred ->
-                            note.accept(barred.values().stream().anyMatch(cause -> cause.code() == Failure.Code.FULL)));
+                    barred -> onFull.accept(
+                            barred.values().stream().anyMatch(cause -> cause.code() == Failure.Code.FULL)));
         }
     }
 
@@ -334,16 +299,11 @@ final class Trimmer {
     }
 
     private void trim(long position, boolean forced) {
-        Request<Trimmed> command =
-                root.view().hasFormat(4) ? new TrimLog(position, forced) : trims.inUpgrade.commandFor(position, forced);
-        if (command == null) {
-            return;
-        }
         long from = root.view().start();
         String cause = retention.causeOf(position);
         boolean isRequested = position <= RequestedTrim.positionIn(root.view());
         boolean uncounted = forced && !trims.isPrepared(position);
-        submit(command, trimmed -> {
+        submit(new TrimLog(position, forced), trimmed -> {
             if (trimmed.start() > from) {
                 dropTarget();
                 requestMovedNs = leadership.loop().nowNs();

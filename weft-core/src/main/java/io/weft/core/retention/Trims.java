@@ -23,12 +23,12 @@ import io.weft.protocol.front.AskRetention.RetentionState;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Done;
-import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
 import io.weft.protocol.wire.Since;
 import io.weft.protocol.wire.Sized;
 import io.weft.protocol.wire.Tag;
 import io.weft.protocol.wire.Wire;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,20 +44,15 @@ public final class Trims implements RootPart {
     final Catalog catalog;
     final TopicIndex index;
     final LagService lags;
-    final InUpgrade inUpgrade;
+    /** Whether listeners would let consumers pass over a loss while the index has no offsets. */
+    final BooleanSupplier hasOldKafkaTopics;
+
     final ArchiveRegistry archive;
 
     /** No trim up to here waits for the indexers. */
     private long forcedEnd;
 
     private @Nullable Trimmer trimmer;
-
-    /** How a leader trims while voters of release 0.3 remain. */
-    public interface InUpgrade {
-        /** Null if the trim must wait until the upgrade has ended. */
-        @Nullable
-        Request<Trimmed> commandFor(long position, boolean forced);
-    }
 
     /** Has the indexers store their counts at a position, or else at the log's end. */
     @Tag(0x3E6A19C7)
@@ -87,25 +82,22 @@ public final class Trims implements RootPart {
             TopicIndex index,
             LagService lags,
             ArchiveRegistry archive,
-            InUpgrade inUpgrade) {
+            BooleanSupplier hasOldKafkaTopics) {
         this.root = root;
         this.catalog = catalog;
         this.index = index;
         this.lags = lags;
         this.archive = archive;
-        this.inUpgrade = inUpgrade;
+        this.hasOldKafkaTopics = hasOldKafkaTopics;
     }
 
     /** Has a node take an admin's trims, and questions about retention. */
     public static void addFrontRoutes(FrontRoutes front) {
         front.onChange(Trim.class, AdminTrim::take);
-        front.onRequest(AskRetention.class, (Cluster cluster, AskRetention request, Reply<RetentionState> reply) -> {
-            if (cluster.view().hasFormat(4)) {
-                cluster.askRoot(request, reply::send, reply::fail);
-            } else {
-                reply.send(new RetentionState(false, false));
-            }
-        });
+        front.onRequest(
+                AskRetention.class,
+                (Cluster cluster, AskRetention request, Reply<RetentionState> reply) ->
+                        cluster.askRoot(request, reply::send, reply::fail));
     }
 
     @Override
@@ -124,17 +116,6 @@ public final class Trims implements RootPart {
                 AskRetention.class,
                 query -> new RetentionState(
                         trimmer != null && trimmer.isStuck(), trimmer == null || trimmer.isWorthWaitingFor()));
-    }
-
-    /** Before format 5 a request cannot be withdrawn, so one that would be held up is not noted. */
-    @Override
-    public @Nullable Failure admit(Request<?> command) {
-        return trimmer != null
-                        && !root.view().hasFormat(5)
-                        && command instanceof RequestedTrim.Declare request
-                        && asksForMore(request.position())
-                ? trimmer.obstacleInUpgrade()
-                : null;
     }
 
     /** After a restore or a recovery no admin waits for a trim, and the entry that withdrew it may be missing. */
@@ -172,7 +153,7 @@ public final class Trims implements RootPart {
     }
 
     boolean isPrepared(long position) {
-        return root.view().hasFormat(4) && index.trimPointAtOrBelow(position) == position;
+        return index.trimPointAtOrBelow(position) == position;
     }
 
     private Trimmed request(long position) {

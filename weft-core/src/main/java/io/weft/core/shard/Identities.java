@@ -145,12 +145,10 @@ final class Identities {
             Bucket.Name opened = bucket.name(request.name());
             if (opened == null) {
                 Change.Leased lease = new Change.Leased(id, nonce, settings().expiryNs());
-                if (context.cluster().view().hasFormat(5)) {
-                    change(lease);
-                }
+                change(lease);
                 replyOpened(lease, reply);
             } else {
-                if (name == null && open.user() != 0 && context.cluster().view().hasFormat(5)) {
+                if (name == null && open.user() != 0) {
                     change(new Change.Charged(id, open.user()));
                 }
                 replyOpened(bucket, opened, reply);

@@ -40,7 +40,7 @@ final class IdleMarker {
     }
 
     void onTick() {
-        if (slices.isShortOfSpace() || !context.cluster().view().hasFormat(5)) {
+        if (slices.isShortOfSpace()) {
             return;
         }
         long ageNs = context.loop().nowNs() - startNs;

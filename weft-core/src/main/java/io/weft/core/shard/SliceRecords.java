@@ -39,7 +39,7 @@ final class SliceRecords {
     /** {@code before} is the publisher of the slice's order before this one, or 0. */
     static void writeOrder(SliceWriter slice, long publisher, long before, int kept) {
         ByteBuf out = slice.records();
-        if (slice.isPacked() && kept < SHORT_ORDER) {
+        if (kept < SHORT_ORDER) {
             Varints.write(out.writeByte(SHORT_ORDER | kept), publisher & (1 << ROW_BITS) - 1);
             Varints.writeSigned(out, (publisher >>> ROW_BITS) - (before >>> ROW_BITS));
         } else {

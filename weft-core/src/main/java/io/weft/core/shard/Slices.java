@@ -195,9 +195,6 @@ final class Slices {
 
     void onClusterChange() {
         shortage = Shortage.in(cluster.view()).level();
-        if (cluster.view().hasFormat(4)) {
-            open.allowPacking();
-        }
         proposer.followLeader();
     }
 

@@ -62,7 +62,7 @@ public final class StageReporter {
                 .map(Sampler::sample)
                 .filter(time -> time.meanNs > QUICK_NS)
                 .toList();
-        send(times.isEmpty() || !cluster.view().hasFormat(4) ? null : cluster.rootLeader(), times);
+        send(times.isEmpty() ? null : cluster.rootLeader(), times);
     }
 
     /** A report is worth no retry, and its failure must cast no doubt on the leader. So it has a connection of its own. */

@@ -19,9 +19,7 @@ import io.weft.protocol.topic.TopicMessages.Reason;
 import io.weft.protocol.topic.TopicSettings;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -87,24 +85,11 @@ final class SettingRules {
         return checkCount(TopicSettings.of(values), MOST_SETTINGS);
     }
 
-    /** Whether format 4 would get a change wrong. */
-    static boolean needsFormat5(TopicSettings before, Configure change) {
-        return !outcome(() -> apply(before, change)).equals(outcome(() -> applyInFormat4(before, change)));
-    }
-
     /** An unlimited size that format 4 stored has had no effect by itself, so it goes. */
     static TopicSettings fromFormat4(TopicSettings settings) {
         return !settings.saysWhatIsKept() && NO_LIMIT.equals(settings.find(RETENTION_BYTES))
                 ? settings.with(RETENTION_BYTES, null)
                 : settings;
-    }
-
-    private static Optional<TopicSettings> outcome(Supplier<TopicSettings> change) {
-        try {
-            return Optional.of(change.get());
-        } catch (TopicChangeRefused refused) {
-            return Optional.empty();
-        }
     }
 
     private static TopicSettings edited(TopicSettings settings, SettingText edit) {

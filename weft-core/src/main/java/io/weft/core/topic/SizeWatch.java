@@ -61,8 +61,7 @@ final class SizeWatch {
         if (!leadership.isActive()) {
             return;
         }
-        // Indexers of format 4 may count too few bytes in files.
-        List<Topic> asked = root.view().hasFormat(5) ? next() : List.of();
+        List<Topic> asked = next();
         if (asked.isEmpty()) {
             askLater(0);
             return;

@@ -220,19 +220,6 @@ final class TopicEditor {
                 .withDeleted(root.end());
     }
 
-    /** Whether a cluster of format 4 would get a change wrong. */
-    boolean needsFormat5(TopicChange change) {
-        Topic topic = store.find(change.topic());
-        if (topic == null || topic.isDeleted()) {
-            return change instanceof TopicChange.Create create
-                    && SettingRules.needsFormat5(TopicSettings.NONE, settingsOf(create));
-        } else if (change instanceof TopicChange.DeleteEmpty) {
-            return topic.settings().saysWhatIsKept();
-        }
-        return change instanceof TopicChange.Configure configure
-                && SettingRules.needsFormat5(topic.settings(), configure);
-    }
-
     private TopicSettings configured(TopicSettings before, TopicChange.Configure change) {
         return root.view().hasFormat(5)
                 ? SettingRules.apply(before, change)

@@ -223,17 +223,11 @@ public final class TopicRegistry implements RootPart {
     /** A new cluster's first topics wait for the adoption, so that their offsets begin at 0, and for its settings. */
     @Override
     public @Nullable Failure admit(Request<?> command) {
-        if (command instanceof EditTopics edit
-                && isAdopted()
-                && !root.view().hasFormat(5)
-                && edit.changes.stream().anyMatch(editor()::needsFormat5)) {
-            return Upgrade.UNFINISHED;
-        }
         if (store == null && root.end() > 0) {
             return refusalInUpgrade(command);
         }
         boolean creates = command instanceof RegisterTopics || command instanceof EditTopics;
-        if (!creates || root.end() > 0 || !root.view().hasFormat(4)) {
+        if (!creates || root.end() > 0) {
             return null;
         }
         return store == null ? NOT_ADOPTED : awaitedSettings.get();

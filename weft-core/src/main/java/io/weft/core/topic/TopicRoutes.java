@@ -18,7 +18,6 @@ import io.weft.core.topic.TopicRegistry.AdoptTopics;
 import io.weft.core.topic.TopicRegistry.DeleteEmptyTopics;
 import io.weft.core.topic.TopicRegistry.EditTopics;
 import io.weft.core.view.ArchiveBounds;
-import io.weft.core.view.Upgrade;
 import io.weft.protocol.admin.DeleteTopics;
 import io.weft.protocol.batch.Topics;
 import io.weft.protocol.net.Backoff;
@@ -73,7 +72,7 @@ public final class TopicRoutes {
         front.onChange(
                 DeleteTopics.class,
                 (Cluster cluster, DeleteTopics request, PendingChange<DeleteTopics.Outcome> change) ->
-                        submit(cluster, request.topics(), new DeleteEmptyTopics(request.topics()), change));
+                        submit(request.topics(), new DeleteEmptyTopics(request.topics()), change));
         agent.onJoined(front.loop(), cluster -> {
             cluster.onChange(() -> routes.adopt(cluster));
             routes.adopt(cluster);
@@ -91,10 +90,7 @@ public final class TopicRoutes {
 
     private void describe(Cluster cluster, DescribeTopics request, Reply<Described> reply) {
         MalformedException.require(request.topics().size() <= TOPICS_AT_ONCE, "too many topics");
-        if (request.onlyWithFloors() && !cluster.view().hasFormat(4)) {
-            reply.send(new Described(List.of()));
-            return;
-        } else if (request.whenSettled() && cluster.view().hasFormat(5)) {
+        if (request.whenSettled()) {
             if (FrontRoutes.isAdmin(reply)) {
                 cluster.askRoot(request, reply::send, reply::fail);
             }
@@ -199,26 +195,21 @@ public final class TopicRoutes {
     }
 
     private static void change(Cluster cluster, ChangeTopics request, PendingChange<Refusals> change) {
-        submit(cluster, request.changes(), new EditTopics(request.changes(), request.checkOnly()), change);
+        submit(request.changes(), new EditTopics(request.changes(), request.checkOnly()), change);
     }
 
-    /** A leader of release 0.3 knows no such command. */
-    private static <R> void submit(Cluster cluster, List<?> topics, Request<R> command, PendingChange<R> change) {
+    private static <R> void submit(List<?> topics, Request<R> command, PendingChange<R> change) {
         if (topics.size() > TOPICS_AT_ONCE) {
             change.fail(new Failure(Failure.Code.INVALID, "change " + TOPICS_AT_ONCE + " topics at a time at most"));
-        } else if (cluster.view().hasFormat(4)) {
-            change.submit(command);
         } else {
-            change.fail(Upgrade.UNFINISHED);
+            change.submit(command);
         }
     }
 
-    /** No listener writes to its group once the cluster has format 4. */
     private void adopt(Cluster cluster) {
         if (adopting
                 || TopicRegistry.isAdopted(cluster.view())
-                || cluster.view().leader() != cluster.self().id()
-                || !cluster.view().hasFormat(4)) {
+                || cluster.view().leader() != cluster.self().id()) {
             return;
         }
         adopting = true;

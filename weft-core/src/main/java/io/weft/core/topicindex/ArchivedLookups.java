@@ -88,8 +88,8 @@ final class ArchivedLookups {
         lookups.stream()
                 .filter(lookup -> lowest(lookup, topic) < localStart)
                 .forEach(lookup -> all.addAll(edges(lookup)));
-        CompletableFuture<Answer> local = index.apply(new Question(question.topic(), all))
-                .thenApply(answer -> answer.numberingFiles(cluster.view().hasFormat(5)));
+        CompletableFuture<Answer> local =
+                index.apply(new Question(question.topic(), all)).thenApply(answer -> answer.numberingFiles(true));
         CompletableFuture<Long> start =
                 all.size() > lookups.size() && topic.settings().outlivesLog()
                         ? remembered(
@@ -109,9 +109,8 @@ final class ArchivedLookups {
             for (int i = 0; i < lookups.size(); i++) {
                 Lookup lookup = lookups.get(i);
                 Place above = counted.apply(answer.places().get(i));
-                boolean passesLosses = lookup.kind() == Lookup.Kind.OFFSET
-                        && topic.settings().outlivesLog()
-                        && cluster.view().hasFormat(5);
+                boolean passesLosses =
+                        lookup.kind() == Lookup.Kind.OFFSET && topic.settings().outlivesLog();
                 long from = Math.max(lowest(lookup, topic), passesLosses ? Math.min(first, lowestFloor) : first);
                 found.add(
                         lowest(lookup, topic) < localStart

@@ -1,13 +1,8 @@
 package io.weft.core.topicindex;
 
-import io.weft.core.catalog.CatalogMessages.AskLeaderTerm;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.front.FrontRoutes;
-import io.weft.protocol.net.Endpoint;
-import io.weft.protocol.net.OneCall;
 import io.weft.protocol.net.Reply;
-import io.weft.protocol.net.Routes;
-import io.weft.protocol.net.Session;
 import io.weft.protocol.net.SharedQuestion;
 import io.weft.protocol.topicindex.AskIndexers;
 import io.weft.protocol.topicindex.AskIndexers.Owners;
@@ -45,36 +40,10 @@ public final class IndexerDirectory {
         }
     }
 
-    /** A leader of release 0.3 would drop the connection at the question, so one that it knows goes first. */
     private static void askRoot(Cluster cluster, Consumer<Consumer<Reply<Owners>>> onAnswer) {
-        Consumer<Owners> onFound = owners -> onAnswer.accept(reply -> reply.send(owners));
-        Consumer<Failure> onFailure = failure -> onAnswer.accept(reply -> reply.fail(failure));
-        Endpoint leader = cluster.rootLeader();
-        if (cluster.view().hasFormat(4)) {
-            cluster.askRoot(new AskIndexers(), onFound, onFailure);
-            return;
-        } else if (leader == null) {
-            onFailure.accept(new Failure(Failure.Code.UNAVAILABLE, "the root has no leader: see `weft status`"));
-            return;
-        }
-        Session session = Session.connect(cluster.loop(), leader, new Routes());
-        session.call(
-                new AskLeaderTerm(),
-                Indexer.PATIENCE_NS,
-                term -> {
-                    boolean isOld = session.connection().peerRelease() < new AskIndexers().release();
-                    session.close();
-                    if (isOld) {
-                        onFailure.accept(AskIndexers.NOT_COUNTED);
-                    } else {
-                        OneCall.send(
-                                cluster.loop(), leader, new AskIndexers(), Indexer.PATIENCE_NS, onFound, onFailure);
-                    }
-                },
-                failure -> {
-                    session.close();
-                    cluster.doubtRootLeader();
-                    onFailure.accept(failure);
-                });
+        cluster.askRoot(
+                new AskIndexers(),
+                owners -> onAnswer.accept(reply -> reply.send(owners)),
+                failure -> onAnswer.accept(reply -> reply.fail(failure)));
     }
 }

@@ -101,9 +101,7 @@ final class IndexerWatch {
                 .filter(owner -> !answered.contains(owner.address()))
                 .toList();
         late = lateOwners.stream().map(Member::id).toList();
-        if (root.view().hasFormat(5)) {
-            stuck.examine(lateOwners, confirmedEnd);
-        }
+        stuck.examine(lateOwners, confirmedEnd);
         failedChecks = late.isEmpty() ? 0 : failedChecks + 1;
         if (failedChecks == 2) {
             LOG.warn("The topic index on nodes {} has not reached position {}", late, end);

@@ -64,11 +64,10 @@ record Sample(List<Link> earlier, SortedMap<Long, TopicCounts> topics) {
                 + topics.values().stream().mapToLong(TopicCounts::memoryBytes).sum();
     }
 
-    ByteBuf encode(boolean hasFormat5) {
-        int version = hasFormat5 ? VERSION : VERSION_IN_FORMAT_4;
-        ByteBuf out = Unpooled.buffer().writeByte(version);
+    ByteBuf encode() {
+        ByteBuf out = Unpooled.buffer().writeByte(VERSION);
         Wire.write(out, Links.class, new Links(earlier));
-        topics.forEach((id, counts) -> counts.write(out.writeLong(id), version));
+        topics.forEach((id, counts) -> counts.write(out.writeLong(id)));
         return out;
     }
 

@@ -226,7 +226,7 @@ final class Sampler {
         CompletableFuture<RecordRef> stored = new CompletableFuture<>();
         lastStoredNs = appended.isEmpty() ? cluster.loop().nowNs() : lastStoredNs;
         appended.put(++nextToken, stored);
-        ByteBuf encoded = next.sample.encode(cluster.view().hasFormat(5));
+        ByteBuf encoded = next.sample.encode();
         storedBytes.increment(encoded.readableBytes());
         writer.append(encoded, nextToken);
         return stored.thenApply(ref -> {

@@ -92,7 +92,7 @@ final class Samples {
     /** As it was stored, or empty if it is not in memory. */
     byte[] copyOf(RecordRef ref) {
         Sample known = cached.get(ref);
-        return known == null ? new byte[0] : ByteBufUtil.getBytes(known.encode(true));
+        return known == null ? new byte[0] : ByteBufUtil.getBytes(known.encode());
     }
 
     void put(RecordRef ref, Sample sample) {

@@ -144,14 +144,12 @@ final class TopicCounts {
         return sum;
     }
 
-    void write(ByteBuf out, int version) {
+    void write(ByteBuf out) {
         Varints.write(out, firstCreated);
         Varints.write(out, changedFrom);
         Varints.write(out, created);
         Varints.write(out, sinceCreated);
-        if (version > 1) {
-            Varints.write(out, firstMessage);
-        }
+        Varints.write(out, firstMessage);
         long[] previous = new long[COLUMNS];
         used().forEach(partition -> {
             Varints.write(out, partition + 1L);

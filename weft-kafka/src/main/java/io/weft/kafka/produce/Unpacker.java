@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Objects;
-import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.compress.Compression;
@@ -36,19 +35,12 @@ public final class Unpacker {
     private static final int SNAPPY_HEADER_BYTES = 16;
 
     private final BufferSupplier buffers = BufferSupplier.create();
-    private final IntSupplier format;
     private byte[] plain = new byte[0];
     private Pins pins = new Pins(1);
     private int keylessHash;
-    private boolean pinsAll;
 
     /** Of the batch that was last expanded. See {@link Framing}. */
     private boolean wasOneFrame;
-
-    /** {@code format} gives the newest that the cluster may use. */
-    public Unpacker(IntSupplier format) {
-        this.format = format;
-    }
 
     /** The libraries unpack native code into the temporary folder. Failing at the first batch would kill a thread. */
     public static void loadCodecs() throws IOException {
@@ -84,7 +76,6 @@ public final class Unpacker {
         MessageBatch batch = publisher.newBatch(
                 (int) ((long) plainBytes * count / append.count()) + 28 * count + 2 * append.topic.length());
         pins = pins.partitions == append.partitions ? pins : new Pins(append.partitions);
-        pinsAll = format.getAsInt() >= 4;
         keylessHash += 0x9E3779B9;
         try {
             append.isRegular = wasOneFrame && count == append.count();
@@ -141,11 +132,9 @@ public final class Unpacker {
         try {
             if (key != null && key.length > Batches.MAX_PINNED_KEY_BYTES) {
                 batch.add(append.topic, append.partition, timestampMs, key, record.headers(), array, offset, length);
-            } else if (!pinsAll && (key == null || routing == hash)) {
-                batch.add(append.topic, routing, timestampMs, key, record.headers(), array, offset, length);
             } else {
                 int slotHash = key == null ? routing : hash;
-                int pin = !pinsAll || (key != null && key.length > Batches.MAX_WIDE_PIN_KEY_BYTES)
+                int pin = key != null && key.length > Batches.MAX_WIDE_PIN_KEY_BYTES
                         ? Batches.pin(slotHash, append.partition)
                         : pins.of(slotHash, append.partition);
                 KafkaPartitions.addPinned(

@@ -172,15 +172,10 @@ public final class BatchBuilder {
      * A caller that has failed to take it over may call this again.
      */
     public ByteBuf finish(Compression compression) {
-        return finish(compression, Preamble.FORMAT);
-    }
-
-    /** The same for a cluster that may use no later format than this. */
-    public ByteBuf finish(Compression compression, int format) {
         if (finished) {
             return out;
         }
-        Compression used = compress(compression, format >= Preamble.FORMAT);
+        Compression used = compress(compression);
         Batches.setHeader(out, 0, used.ordinal(), topics.size(), messages, out.writerIndex() - Batches.HEADER_BYTES);
         for (int row = 0; row < messages * ROW_INTS; row += ROW_INTS) {
             out.writeShort(rows[row]).writeInt(rows[row + 1]);
@@ -202,12 +197,12 @@ public final class BatchBuilder {
         out.release();
     }
 
-    private Compression compress(Compression compression, boolean withPreamble) {
+    private Compression compress(Compression compression) {
         if (kafkaCodec == 0 && (compression == Compression.NONE || pins == null)) {
             return compression == Compression.NONE ? compression : compression.pack(out, Batches.HEADER_BYTES, null);
         }
         Preamble preamble = new Preamble(kafkaCodec, pins == null ? new BitSet() : pins, messages);
-        return withPreamble ? compression.pack(out, Batches.HEADER_BYTES, preamble) : Compression.NONE;
+        return compression.pack(out, Batches.HEADER_BYTES, preamble);
     }
 
     /** A topic that the batch lacks would get the next number. */

@@ -16,8 +16,6 @@ import java.util.BitSet;
  * A compressed batch without one has no pins and no codec.
  */
 final class Preamble {
-    /** Nodes that know only earlier formats would miss the pins. */
-    static final int FORMAT = 4;
 
     private static final int MAGIC = 0x184D2A57;
     private static final int CODEC_AT = 2 * Integer.BYTES;

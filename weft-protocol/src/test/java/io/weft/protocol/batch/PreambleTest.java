@@ -53,14 +53,6 @@ class PreambleTest {
         }
     }
 
-    @Test
-    void anEarlierFormatLeavesPinsUncompressed() {
-        BatchBuilder builder = build(i -> true);
-        builder.setKafkaCodec(1);
-
-        assertThat(read(builder.finish(Compression.ZSTD, 3)).compression()).isEqualTo(Compression.NONE);
-    }
-
     /** Filtered readers would see other partitions than the index has counted. */
     @Test
     void aPreambleThatContradictsTheBodiesIsNotReadable() {

@@ -26,7 +26,7 @@ class OutboxTest {
     private final BufferBudget budget = new BufferBudget(loop, ALL_BYTES, () -> {
         throw new IllegalStateException("it waits for room");
     });
-    private final Outbox outbox = new Outbox(loop, budget, OPTIONS, () -> 4, () -> {});
+    private final Outbox outbox = new Outbox(loop, budget, OPTIONS, () -> {});
 
     @Test
     void aCallerThatOnlyTriesDoesNotWaitIfAnotherPublisherTakesItsRoom() {

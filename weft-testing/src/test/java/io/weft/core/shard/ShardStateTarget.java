@@ -16,7 +16,7 @@ public final class ShardStateTarget implements Target {
     @Override
     public void run(byte[] input) {
         ByteBuf in = Unpooled.wrappedBuffer(input);
-        Bucket bucket = new BucketRange(0, 1, new Coordinator(() -> true, () -> 0)).get(0);
+        Bucket bucket = new BucketRange(0, 1, new Coordinator(() -> 0)).get(0);
         try {
             bucket.load(in);
             bucket.tidy(Grants.load(in));
@@ -28,7 +28,7 @@ public final class ShardStateTarget implements Target {
 
     @Override
     public List<byte[]> seeds() {
-        BucketRange buckets = new BucketRange(0, 1, new Coordinator(() -> true, () -> 0));
+        BucketRange buckets = new BucketRange(0, 1, new Coordinator(() -> 0));
         for (int serial = 1; serial <= 3; serial++) {
             int row = buckets.publishers.open(Buckets.publisher(0, serial), 7, 0);
             buckets.publishers.append(row, 5, 10 * serial);

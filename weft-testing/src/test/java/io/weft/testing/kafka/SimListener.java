@@ -63,7 +63,7 @@ final class SimListener {
                 IssuedIds.of(weft, host.historyGate()),
                 listeners,
                 new TopicTable(loop, weft, node),
-                new Unpacker(cluster.node(node)::format),
+                new Unpacker(),
                 new ProducedBatches(share, 8, () -> 0),
                 new Budget(loop, share, 1),
                 new BusyProducers(weft),
