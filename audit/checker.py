@@ -99,6 +99,9 @@ class Checker(GroupRules, KafkaRules, OperationRules):
             if "-kafka-" in history.name:
                 self.counts.update({"Kafka acks": len(history.all("ack")),
                                     "Kafka deliveries": len(history.all("message"))})
+            if "-http-" in history.name:
+                self.counts.update({"HTTP acks": len(history.all("ack")), "HTTP deliveries": len(history.all("message")),
+                                    "HTTP commits": len(history.all("committed"))})
             for kind, time, fields in history.events:
                 if kind == "message":
                     deliveries += 1
@@ -350,6 +353,8 @@ class Checker(GroupRules, KafkaRules, OperationRules):
         claimed = max((int(h.all("opened")[0].fields[0]) for h in opened), default=0)
         if in_order != list(range(len(in_order))) or self.finished and claimed > len(in_order):
             self.fail("resume", f"{histories[0].header['name']} skipped or reordered messages")
+        if "-http-" in histories[0].name:
+            return  # HTTP tells a successor only the count.
         told = set()
         for history in opened:
             for event in history.all("unconfirmed"):

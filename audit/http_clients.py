@@ -1,25 +1,16 @@
 """Clients of the HTTP interface. Each request goes to any node."""
 
 import base64
-import http.client
 import itertools
 import json
-import random
-import ssl
 import zlib
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager
-from pathlib import Path
 from typing import Any
 
 from feature_log import TOPICS
+from http_nodes import BROKEN, MAY_BE_STORED, TRY_AGAIN, Answer, Nodes, lines
 from recording import History, Recording
-
-BROKEN = (OSError, http.client.HTTPException)
-MAY_BE_STORED = (0, 500, 504)
-TRY_AGAIN = (*MAY_BE_STORED, 408, 429, 503)
-Answer = tuple[int, dict[str, Any]]
 
 
 def content(topic: str, key: str, value: bytes | None) -> str:
@@ -28,28 +19,12 @@ def content(topic: str, key: str, value: bytes | None) -> str:
 
 class HttpClient:
     def __init__(self, recording: Recording, name: str, kind: str, user: dict[str, str] | None = None) -> None:
-        env = recording.env | (user or {})
-        self.calm, self.addresses = recording.calm, env["WEFT_SERVER"].split(",")
-        self.random = random.Random(recording.random.getrandbits(60))
-        self.context = ssl.create_default_context(cafile=env["WEFT_CA_FILE"])
-        self.token = {"Authorization": "Bearer " + Path(env["WEFT_TOKEN_FILE"]).read_text().strip()}
+        self.calm, self.nodes = recording.calm, Nodes(recording.env | (user or {}), recording.random.getrandbits(60))
+        self.random = self.nodes.random
         self.history = History(recording.folder, f"{name}-http-{next(recording.numbers)}", kind=kind)
 
-    @contextmanager
-    def request(self, query: str, body: str | None, headers: dict[str, str],
-                timeout_s: float) -> Iterator[http.client.HTTPResponse]:
-        address = self.random.choice(self.addresses)
-        with closing(http.client.HTTPSConnection(address, timeout=timeout_s, context=self.context)) as connection:
-            connection.request("POST" if body else "GET", f"/v1/messages{query}", body, self.token | headers)
-            yield connection.getresponse()
-
     def post(self, query: str, body: str, headers: dict[str, str]) -> Answer:
-        """The status is 0 if no answer came. Some attempts hang up before one can."""
-        try:
-            with self.request(query, body, headers, self.random.choice([0.03, 1, 5])) as answer:
-                return answer.status, json.loads(answer.read())
-        except BROKEN:
-            return 0, {}
+        return self.nodes.post(f"/v1/messages{query}", body, headers)
 
     def key(self) -> str:
         return f"k{int(3000 ** self.random.random())}"
@@ -129,22 +104,12 @@ class HttpClient:
             start = self.random.choice(["start", self.random.randint(0, end)])
             self.history.event("open", topic, key, start)
             try:
-                with self.request(f"?topic={topic}&from={start}" + f"&key={key}" * (key != "-"), None, {}, 10) as answer:
-                    if all(map(self.record_line, self.lines(answer))) and answer.status == 200:
+                with self.nodes.request(f"/v1/messages?topic={topic}&from={start}" + f"&key={key}" * (key != "-"), None, {}, 10) as answer:
+                    if all(map(self.record_line, lines(answer))) and answer.status == 200:
                         end = int(answer.headers["Weft-End"])
                         self.history.event("end", end)
             except BROKEN:
                 pass
-
-    @staticmethod
-    def lines(answer: http.client.HTTPResponse) -> Iterator[dict[str, Any]]:
-        """Unlike the answer's own iterator, it raises an exception if the stream is left unfinished."""
-        rest = b""
-        while data := answer.read1():
-            *whole, rest = (rest + data).split(b"\n")
-            yield from map(json.loads, whole)
-        if rest:
-            yield json.loads(rest)
 
     def record_line(self, line: dict[str, Any]) -> bool:
         if "error" not in line:

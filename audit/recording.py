@@ -10,6 +10,7 @@ import random
 import select
 import signal
 import subprocess
+import sys
 import threading
 import time
 import zlib
@@ -55,8 +56,8 @@ class Tools:
 class History:
     """The Python twin of clients/History.java."""
 
-    def __init__(self, folder, name, **header):
-        self.name = name
+    def __init__(self, folder, name, /, **header):
+        self.name, self.header = name, header
         self.file = open(folder / f"{name}.history", "wb", buffering=0)
         self.file.write(json.dumps(header).encode() + b"\n")
 
@@ -92,6 +93,7 @@ class Recording:
         self.rate = max(1, rate // 14)  # About fourteen publishers are busy at a time.
         self.numbers = itertools.count(1)
         self.clients, self.children, self.threads = {}, [], []
+        self.http_groups: list[str] = []
         self.calm = threading.Event()
         folder.mkdir(parents=True)
         self.base = self.await_status(lambda status: status["ready"], "ready")["end"]
@@ -131,6 +133,10 @@ class Recording:
 
     def start_client(self, prefix, host, clients, env=None, tools=None):
         name = f"{prefix}{next(self.numbers)}"
+        if clients.startswith("http-"):
+            command = [sys.executable, HERE / "http_worker.py", self.folder, name, self.random.getrandbits(60), self.base]
+            self.clients[name] = self.spawn(name, [*host, *map(str, command), *clients.split()], env)
+            return name
         tools = tools or next(self.turns[clients if prefix == "victim" else "others"])
         self.history.event("client", name, tools.main)
         # Kafka's client decrypts in Java. Without the optimizing compiler it cannot follow a heavy log.
@@ -176,6 +182,10 @@ class Recording:
         self.tools = self.builds[-1]
         settings = self.await_status(lambda status: status["settings"], "upgraded")["settings"]
         self.history.event("newer")
+        self.http_groups = [f"http-{mode}-{self.base}" for mode in ("shared", "exclusive")]
+        members = "http-group:shared http-group:exclusive"
+        self.start_client("web", self.hosts[0], f"http-publish:web1 {members}")
+        self.background(self.harass, self.hosts[1], f"http-publish:web2 {members}", 6)
         # No link of this host is cut: a request that only the network holds up may land after its retry.
         clients = "switch-topics lag choosing-group:steady"
         if "AUDIT_KAFKA" in self.env:
@@ -434,7 +444,15 @@ class Recording:
         self.history.event("bounds", asked, status["start"], status["end"])
         self.read_at_end(status["end"])
         self.tell_all(f"finish {status['end']}")
+        for group in self.http_groups:
+            self.await_commit(group, status["end"])
         self.history.event("finished", status["end"])
+
+    def await_commit(self, group: str, end: int) -> None:
+        deadline = time.monotonic() + self.patience
+        while (answer := self.weft("groups", "describe", group, "--json")).returncode or json.loads(answer.stdout)["position"] < end:
+            if time.monotonic() > deadline:
+                raise Stuck(f"{group} did not commit {end}: {answer.stderr} {answer.stdout}")
 
     def read_at_end(self, end: int) -> None:
         self.read_with_command(end)

@@ -248,6 +248,9 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [http-repeat-gets-position-of-later-message](http-repeat-gets-position-of-later-message.md) | On a compacted topic, a repeated conditional POST got the position of another client's message |
 | [http-stale-condition-wins-after-tombstone-dropped](http-stale-condition-wins-after-tombstone-dropped.md) | A stale condition won after its key's tombstone had been dropped |
 | [http-stored-request-repeat-gets-410](http-stored-request-repeat-gets-410.md) | The repeat of a stored conditional POST got 410, where 504 is promised |
+| [http-whole-url-gets-405](http-whole-url-gets-405.md) | A POST to a whole URL got 405 |
+| [http-half-close-gets-no-answer](http-half-close-gets-no-answer.md) | A client that stopped sending after a whole request got no answer |
+| [http-idle-follow-is-cut-by-proxies](http-idle-follow-is-cut-by-proxies.md) | An idle `follow` sent nothing |
 | [http-throttled-read-gets-no-429](http-throttled-read-gets-no-429.md) | A throttled GET got no answer, where 429 is promised after 30 s |
 | [http-throttled-user-blocks-others-reads](http-throttled-user-blocks-others-reads.md) | One throttled user's HTTP reads stopped every other user's reads on that node |
 | [http-too-old-condition-ends-unknown](http-too-old-condition-ends-unknown.md) | In a healthy cluster, conditions that were too old ended with an unknown outcome |

@@ -174,10 +174,22 @@ public final class PublisherBuilder {
     }
 
     public CompletableFuture<Publisher> openAsync() {
+        Options options = options();
+        PublishLoop home = weft.nextPublishLoop();
+        return Weft.start(
+                home.loop(),
+                (onOpened, onFailure) -> home.open(
+                        options,
+                        pipeline -> onOpened.accept(new Publisher(weft, home.loop(), options, pipeline)),
+                        failure -> onFailure.accept(
+                                new Failure(failure.code(), "could not open a publisher: " + failure.message()))));
+    }
+
+    Options options() {
         if (name.isEmpty() && (term > 0 || keptOutcomes > 0)) {
             throw new IllegalArgumentException("term and keepOutcomes need a name");
         }
-        Options options = shared(new Options(
+        return shared(new Options(
                 name,
                 term,
                 term > 0 ? stamp : Stamps.NONE,
@@ -195,14 +207,6 @@ public final class PublisherBuilder {
                 deliveryTimeoutNs,
                 giveUpTimeoutNs,
                 timesFromProgress));
-        PublishLoop home = weft.nextPublishLoop();
-        return Weft.start(
-                home.loop(),
-                (onOpened, onFailure) -> home.open(
-                        options,
-                        pipeline -> onOpened.accept(new Publisher(weft, home.loop(), options, pipeline)),
-                        failure -> onFailure.accept(
-                                new Failure(failure.code(), "could not open a publisher: " + failure.message()))));
     }
 
     private static long nanos(String setting, Duration value, long leastNs) {

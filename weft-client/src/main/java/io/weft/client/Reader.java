@@ -40,9 +40,9 @@ public final class Reader implements AutoCloseable {
     private final ReadLoop home;
     private final ReadOptions options;
     private volatile Runnable onNews = () -> {};
-    private final Inbox inbox = new Inbox(() -> onNews.run());
+    final Inbox inbox = new Inbox(() -> onNews.run());
     private final Cursor cursor;
-    private final AssignedSlots owned;
+    final AssignedSlots owned;
     final Floors floors;
     private final AcceptedLosses accepted;
     private final Delivery delivery;
@@ -162,11 +162,17 @@ public final class Reader implements AutoCloseable {
     }
 
     public int poll(Duration timeout, int maxMessages, Consumer<MessageView> handler) {
+        return show(timeout, maxMessages, view -> {
+            handler.accept(view);
+            return true;
+        });
+    }
+
+    int show(Duration timeout, int maxMessages, Predicate<MessageView> taker) {
         return read(timeout, maxMessages, view -> {
             owned.hand(view.slot(), view.position());
             polls.onWork();
-            handler.accept(view);
-            return true;
+            return taker.test(view);
         });
     }
 

@@ -61,6 +61,10 @@ final class Supply {
             Filter filter = new Filter(options.topics(), owned.slots(), options.partitions());
             cursor.use(filter, options.key());
             long readScope = membership == null ? Principal.UNKNOWN_SCOPE : membership.readScope();
+            if (membership != null && options.readScope() != Principal.ALL_TOPICS) {
+                // A gateway has joined with its user's rights. It reads with its own, and leaves out the rest itself.
+                readScope = Principal.ALL_TOPICS;
+            }
             subscription = new Subscription(home, options, filter, readScope, position, until, inbox);
             subscription.open(check, owned, floors, accepted);
             floors.refreshIfStale(inbox);

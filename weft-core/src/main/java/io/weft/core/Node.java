@@ -61,6 +61,7 @@ import io.weft.core.topicindex.Indexers;
 import io.weft.core.topicindex.TopicIndex;
 import io.weft.core.topicindex.TrimNotes;
 import io.weft.core.view.ArchiveBounds;
+import io.weft.core.view.ClusterView;
 import io.weft.protocol.admin.AccessMessages.KeyId;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.Loop;
@@ -174,6 +175,11 @@ public final class Node {
     /** The newest format that the cluster may use, as far as this node knows. For any thread. */
     public int format() {
         return agent.format();
+    }
+
+    /** For any thread. */
+    public ClusterView view() {
+        return agent.latestView();
     }
 
     /** Runs a task once on a loop, when the node has joined. */

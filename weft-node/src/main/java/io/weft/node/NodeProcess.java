@@ -80,7 +80,13 @@ public final class NodeProcess {
         KafkaRole.startIfSet(host, configuration, gate, node);
         Site site = new Site(host, host.metrics(), node);
         host.serveHttp(new HttpHandler(
-                site, new MessagesApi(host, node), host.historyGate(), gate, host::admitHttp, exposure(configuration)));
+                site,
+                new MessagesApi(host, node),
+                host.historyGate(),
+                gate,
+                host.acceptLoop(),
+                host::admitHttp,
+                exposure(configuration)));
         Loop chores = host.newLoop("chores");
         node.onFormat(chores, format -> shutOutEarlierReleases(host, format));
         SeedCheck.start(host, chores, node);

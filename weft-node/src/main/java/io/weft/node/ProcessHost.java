@@ -176,6 +176,10 @@ public final class ProcessHost implements Host, AutoCloseable {
         Objects.requireNonNull(listener, "not listening").serveHttp(taker);
     }
 
+    Loop acceptLoop() {
+        return Objects.requireNonNull(listener, "not listening").loop();
+    }
+
     @Nullable
     Failure admitHttp(Channel channel, Principal user) {
         return Objects.requireNonNull(listener, "not listening").admitHttp(channel, user);

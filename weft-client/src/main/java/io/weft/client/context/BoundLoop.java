@@ -7,7 +7,9 @@ import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.FrameType;
 import io.weft.protocol.net.History;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Receiver;
+import io.weft.protocol.net.Service;
 import io.weft.protocol.net.UnprovenServer;
 import io.weft.protocol.wire.Failure;
 import java.util.Objects;
@@ -25,6 +27,9 @@ public final class BoundLoop implements Loop {
     private final Consumer<String> onStranger;
     private final Set<CompletableFuture<Failure>> openCalls = ConcurrentHashMap.newKeySet();
     private volatile boolean stopped;
+
+    /** Where all that is for the {@code FRONT} service goes, if this loop acts for a user. */
+    private @Nullable Endpoint usersFront;
 
     /** {@code onStranger} is told of each node that has another history, in a sentence. */
     BoundLoop(Loop loop, Binding binding, Consumer<String> onStranger) {
@@ -50,11 +55,19 @@ public final class BoundLoop implements Loop {
         openCalls.forEach(call -> call.complete(FrontCalls.CLOSED));
     }
 
+    /** For a client within a node, before its first request. */
+    public void actFor(Principal user, String ownNode) {
+        usersFront = Endpoint.forUser(ownNode, Service.FRONT, user);
+    }
+
     @Override
     public Connection connect(Endpoint to, Receiver receiver) {
         Guard guard = new Guard(to.address(), receiver);
-        Connection connection =
-                loop.connect(new Endpoint(to.address(), to.service(), to.lane(), binding.history()), guard);
+        Connection connection = loop.connect(
+                usersFront != null && to.service() == Service.FRONT
+                        ? usersFront
+                        : new Endpoint(to.address(), to.service(), to.lane(), binding.history()),
+                guard);
         guard.connection = connection;
         return connection;
     }

@@ -88,7 +88,7 @@ final class LaneClient {
         if (slot.key != null && slot.key.wasSentAgain()) {
             report(BrokerOutcomes.DESCRIBED_AGAIN, slot.publisher, slot.sequence, 0);
         }
-        report(code, slot.publisher, slot.sequence, value);
+        report(code, slot.publisher, slot.isRelayed() ? slot.confirmed : slot.sequence, value);
     }
 
     /**

@@ -14,6 +14,7 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
 import io.weft.protocol.net.Pacer;
 import io.weft.protocol.net.Receiver;
+import io.weft.protocol.publish.BrokerOutcomes;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -204,7 +205,9 @@ final class ShardLink implements Receiver {
             } else {
                 answered = true;
                 backoff.reset();
-                listener.onAnswer(slot, code, ShardOutcomes.value(body, at));
+                boolean isOtherCopy = slot.isRelayed() && ShardOutcomes.wasOrderedBefore(body, at);
+                listener.onAnswer(
+                        slot, isOtherCopy ? BrokerOutcomes.ORDERED_BEFORE : code, ShardOutcomes.value(body, at));
             }
         }
     }

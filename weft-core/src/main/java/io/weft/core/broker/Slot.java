@@ -3,6 +3,7 @@ package io.weft.core.broker;
 import io.weft.protocol.batch.BatchReader;
 import io.weft.protocol.index.DigestHeader;
 import io.weft.protocol.index.Tags;
+import io.weft.protocol.publish.RelayedBatches;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -78,6 +79,10 @@ final class Slot {
 
     Slot(int index) {
         this.index = index;
+    }
+
+    boolean isRelayed() {
+        return RelayedBatches.isRelayed(principal, confirmed) && key == null;
     }
 
     /** Begins a descriptor, which has no record yet. */

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.weft.protocol.front.Buckets;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.publish.Outcomes;
+import io.weft.protocol.publish.RelayedBatches;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -166,6 +167,9 @@ final class Orderer {
             slices.answer(descriptor, fenced ? Outcomes.FENCED : Outcomes.UNKNOWN, unorderedNs);
             return;
         }
+        if (RelayedBatches.isRelayed(descriptor.principal, descriptor.confirmed) && table.has(row, Publishers.NAMED)) {
+            adoptRelayed(row);
+        }
         if (descriptor.principal != table.principal(row) || !descriptor.isWellFormed()) {
             slices.answer(descriptor, Outcomes.INVALID, 0);
             return;
@@ -189,6 +193,14 @@ final class Orderer {
         } else {
             release(row);
         }
+    }
+
+    /** Nobody confirms the outcomes of relayed batches, so the oldest make way. They never take a bucket's last room. */
+    private void adoptRelayed(int row) {
+        descriptor.principal = table.principal(row);
+        boolean hasRoom = table.outcomes(Buckets.ofPublisher(descriptor.publisher))
+                < memory.maxOutcomesInBucket(MAX_OUTCOMES_IN_BUCKET) / 2;
+        table.keepNewest(row, hasRoom ? RelayedBatches.KEPT_OUTCOMES : Outcomes.MOST_KEPT);
     }
 
     private void release(int row) {

@@ -61,6 +61,11 @@ public final class ShardOutcomes {
         return code == ORDERED_BEFORE ? Outcomes.ORDERED : code;
     }
 
+    /** Whether the batch had its position before this descriptor came. */
+    public static boolean wasOrderedBefore(ByteBuf bytes, int index) {
+        return bytes.getByte(index + 32) == ORDERED_BEFORE;
+    }
+
     static void setValue(ByteBuf bytes, int index, long value) {
         bytes.setLong(index + 24, value);
     }

@@ -11,6 +11,7 @@ import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.wire.Failure;
 import java.util.Locale;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,6 +61,21 @@ final class ApiException extends RuntimeException {
         }
         LOG.warn("Cannot answer an HTTP request", cause);
         return Problem.INTERNAL.because("this failed. The node's log says why");
+    }
+
+    /** For a change that the node has made in its caller's name: a fence is the caller's, and without an answer it may have been made. */
+    static ApiException ofChange(Throwable thrown) {
+        Failure.Code code = codeOf(thrown);
+        String message = String.valueOf(unwrap(thrown).getMessage());
+        if (code == Failure.Code.UNREACHABLE || code == Failure.Code.UNAVAILABLE) {
+            return Problem.UNKNOWN_OUTCOME.because(message);
+        }
+        return code == Failure.Code.FENCED ? Problem.FENCED.because(message) : of(thrown);
+    }
+
+    /** Null unless the client has thrown it. */
+    static Failure.@Nullable Code codeOf(Throwable thrown) {
+        return unwrap(thrown) instanceof WeftException failure ? failure.code() : null;
     }
 
     static ApiException noRoom(MemoryShare memory) {

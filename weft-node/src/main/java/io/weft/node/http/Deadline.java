@@ -1,28 +1,43 @@
 package io.weft.node.http;
 
 import io.netty.channel.Channel;
+import io.weft.protocol.net.Loop;
 import java.time.Duration;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** A connection's one timer. */
+/** A connection's one timer, and the loop that the connection has now. */
 final class Deadline {
     /** How long a client may keep the node waiting. The other times of HTTP are multiples of it. */
     static final Duration PATIENCE = Duration.ofSeconds(10);
 
     private final Channel channel;
-    private @Nullable Future<?> timer;
+    private volatile Loop loop;
+    private Loop.@Nullable Timer timer;
 
-    Deadline(Channel channel) {
+    Deadline(Channel channel, Loop loop) {
         this.channel = channel;
+        this.loop = loop;
     }
 
-    /** Replaces the one before. The task runs on the loop that the connection has now. */
+    Loop loop() {
+        return loop;
+    }
+
+    void moveTo(Loop next) {
+        loop = next;
+    }
+
+    /** Replaces the one before. What the task throws ends only this connection. */
     void set(Duration delay, Runnable task) {
         clear();
         if (channel.isOpen()) {
-            timer = channel.eventLoop().schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS);
+            timer = loop.schedule(delay.toNanos(), () -> {
+                try {
+                    task.run();
+                } catch (RuntimeException e) {
+                    channel.pipeline().fireExceptionCaught(e);
+                }
+            });
         }
     }
 
@@ -32,7 +47,7 @@ final class Deadline {
 
     void clear() {
         if (timer != null) {
-            timer.cancel(false);
+            timer.cancel();
             timer = null;
         }
     }

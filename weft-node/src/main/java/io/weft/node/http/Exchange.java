@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.DefaultHttpResponse;
@@ -24,6 +25,8 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslHandler;
 import io.weft.node.watch.Answer;
 import io.weft.protocol.memory.MemoryShare;
+import io.weft.protocol.net.Loop;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -48,6 +51,7 @@ final class Exchange {
     private final HttpHeaders answerHeaders = new DefaultHttpHeaders();
     private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
     private final CompletableFuture<Boolean> superseded = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> inputEnded = new CompletableFuture<>();
     private Consumer<HttpContent> bodyReader = content -> {};
     private @Nullable HeldBody held;
     private boolean keepAlive;
@@ -73,6 +77,15 @@ final class Exchange {
 
     HttpRequest request() {
         return request;
+    }
+
+    /** Behind a proxy it is the proxy's. */
+    String clientHost() {
+        return channel.remoteAddress() instanceof InetSocketAddress socket ? socket.getHostString() : "";
+    }
+
+    Loop loop() {
+        return deadline.loop();
     }
 
     Deadline deadline() {
@@ -110,16 +123,41 @@ final class Exchange {
     void receive(HttpObject part) {
         boolean malformed = part.decoderResult().isFailure();
         if (malformed) {
-            closeAfterwards();
-            fail(Problem.INVALID.because("the body is cut short, or its chunks are malformed"));
-        }
-        if (malformed || part instanceof LastHttpContent) {
+            onBodyBroken();
+        } else if (part instanceof LastHttpContent) {
             received = true;
             endIfDone();
         }
         if (part instanceof HttpContent content) {
             attempt(() -> bodyReader.accept(content));
         }
+    }
+
+    void onInputEnded() {
+        closeAfterwards();
+        if (!received) {
+            onBodyBroken();
+        }
+        inputEnded.complete(true);
+    }
+
+    /** For an answer without an end. A client that has only stopped sending cannot be told from one that has gone. */
+    void closeWithInput() {
+        inputEnded.thenRun(channel::close);
+    }
+
+    /** Asks for the body, if the client waits for that. */
+    void inviteBody() {
+        if (HttpUtil.is100ContinueExpected(request)) {
+            channel.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+        }
+    }
+
+    private void onBodyBroken() {
+        closeAfterwards();
+        fail(Problem.INVALID.because("the body is cut short, or its chunks are malformed"));
+        received = true;
+        endIfDone();
     }
 
     /** Runs a step unless the answer is settled, and answers with whatever it throws. */
@@ -149,8 +187,21 @@ final class Exchange {
         }
     }
 
-    void answerJson(String json) {
+    private void answerJson(String json) {
         answer(new Answer(HttpResponseStatus.OK, JSON, (json + "\n").getBytes(UTF_8)));
+    }
+
+    /** Answers with the JSON, or with the failure. */
+    void answerWhenDone(CompletableFuture<String> json) {
+        json.whenCompleteAsync(
+                (text, thrown) -> {
+                    if (thrown == null) {
+                        answerJson(text);
+                    } else {
+                        fail(thrown);
+                    }
+                },
+                loop());
     }
 
     void answer(Answer answer) {

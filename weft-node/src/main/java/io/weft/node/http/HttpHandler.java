@@ -6,36 +6,31 @@ import static io.netty.handler.codec.http.HttpResponseStatus.INTERNAL_SERVER_ERR
 import static io.netty.handler.codec.http.HttpResponseStatus.METHOD_NOT_ALLOWED;
 import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
 import static io.netty.handler.codec.http.HttpResponseStatus.UNAUTHORIZED;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.util.NetUtil;
 import io.weft.client.WeftException;
 import io.weft.node.watch.Answer;
 import io.weft.node.watch.Site;
 import io.weft.protocol.memory.MemoryShare;
-import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.net.HistoryGate;
+import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
-import io.weft.protocol.net.Service;
 import io.weft.protocol.net.netty.Gate;
-import io.weft.protocol.net.netty.Hello;
+import io.weft.protocol.net.netty.NettyLoop;
 import io.weft.protocol.wire.Failure;
-import java.util.Base64;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes HTTP requests on the node's port through the same {@link Gate} as any client, and on to the {@link Site} or the {@link
+ * Takes HTTP requests on the node's port and passes them to the {@link Site} or the {@link
  * MessagesApi}. A connection that is admitted to the API takes a client's place, moves to the API's loop, and stays open.
  */
 public final class HttpHandler implements Consumer<Channel> {
@@ -47,10 +42,9 @@ public final class HttpHandler implements Consumer<Channel> {
     private static final int USUAL_BYTES = 256 << 10;
 
     private final Site site;
-    private final MessagesApi api;
-    private final HistoryGate histories;
-    private final Gate gate;
-    private final Places places;
+    private final ApiHandler api;
+    private final Callers callers;
+    private final Loop acceptLoop;
     private final Exposure exposure;
 
     /** What protects the port. */
@@ -67,18 +61,48 @@ public final class HttpHandler implements Consumer<Channel> {
         Failure take(Channel channel, Principal user);
     }
 
-    public HttpHandler(Site site, MessagesApi api, HistoryGate histories, Gate gate, Places places, Exposure exposure) {
+    public HttpHandler(
+            Site site,
+            MessagesApi messages,
+            HistoryGate histories,
+            Gate gate,
+            Loop acceptLoop,
+            Places places,
+            Exposure exposure) {
         this.site = site;
-        this.api = api;
-        this.histories = histories;
-        this.gate = gate;
-        this.places = places;
+        this.callers = new Callers(gate);
+        this.acceptLoop = acceptLoop;
         this.exposure = exposure;
+        this.api = new ApiHandler(
+                messages,
+                histories,
+                callers,
+                (exchange, user, task) -> move(exchange, user, places, (NettyLoop) messages.loop(), task));
     }
 
     @Override
     public void accept(Channel channel) {
-        channel.pipeline().addLast(new HttpServerCodec(), new HttpConnection(channel, this::route));
+        HttpConnection.serve(channel, acceptLoop, this::route);
+    }
+
+    private static void move(Exchange exchange, Principal user, Places places, NettyLoop to, Runnable task) {
+        if (to.isCurrent()) {
+            task.run();
+            return;
+        }
+        Channel channel = exchange.channel();
+        EventLoop from = channel.eventLoop();
+        Failure refusal = places.take(channel, user);
+        if (refusal != null) {
+            throw new WeftException(refusal);
+        }
+        Runnable arrive = () -> {
+            exchange.deadline().moveTo(to);
+            if (to.eventLoop().register(channel).isSuccess()) {
+                exchange.attempt(task);
+            }
+        };
+        channel.deregister().addListener(left -> from.execute(() -> to.execute(arrive)));
     }
 
     private void route(Exchange exchange) {
@@ -91,8 +115,8 @@ public final class HttpHandler implements Consumer<Channel> {
             exchange.answer(Answer.line(BAD_REQUEST, "this cluster needs TLS. Use https://"));
         } else if (exposure == Exposure.LOOPBACK && !namesThisMachine(request)) {
             exchange.answer(Answer.line(FORBIDDEN, "without TLS, use localhost or an IP address in the URL"));
-        } else if (path.equals(MessagesApi.PATH)) {
-            serveApi(exchange);
+        } else if (MessagesApi.serves(path)) {
+            api.accept(exchange);
         } else if (request.method().equals(HttpMethod.GET) || request.method().equals(HttpMethod.HEAD)) {
             serveSite(exchange, path);
         } else {
@@ -104,7 +128,7 @@ public final class HttpHandler implements Consumer<Channel> {
 
     private void serveSite(Exchange exchange, String path) {
         site.probe(path)
-                .orElseGet(() -> identify(exchange).thenCompose(principal -> site.get(path, principal)))
+                .orElseGet(() -> callers.identify(exchange).thenCompose(principal -> site.get(path, principal)))
                 .exceptionally(thrown -> {
                     if (thrown.getCause() instanceof ApiException refusal) {
                         Answer line = Answer.line(refusal.status(), String.valueOf(refusal.getMessage()));
@@ -115,9 +139,7 @@ public final class HttpHandler implements Consumer<Channel> {
                     LOG.warn("Cannot answer an HTTP request", thrown);
                     return Answer.line(INTERNAL_SERVER_ERROR, "this failed. The node's log says why");
                 })
-                .thenAcceptAsync(
-                        answer -> sendIfRoom(exchange, answer),
-                        exchange.channel().eventLoop());
+                .thenAcceptAsync(answer -> sendIfRoom(exchange, answer), exchange.loop());
     }
 
     /** Large answers leave half of the memory to the usual ones. */
@@ -134,96 +156,6 @@ public final class HttpHandler implements Consumer<Channel> {
                     SERVICE_UNAVAILABLE,
                     memory.refusal(Failure.Code.UNAVAILABLE, "try again").message()));
         }
-    }
-
-    private void serveApi(Exchange exchange) {
-        exchange.attempt(() -> {
-            Consumer<Principal> call = api.prepare(exchange);
-            exchange.setReading(false);
-            identify(exchange)
-                    .whenCompleteAsync(
-                            (principal, refusal) -> {
-                                if (refusal != null) {
-                                    exchange.fail(refusal);
-                                } else {
-                                    exchange.attempt(() -> onApiLoop(exchange, principal, () -> {
-                                        exchange.keepAlive();
-                                        guardAnswer(exchange);
-                                        call.accept(principal);
-                                    }));
-                                }
-                            },
-                            exchange.channel().eventLoop());
-        });
-    }
-
-    /** No answer may pass for one of another history, or for whole if it is not. */
-    private void guardAnswer(Exchange exchange) {
-        Query query = new Query(exchange.request().uri());
-        HistoryCheck.apply(histories.history(), query, exchange);
-        if (!query.flag("follow") && !query.flag("bookmark")) {
-            exchange.holdIfUnchunked(api.memory(MemoryUse.HTTP_LINES));
-        }
-    }
-
-    private void onApiLoop(Exchange exchange, Principal user, Runnable task) {
-        Channel channel = exchange.channel();
-        EventLoop from = channel.eventLoop();
-        EventLoop to = api.loop().eventLoop();
-        if (to.inEventLoop()) {
-            task.run();
-            return;
-        }
-        Failure refusal = places.take(channel, user);
-        if (refusal != null) {
-            throw new WeftException(refusal);
-        }
-        Runnable arrive = () -> {
-            if (to.register(channel).isSuccess()) {
-                exchange.attempt(task);
-            }
-        };
-        channel.deregister().addListener(left -> from.execute(() -> api.loop().execute(arrive)));
-    }
-
-    /** A revocation closes the connection also while it is idle after the exchange. */
-    private CompletableFuture<Principal> identify(Exchange exchange) {
-        CompletableFuture<Principal> known = new CompletableFuture<>();
-        gate.check(new Hello("", Service.FRONT, 0, token(exchange.request())), exchange.tls(), new Gate.Visitor() {
-            @Override
-            public void admit(Principal principal) {
-                known.complete(principal);
-            }
-
-            @Override
-            public void refuse(Failure why) {
-                Problem problem = why.code() == Failure.Code.DENIED ? Problem.UNAUTHENTICATED : Problem.UNAVAILABLE;
-                if (!known.completeExceptionally(problem.because(why.message()))) {
-                    exchange.channel().close();
-                }
-            }
-
-            @Override
-            public void whenGone(Runnable task) {
-                exchange.whenSuperseded(task);
-            }
-        });
-        return known;
-    }
-
-    /** A bearer token, or the password of a browser's sign-in. It is empty if there is neither. */
-    private static String token(HttpRequest request) {
-        String[] words =
-                request.headers().get(HttpHeaderNames.AUTHORIZATION, "").split(" +", 2);
-        if (words.length == 2 && words[0].equalsIgnoreCase("Basic")) {
-            try {
-                String pair = new String(Base64.getDecoder().decode(words[1]), UTF_8);
-                return pair.substring(pair.indexOf(':') + 1).strip();
-            } catch (IllegalArgumentException e) {
-                return "";
-            }
-        }
-        return words.length == 2 && words[0].equalsIgnoreCase("Bearer") ? words[1] : "";
     }
 
     /** Otherwise any web site could point its own name at 127.0.0.1, and read the node through a visitor's browser. */

@@ -26,6 +26,11 @@ final class LossSearch {
         reader.seek(loss.start());
     }
 
+    /** Everything before this position has been printed. */
+    long refused() {
+        return refused;
+    }
+
     /** Reads on as {@link Reader#poll} does, and throws the answer once it has found a kept message after a gap, or the loss's end. */
     int poll(Consumer<MessageView> print) {
         while (true) {

@@ -128,7 +128,8 @@ public final class MessageParser {
                 case "value_base64" -> value.readBase64();
                 case "headers" -> headers = headers();
                 case "timestamp" -> timestamp = number(nowMs);
-                case "position", "publisher" -> number(0);
+                case "position", "publisher", "slot", "earlier_deliveries" -> number(0);
+                case "receipt" -> isString();
                 default -> throw unknown(name, "topic, key, key_base64, value, value_base64, headers or timestamp");
             }
         }

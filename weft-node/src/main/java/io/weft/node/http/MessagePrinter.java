@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.SerializedString;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.weft.client.MessageView;
@@ -33,6 +35,27 @@ public final class MessagePrinter implements AutoCloseable {
     }
 
     public void print(MessageView message) throws IOException {
+        begin(message);
+        endLine();
+    }
+
+    /** For a member of a group. */
+    void print(MessageView message, String receipt, boolean isCounted) throws IOException {
+        begin(message);
+        json.writeNumberField("slot", message.slot());
+        if (isCounted) {
+            json.writeNumberField("earlier_deliveries", message.earlierDeliveries());
+        }
+        json.writeStringField("receipt", receipt);
+        endLine();
+    }
+
+    /** A line that is no message. */
+    void print(ObjectNode notice) throws IOException {
+        json.writeRaw(notice + "\n");
+    }
+
+    private void begin(MessageView message) throws IOException {
         // A damaged message throws here, before its line has begun.
         long timestamp = message.timestamp();
         json.writeStartObject();
@@ -56,8 +79,16 @@ public final class MessagePrinter implements AutoCloseable {
         json.writeNumber(timestamp);
         json.writeFieldName(PUBLISHER);
         json.writeNumber(message.publisher());
+    }
+
+    private void endLine() throws IOException {
         json.writeEndObject();
         json.writeRaw('\n');
+    }
+
+    /** For a printer whose stream is a buffer. */
+    long printedBytes() {
+        return ((ByteBufOutputStream) json.getOutputTarget()).writtenBytes() + (long) json.getOutputBuffered();
     }
 
     public void flush() throws IOException {

@@ -4,35 +4,49 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.QueryStringDecoder;
 import io.weft.client.Weft;
 import io.weft.core.Node;
 import io.weft.core.host.Host;
 import io.weft.core.host.NodeSettings;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
+import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
-import io.weft.protocol.net.netty.NettyLoop;
+import io.weft.protocol.publish.RelayedBatches;
 import io.weft.protocol.quota.Direction;
 import io.weft.protocol.quota.Throttle;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Publishing and reading over HTTP: what its requests share. They run on one loop, through one client. That client has the node's
+ * Publishing and reading over HTTP: what its requests share. They run on one loop, through one client. That has the node's
  * rights, so each request holds its caller to the caller's own rights and quota.
  */
 public final class MessagesApi {
     static final String PATH = "/v1/messages";
 
-    private final NettyLoop loop;
+    private static final String PUBLISHERS = "/v1/publishers/";
+    private static final String GROUPS = "/v1/groups/";
+    private static final Pattern COMMIT = Pattern.compile(GROUPS + "(.+)/commit");
+
+    /** That of named publishers and groups. */
+    private static final int FORMAT = RelayedBatches.FORMAT;
+
+    private final Loop loop;
     private final Host host;
     private final Node node;
     private final Throttle publishQuota;
     private final Throttle readQuota;
     private final UserShares shares;
+    private final UserClients clients;
+    private final NamedPublishers named;
+    private final Members members;
     private final AtomicLong readBytes = new AtomicLong();
 
     // Made when first needed, so that a node without such requests has no client.
@@ -42,10 +56,17 @@ public final class MessagesApi {
     public MessagesApi(Host host, Node node) {
         this.node = node;
         this.host = host;
-        loop = (NettyLoop) host.newLoop("http");
+        loop = host.newLoop("http");
         publishQuota = new Throttle(loop, host.accounts(), Direction.PUBLISH);
         readQuota = new Throttle(loop, host.accounts(), Direction.READ);
         shares = new UserShares(loop);
+        clients = new UserClients(this::weft, this::newClient);
+        named = new NamedPublishers(loop, this::weft, clients);
+        members = new Members(loop, host.settings().get(NodeSettings.NODE_ID), node, this::weft);
+    }
+
+    static boolean serves(String path) {
+        return path.equals(PATH) || path.startsWith(PUBLISHERS) || path.startsWith(GROUPS);
     }
 
     static void require(Principal caller, Principal.Right right, String topic) {
@@ -59,15 +80,57 @@ public final class MessagesApi {
     /** Checks a request's head, on the connection's loop. What it returns serves the request, on this API's loop. */
     Consumer<Principal> prepare(Exchange exchange) {
         HttpRequest request = exchange.request();
+        String path = new QueryStringDecoder(request.uri()).rawPath();
         if (isFromWebPage(request.headers())) {
             throw Problem.DENIED.because("web pages may not use this API: call it from your server");
-        } else if (request.method().equals(HttpMethod.POST)) {
-            return new PublishRequest(this, exchange)::start;
-        } else if (request.method().equals(HttpMethod.GET)) {
-            return caller -> new ReadRequest(this, exchange, caller).start();
+        } else if (path.equals(PATH)) {
+            return isPost(exchange, HttpMethod.GET, "use POST to publish, and GET to read")
+                    ? new PublishRequest(this, exchange)::start
+                    : caller -> new ReadRequest(this, exchange, caller).start();
+        } else if (path.startsWith(PUBLISHERS)) {
+            return prepareName(exchange, Query.nameInPath(path.substring(PUBLISHERS.length())));
         }
-        exchange.answerHeaders().set(HttpHeaderNames.ALLOW, "GET, POST");
-        throw Problem.WRONG_METHOD.because("use POST to publish, and GET to read");
+        Matcher commit = COMMIT.matcher(path);
+        if (!commit.matches()) {
+            throw Problem.NOT_FOUND.because("there is no such path: use " + GROUPS + "GROUP/commit");
+        }
+        isPost(exchange, HttpMethod.POST, "use POST to commit");
+        Query.requireNone(request.uri());
+        String group = Query.nameInPath(commit.group(1));
+        return new SmallRequest(exchange, (caller, body) -> {
+            requireFormat();
+            return members.commit(caller, group, MemberReceipt.inBody(body));
+        })::start;
+    }
+
+    private Consumer<Principal> prepareName(Exchange exchange, String name) {
+        boolean opens = isPost(exchange, HttpMethod.DELETE, "use POST to open a name, and DELETE to forget it");
+        boolean acceptsRepeats = new Query(exchange.request().uri(), "accept_repeats").flag("accept_repeats");
+        return new SmallRequest(exchange, (caller, body) -> {
+            requireFormat();
+            if (!body.isEmpty()) {
+                throw Problem.INVALID.because("this takes no body: POST messages to " + PATH);
+            }
+            return opens ? named.open(caller, name, acceptsRepeats) : named.delete(caller, name);
+        })::start;
+    }
+
+    /** Refuses any method but POST and one other. */
+    private static boolean isPost(Exchange exchange, HttpMethod other, String advice) {
+        HttpMethod method = exchange.request().method();
+        if (!method.equals(HttpMethod.POST) && !method.equals(other)) {
+            exchange.answerHeaders()
+                    .set(HttpHeaderNames.ALLOW, other.equals(HttpMethod.POST) ? "POST" : other + ", POST");
+            throw Problem.WRONG_METHOD.because(advice);
+        }
+        return method.equals(HttpMethod.POST);
+    }
+
+    void requireFormat() {
+        if (node.format() < FORMAT) {
+            throw Problem.UNAVAILABLE.because("named publishers and groups need this node to have joined its cluster,"
+                    + " and every node to run release 0.6 or later: see `weft status`");
+        }
     }
 
     /** A browser lends any page its place in the network and its sign-in. It adds these headers, and no page can take them off. */
@@ -76,7 +139,7 @@ public final class MessagesApi {
                 || !headers.get("sec-fetch-site", "none").equals("none");
     }
 
-    NettyLoop loop() {
+    Loop loop() {
         return loop;
     }
 
@@ -117,14 +180,30 @@ public final class MessagesApi {
 
     Weft weft() {
         if (weft == null) {
-            weft = Weft.inGateway(
-                    List.of(loop),
-                    NodeSettings.address(host.settings()),
-                    memory(MemoryUse.HTTP_READS),
-                    memory(MemoryUse.HTTP_BATCHES));
+            weft = newClient();
             weft.publishFor(shares::storingUsers);
         }
         return weft;
+    }
+
+    private Weft newClient() {
+        return Weft.inGateway(
+                List.of(loop),
+                NodeSettings.address(host.settings()),
+                memory(MemoryUse.HTTP_READS),
+                memory(MemoryUse.HTTP_BATCHES));
+    }
+
+    UserClients clients() {
+        return clients;
+    }
+
+    NamedPublishers named() {
+        return named;
+    }
+
+    Members members() {
+        return members;
     }
 
     Publishing publishing() {

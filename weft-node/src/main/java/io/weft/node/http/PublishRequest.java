@@ -1,12 +1,9 @@
 package io.weft.node.http;
 
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.weft.node.http.MessageParser.Line;
 import io.weft.protocol.batch.Topics;
@@ -44,6 +41,7 @@ final class PublishRequest implements Throttle.Waiter {
     private final @Nullable String defaultTopic;
     private final Optional<Long> unchangedSince;
     private final Optional<IdempotencyKey> key;
+    private final Optional<PublisherSession.Place> place;
 
     /** 0 for a body in chunks. */
     private final long declaredBytes;
@@ -62,10 +60,14 @@ final class PublishRequest implements Throttle.Waiter {
         this.exchange = exchange;
         memory = api.memory(MemoryUse.HTTP_REQUESTS);
         HttpRequest request = exchange.request();
-        Query query = new Query(request.uri(), "topic", CONDITION);
+        Query query = new Query(request.uri(), "topic", CONDITION, "session", "sequence");
         defaultTopic = query.text("topic").map(Topics::check).orElse(null);
         unchangedSince = query.number(CONDITION);
         key = IdempotencyKey.of(request.headers());
+        place = PublisherSession.Place.of(query);
+        if (place.isPresent() && (key.isPresent() || unchangedSince.isPresent())) {
+            throw Problem.INVALID.because("a batch with a session takes no condition, and needs no Idempotency-Key");
+        }
         declaredBytes = HttpUtil.getContentLength(request, 0L);
         checkSize(declaredBytes);
         if (!request.headers().get(HttpHeaderNames.CONTENT_ENCODING, "identity").equalsIgnoreCase("identity")) {
@@ -76,6 +78,7 @@ final class PublishRequest implements Throttle.Waiter {
     }
 
     void start(Principal principal) {
+        place.ifPresent(given -> api.requireFormat());
         caller = principal;
         api.shares().onRequest(user());
         api.shares().count(holder(), heldBytes);
@@ -101,9 +104,8 @@ final class PublishRequest implements Throttle.Waiter {
                 return;
             }
             awaitProgress();
-            if (length == 0 && HttpUtil.is100ContinueExpected(exchange.request())) {
-                exchange.channel()
-                        .writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+            if (length == 0) {
+                exchange.inviteBody();
             }
         });
     }
@@ -149,8 +151,8 @@ final class PublishRequest implements Throttle.Waiter {
     private void publish() {
         Principal principal = Objects.requireNonNull(caller);
         exchange.deadline().clear();
-        List<Line> lines =
-                MessageParser.parse(body, length, defaultTopic, api.loop().wallMs());
+        long nowMs = api.loop().wallMs();
+        List<Line> lines = MessageParser.parse(body, length, defaultTopic, nowMs);
         List<String> topics = lines.stream().map(Line::topic).distinct().toList();
         for (String topic : topics) {
             MessagesApi.require(principal, Principal.Right.PUBLISH, topic);
@@ -166,22 +168,24 @@ final class PublishRequest implements Throttle.Waiter {
         body = EMPTY;
         hold(lines.stream().mapToLong(Line::heapBytes).sum());
         int count = lines.size();
-        Supplier<CompletableFuture<Long>> store = unchangedSince.isPresent()
-                ? new ConditionalPublish(api.weft(), api.loop(), lines, unchangedSince.get(), once)::start
-                : () -> api.publishing().publish(principal.name(), topics, lines, once);
-        CompletableFuture<Long> stored = api.shares().inTurn(user(), length, store);
+        CompletableFuture<Long> stored = place.isPresent()
+                ? new SequencedPublish(api, principal, place.get(), lines, nowMs).start(topics, length)
+                : api.shares().inTurn(user(), length, unsequenced(topics, lines, once));
         publishing = true;
-        stored.whenCompleteAsync(
-                (position, thrown) -> {
-                    publishing = false;
-                    releaseIfIdle();
-                    if (thrown == null) {
-                        exchange.answerJson("{\"position\":" + position + ",\"count\":" + count + "}");
-                    } else {
-                        exchange.fail(thrown);
-                    }
-                },
-                api.loop());
+        exchange.answerWhenDone(stored.whenCompleteAsync(
+                        (position, thrown) -> {
+                            publishing = false;
+                            releaseIfIdle();
+                        },
+                        api.loop())
+                .thenApply(position -> "{\"position\":" + position + ",\"count\":" + count + "}"));
+    }
+
+    private Supplier<CompletableFuture<Long>> unsequenced(
+            List<String> topics, List<Line> lines, IdempotencyKey.@Nullable Use once) {
+        return unchangedSince.isPresent()
+                ? new ConditionalPublish(api.weft(), api.loop(), lines, unchangedSince.get(), once)::start
+                : () -> api.publishing().publish(user(), topics, lines, once);
     }
 
     private static void checkSize(long bytes) {

@@ -7,7 +7,6 @@ import io.weft.client.MessageBatch;
 import io.weft.client.PublishException;
 import io.weft.client.Publisher;
 import io.weft.client.Weft;
-import io.weft.client.WeftException;
 import io.weft.node.http.MessageParser.Line;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.publish.OpenPublisher;
@@ -55,7 +54,7 @@ final class Publishing {
     }
 
     /** A first message would create its topic in the node's name, and so outside the user's quota. */
-    private CompletableFuture<?> createTopics(String user, List<String> topics) {
+    CompletableFuture<?> createTopics(String user, List<String> topics) {
         if (user.isEmpty() || existing.containsAll(topics)) {
             return completedFuture(true);
         }
@@ -126,7 +125,7 @@ final class Publishing {
     }
 
     private static ApiException notOpened(Throwable thrown) {
-        Failure.Code code = ApiException.unwrap(thrown) instanceof WeftException failure ? failure.code() : null;
+        Failure.Code code = ApiException.codeOf(thrown);
         if (code == Failure.Code.FENCED) {
             return Problem.KEY_REUSED.because(
                     "this key has been used with a higher sequence: go on from there, or take a new key");

@@ -1,6 +1,7 @@
 package io.weft.node.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
@@ -21,6 +22,10 @@ final class Query {
 
     Query(String uri, String... own) {
         this(uri);
+        requireOnly(own);
+    }
+
+    private void requireOnly(String... own) {
         List<String> known =
                 Stream.concat(Stream.of(own), Stream.of(HistoryCheck.PARAMETER)).toList();
         for (String name : values.keySet()) {
@@ -28,6 +33,25 @@ final class Query {
                 throw Problem.INVALID.because("there is no parameter '" + name + "': use " + String.join(", ", known));
             }
         }
+    }
+
+    static void requireNone(String uri) {
+        new Query(uri).requireOnly();
+    }
+
+    /** The name that a part of a URL's path stands for. */
+    static String nameInPath(String part) {
+        return utf8(
+                "the name in the URL",
+                new QueryStringDecoder("/" + part, ISO_8859_1).path().substring(1));
+    }
+
+    private static String utf8(String what, String text) {
+        byte[] bytes = text.getBytes(ISO_8859_1);
+        if (!MessagePrinter.isUtf8(bytes, bytes.length)) {
+            throw Problem.INVALID.because(what + " is not UTF-8");
+        }
+        return new String(bytes, UTF_8);
     }
 
     static long parseNumber(String name, String text, long least, long most) {
@@ -58,8 +82,17 @@ final class Query {
         return text(name).map(text -> text.getBytes(ISO_8859_1));
     }
 
+    /** A name that may be in any script. */
+    Optional<String> name(String parameter) {
+        return text(parameter).map(text -> utf8(parameter, text));
+    }
+
+    Optional<Long> number(String name, long least, long most) {
+        return text(name).map(text -> parseNumber(name, text, least, most));
+    }
+
     Optional<Long> number(String name) {
-        return text(name).map(text -> parseNumber(name, text, 0, Long.MAX_VALUE));
+        return number(name, 0, Long.MAX_VALUE);
     }
 
     boolean flag(String name) {

@@ -9,6 +9,7 @@ import io.weft.client.MessageView;
 import io.weft.client.Reader;
 import io.weft.client.ReaderBuilder;
 import io.weft.client.TrimmedException;
+import io.weft.client.Weft;
 import io.weft.client.read.ReadBounds;
 import io.weft.protocol.memory.MemoryShare;
 import io.weft.protocol.memory.MemoryUse;
@@ -54,7 +55,12 @@ final class ReadRequest implements Throttle.Waiter {
     private final MemoryShare unsent;
     private final SocketBacklog backlog;
     private final long startNs;
+    private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
+    private CompletableFuture<?> closed = CompletableFuture.completedFuture(true);
     private @Nullable Reader reader;
+    private @Nullable GroupStream member;
+    private @Nullable Heartbeat heartbeat;
+    private boolean beatsWithLines;
     private long wanted;
     private boolean follow;
     private boolean endsWithBookmark;
@@ -89,17 +95,28 @@ final class ReadRequest implements Throttle.Waiter {
     }
 
     void start() {
-        Query query = new Query(exchange.request().uri(), "from", "topic", "key", "count", "follow", "bookmark");
-        ReaderBuilder builder = builder(query);
+        String uri = exchange.request().uri();
+        boolean inGroup = !new Query(uri).all("group").isEmpty();
+        Query query = inGroup
+                ? new Query(uri, GroupStream.PARAMETERS.toArray(String[]::new))
+                : new Query(uri, "from", "topic", "key", "count", "follow", "bookmark", "heartbeat");
         wanted = query.number("count").orElse(Long.MAX_VALUE);
         follow = query.flag("follow");
         endsWithBookmark = query.flag("bookmark");
-        api.takeForRead(READER_BYTES);
+        beatsWithLines = query.flag("heartbeat");
+        ReaderBuilder builder = builder(inGroup ? userClient() : api.weft(), query);
+        member = inGroup ? new GroupStream(api, caller, exchange.clientHost(), query, builder, this::wake) : null;
+        int readerBytes = inGroup ? READER_BYTES + GroupStream.BYTES : READER_BYTES;
+        api.takeForRead(readerBytes);
+        if (follow) {
+            exchange.closeWithInput();
+        }
         CompletableFuture<Reader> opening = follow
                 ? builder.openAsync()
                 : builder.untilEnd()
                         .stallTimeout(Deadline.PATIENCE.multipliedBy(3))
                         .openAsync();
+        closed = opening.thenCompose(opened -> ended.thenComposeAsync(over -> opened.closeAsync(), api.loop()));
         exchange.deadline().clear();
         exchange.setReading(true);
         opening.whenCompleteAsync(
@@ -110,17 +127,26 @@ final class ReadRequest implements Throttle.Waiter {
                         exchange.fail(thrown);
                     }
                     exchange.whenEnded(() -> {
-                        api.giveBackForRead(READER_BYTES);
+                        api.giveBackForRead(readerBytes);
                         api.readQuota().leave(caller.name(), this);
-                        opening.thenAcceptAsync(Reader::closeAsync, api.loop());
+                        ended.complete(true);
                     });
                 },
                 api.loop());
     }
 
-    private ReaderBuilder builder(Query query) {
+    /** It is given back once the reader has left its group, or was never opened. */
+    private Weft userClient() {
+        api.requireFormat();
+        CompletableFuture<Object> done = new CompletableFuture<>();
+        Weft client = api.clients().borrow(caller, done);
+        exchange.whenEnded(() -> closed.whenCompleteAsync((left, thrown) -> done.complete(true), api.loop()));
+        return client;
+    }
+
+    private ReaderBuilder builder(Weft client, Query query) {
         ReaderBuilder builder =
-                api.weft().reader().forUser(caller).topics(query.all("topic")).bufferBytes(BUFFER_BYTES);
+                client.reader().forUser(caller).topics(query.all("topic")).bufferBytes(BUFFER_BYTES);
         query.all("topic").forEach(topic -> MessagesApi.require(caller, Principal.Right.READ, topic));
         if (!caller.mayAny(Principal.Right.READ)) {
             throw Problem.DENIED.because("these credentials may read no topic: ask an admin for the right");
@@ -143,15 +169,39 @@ final class ReadRequest implements Throttle.Waiter {
     private void begin(Reader opened) {
         reader = opened;
         Sockets.showProgress(exchange.channel());
-        exchange.answerHeaders().set("weft-from", opened.position());
+        if (member == null) {
+            exchange.answerHeaders().set("weft-from", opened.position());
+        }
         if (!follow && wanted == Long.MAX_VALUE) {
             stateEnd(opened);
         }
         if (follow) {
             exchange.beginStream();
+            heartbeat = new Heartbeat(exchange, member != null || beatsWithLines, this::sign);
+        }
+        if (member != null) {
+            member.begin(opened);
+            exchange.whenEnded(member::end);
         }
         opened.onNews(this::wake);
         wake();
+    }
+
+    /** A space before the next line means nothing to JSON, so it suits a client that takes each line for a message. */
+    private String sign() {
+        if (member != null) {
+            return member.heartbeat() + "\n";
+        }
+        return beatsWithLines ? "{\"heartbeat\":true,\"from\":\"" + bookmark() + "\"}\n" : " ";
+    }
+
+    private String bookmark() {
+        Reader source = Objects.requireNonNull(reader);
+        if (afterLoss != null) {
+            return Long.toString(afterLoss.refused());
+        }
+        String whole = source.bookmark().toString();
+        return whole.length() <= MAX_BOOKMARK_CHARS ? whole : Long.toString(source.position());
     }
 
     private void stateEnd(Reader source) {
@@ -180,20 +230,16 @@ final class ReadRequest implements Throttle.Waiter {
         exchange.attempt(() -> {
             Reader source = Objects.requireNonNull(reader);
             if (wanted == 0 || (afterLoss == null && (source.isFinished() || stopsAtStatedEnd(source)))) {
-                finish(source);
+                finish();
             } else {
                 api.readQuota().inTurn(caller.name(), this);
             }
         });
     }
 
-    private void finish(Reader source) {
+    private void finish() {
         if (endsWithBookmark) {
-            String whole = source.bookmark().toString();
-            String bookmark = afterLoss == null && whole.length() <= MAX_BOOKMARK_CHARS
-                    ? whole
-                    : Long.toString(source.position());
-            exchange.stream(Unpooled.copiedBuffer("{\"from\":\"" + bookmark + "\"}\n", StandardCharsets.UTF_8));
+            exchange.stream(Unpooled.copiedBuffer("{\"from\":\"" + bookmark() + "\"}\n", StandardCharsets.UTF_8));
         }
         exchange.endStream();
     }
@@ -255,7 +301,7 @@ final class ReadRequest implements Throttle.Waiter {
         exchange.deadline().clear();
         long from = source.position();
         for (int seen = 0; seen < PIECE_MESSAGES && wanted > 0 && piece.readableBytes() < mostBytes; seen++) {
-            int polled = poll(source, print);
+            int polled = member == null ? poll(source, print) : member.poll(printer, print, onlySmall);
             if (afterLoss == null && stopsAtStatedEnd(source)) {
                 break;
             } else if (polled == 0) {
@@ -287,7 +333,11 @@ final class ReadRequest implements Throttle.Waiter {
                 if (onlySmall) {
                     LargeLine.check(message);
                 }
-                printer.print(message);
+                if (member == null) {
+                    printer.print(message);
+                } else {
+                    member.deliver(printer, message);
+                }
                 wanted--;
             }
         } catch (IOException e) {
@@ -308,6 +358,9 @@ final class ReadRequest implements Throttle.Waiter {
         unsent.take(bytes);
         api.readQuota().spend(caller.name(), piece.readableBytes());
         ChannelFuture write = exchange.stream(piece);
+        if (heartbeat != null) {
+            heartbeat.onWrite(write);
+        }
         // A message of 8 MiB may print as several times that.
         makeWay(
                 write,

@@ -70,8 +70,8 @@ final class UserShares {
         return isShared() && heldBytes.getOrDefault(holder, 0L) - ownBytes > mostBytes;
     }
 
-    /** Stores a batch in its user's turn, and gives its position. */
-    CompletableFuture<Long> inTurn(String user, int bytes, Supplier<CompletableFuture<Long>> store) {
+    /** Stores a batch in its user's turn, which lasts until the result is there. */
+    <T> CompletableFuture<T> inTurn(String user, int bytes, Supplier<CompletableFuture<T>> store) {
         Window window = windows.computeIfAbsent(user, unused -> new Window());
         Turn turn = new Turn(bytes, new CompletableFuture<>());
         windowBytes = Math.max(windowBytes, bytes);
@@ -80,7 +80,7 @@ final class UserShares {
         if (!turn.granted.isDone()) {
             limitWait(window, turn);
         }
-        CompletableFuture<Long> stored = turn.granted.thenCompose(granted -> store.get());
+        CompletableFuture<T> stored = turn.granted.thenCompose(granted -> store.get());
         stored.whenCompleteAsync(
                 (position, thrown) -> {
                     if (!turn.granted.isCompletedExceptionally()) {

@@ -9,10 +9,12 @@ import java.util.stream.Stream;
  * @param lane any number from 0. A node that runs the service on n loops hands the connection to loop {@code lane % n}
  * @param history the one that is expected there, or none for that of this process
  * @param alwaysDialed whether it goes over the network even to the address that this process advertises
+ * @param user whom the other end is to see. It is for a node's connection to itself: any other shows its own credentials
  */
-public record Endpoint(String address, Service service, int lane, History history, boolean alwaysDialed) {
+public record Endpoint(
+        String address, Service service, int lane, History history, boolean alwaysDialed, Principal user) {
     public Endpoint(String address, Service service, int lane, History history) {
-        this(address, service, lane, history, false);
+        this(address, service, lane, history, false, Principal.TRUSTED);
     }
 
     public Endpoint(String address, Service service, int lane) {
@@ -25,7 +27,12 @@ public record Endpoint(String address, Service service, int lane, History histor
 
     /** For finding out who answers at a process's own address. */
     public static Endpoint dialed(String address, Service service) {
-        return new Endpoint(address, service, 0, History.NONE, true);
+        return new Endpoint(address, service, 0, History.NONE, true, Principal.TRUSTED);
+    }
+
+    /** For a node that asks itself with the rights of a user whom it has admitted. */
+    public static Endpoint forUser(String ownAddress, Service service, Principal user) {
+        return new Endpoint(ownAddress, service, 0, History.NONE, false, user);
     }
 
     /** An address without its port. */

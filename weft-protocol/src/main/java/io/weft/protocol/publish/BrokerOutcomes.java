@@ -56,6 +56,9 @@ public final class BrokerOutcomes {
     /** No refusal: the next report is of a conditional batch that was described twice, and may have been ordered the first time. */
     public static final byte DESCRIBED_AGAIN = 33;
 
+    /** Final, for one of the {@link RelayedBatches}: another copy with its sequence and size has the position that is the value. */
+    public static final byte ORDERED_BEFORE = 48;
+
     /** The value of {@link #BUSY} if there is room, but the root has yet to say whether a topic is within the quota. */
     public static final long AWAITS_ROOT = 1;
 

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -53,6 +54,7 @@ public final class SimCluster {
     private final List<Map<String, String>> ownSettings = new ArrayList<>();
     private final Map<Integer, Node> started = new HashMap<>();
     private final Loop observer;
+    private BiConsumer<SimHost, Node> onNode = (host, node) -> {};
     private Consumer<Root> onRoot = root -> {};
 
     /** Describes 2f+1 nodes with every default role. Nothing runs until {@link #start()}. */
@@ -81,6 +83,11 @@ public final class SimCluster {
     /** Hands over the root of each process that starts from now on. */
     public void onEachRoot(Consumer<Root> watch) {
         onRoot = watch;
+    }
+
+    /** Adds to each process from now on, just before its node starts. */
+    public void onEachNode(BiConsumer<SimHost, Node> addition) {
+        onNode = addition;
     }
 
     /** Describes one more node, and returns its id. */
@@ -237,6 +244,7 @@ public final class SimCluster {
         host.newLoop("main").execute(() -> {
             Node node = new Node(host);
             started.put(id, node);
+            onNode.accept(host, node);
             node.start(onRoot);
         });
     }

@@ -55,6 +55,13 @@ public final class HttpUser {
                 .join();
     }
 
+    /** For a path beside that of messages. */
+    public HttpResponse<String> postTo(String path, String body) {
+        HttpRequest.Builder request = request("").uri(URI.create(url).resolve(path));
+        return client.sendAsync(request.POST(BodyPublishers.ofString(body)).build(), BodyHandlers.ofString())
+                .join();
+    }
+
     public HttpResponse<String> get(String query) {
         return get(query, BodyHandlers.ofString());
     }
@@ -70,10 +77,15 @@ public final class HttpUser {
                 .body();
     }
 
-    /** Sends a request's head, and leaves the rest to the caller. */
-    public Socket begin(String method, String query, String header) throws IOException {
+    public Socket connect() throws IOException {
         Socket socket = sockets.createSocket(node.getAddress(), node.getPort());
         socket.setSoTimeout(60_000);
+        return socket;
+    }
+
+    /** Sends a request's head, and leaves the rest to the caller. */
+    public Socket begin(String method, String query, String header) throws IOException {
+        Socket socket = connect();
         String head = String.join(
                 "\r\n",
                 method + " /v1/messages?" + query + " HTTP/1.1",

@@ -37,6 +37,7 @@ final class SimConnection implements Connection {
     private @Nullable FlowControl flow;
 
     private Runnable onShut = () -> {};
+    private Principal actedFor = Principal.TRUSTED;
     private boolean full;
     private boolean closed;
 
@@ -56,6 +57,7 @@ final class SimConnection implements Connection {
                 new SimConnection(world, own ? near.machine : world.machine(endpoint.address()), endpoint.service());
         near.peer = far;
         far.peer = near;
+        far.actedFor = endpoint.user();
         near.attach(loop, receiver);
         long roundTripNs = 2 * world.network().delayNs(near.machine, far.machine, 0);
         History expected = loop.host().historyGate().expectedAt(endpoint);
@@ -239,7 +241,7 @@ final class SimConnection implements Connection {
 
     @Override
     public Principal principal() {
-        return peer().machine.principalAt(machine);
+        return actedFor == Principal.TRUSTED ? peer().machine.principalAt(machine) : actedFor;
     }
 
     @Override

@@ -47,6 +47,8 @@ final class Audience {
         }
         followTopics(stage.pick(List.of(Kind.values())), List.of(stage.pick(TopicOperator.COMPACTED), "plain"));
         addAny();
+        followOverHttp(List.of(stage.pick(TopicOperator.NAMES)), false);
+        followOverHttp(List.of(stage.pick(TopicOperator.COMPACTED), "plain"), true);
     }
 
     /** Weft's groups leave if they may have lost their places. Other followers keep their own. */
@@ -56,7 +58,8 @@ final class Audience {
         if (setsBack) {
             groups.clear();
         }
-        followers.removeIf(follower -> setsBack && follower instanceof WeftFollower own && own.isInGroup());
+        followers.removeIf(follower -> setsBack
+                && (follower instanceof HttpFollower || (follower instanceof WeftFollower own && own.isInGroup())));
     }
 
     /** One more reader, of a few topics. */
@@ -123,6 +126,26 @@ final class Audience {
                 Path.NAMED_TOPICS,
                 sent -> topics.contains(sent.topic()),
                 builder -> builder.topics(topics));
+    }
+
+    /** A group that shares its keys has one member over HTTP, and one of either kind. */
+    private void followOverHttp(List<String> topics, boolean isShared) {
+        String name = "HTTP-" + names++;
+        Account account =
+                new Account(stage, name + " of " + topics, Path.NAMED_TOPICS, sent -> topics.contains(sent.topic()));
+        groups.put(name, account);
+        followers.add(new HttpFollower(stage, account, name, isShared, topics));
+        if (isShared) {
+            followers.add(
+                    stage.random.nextBoolean()
+                            ? new HttpFollower(stage, account, name, true, topics)
+                            : new WeftFollower(
+                                    stage,
+                                    account,
+                                    Kind.SHARED,
+                                    builder ->
+                                            builder.topics(topics).group(name).sharedByKey()));
+        }
     }
 
     private void followKey(String topic, String key) {

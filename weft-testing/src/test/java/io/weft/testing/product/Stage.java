@@ -3,6 +3,7 @@ package io.weft.testing.product;
 import io.weft.client.Admin;
 import io.weft.client.Groups;
 import io.weft.client.Weft;
+import io.weft.node.http.SimHttp;
 import io.weft.protocol.memory.MemoryUse;
 import io.weft.protocol.topic.Topic;
 import io.weft.testing.archive.KeptLog;
@@ -32,6 +33,7 @@ final class Stage implements SimClients {
 
     final SimCluster cluster;
     final SimWorld world;
+    final SimHttp http;
     final SplittableRandom random;
     final boolean hasBucket;
     final Ledger ledger = new Ledger();
@@ -54,6 +56,7 @@ final class Stage implements SimClients {
         String timeout = oneOf("250ms", "1s", "1s", "2s");
         cluster.set("failure.timeout", timeout).set("root.election.timeout", timeout);
         world = cluster.world();
+        http = new SimHttp(cluster);
         if (random.nextInt(3) == 0) {
             cluster.addNode(oneOf("archiver", "broker", "broker,sequencer"));
         }
@@ -91,6 +94,7 @@ final class Stage implements SimClients {
     void endClients() {
         machines().forEach(SimMachine::kill);
         clients.clear();
+        http.closeAll();
     }
 
     /** From now on the cluster may go by this policy too. */

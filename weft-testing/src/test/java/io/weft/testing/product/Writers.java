@@ -29,6 +29,7 @@ final class Writers {
     private final List<Sent> unknown = new ArrayList<>();
 
     private final int pinnedPercent;
+    private final HttpWriter overHttp;
 
     private Publisher publisher;
     private int unanswered;
@@ -37,6 +38,7 @@ final class Writers {
         this.stage = stage;
         this.ledger = stage.ledger;
         this.pinnedPercent = stage.pick(List.of(0, 10, 50, 100));
+        this.overHttp = new HttpWriter(stage);
         tick();
     }
 
@@ -46,6 +48,7 @@ final class Writers {
     }
 
     void start() {
+        overHttp.open();
         publisher = stage.cluster.await(
                 stage.writers().publisher().deliveryTimeout(Stage.PATIENCE).openAsync());
     }
@@ -74,16 +77,7 @@ final class Writers {
         unanswered++;
         CompletableFuture<Void> outcome = topic.equals(TopicOperator.CONDITIONAL)
                 ? sendIf(topic, key, value, onStored)
-                : publisher
-                        .publish(
-                                topic,
-                                Publisher.BY_KEY,
-                                pin,
-                                stage.cluster.clientMachine("writers").wallMs(),
-                                key.getBytes(UTF_8),
-                                List.of(),
-                                value)
-                        .thenAccept(onStored);
+                : publish(guess).thenAccept(onStored);
         outcome.whenComplete((done, thrown) -> {
             unanswered--;
             Throwable allowed = thrown != null && topic.equals(TopicOperator.CONDITIONAL) ? thrown.getCause() : null;
@@ -97,6 +91,20 @@ final class Writers {
                 });
             }
         });
+    }
+
+    private CompletableFuture<Long> publish(Sent sent) {
+        if (!sent.isPinned() && stage.random.nextInt(4) == 0) {
+            return overHttp.publish(sent);
+        }
+        return publisher.publish(
+                sent.topic(),
+                Publisher.BY_KEY,
+                sent.pin(),
+                stage.cluster.clientMachine("writers").wallMs(),
+                sent.key().getBytes(UTF_8),
+                List.of(),
+                sent.value());
     }
 
     /** Kafka's producers name a partition, which need not be the key's own. A conditional call cannot. */

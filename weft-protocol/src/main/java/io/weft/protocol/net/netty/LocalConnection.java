@@ -33,6 +33,7 @@ final class LocalConnection implements Connection {
     private List<Frame> outbox = new ArrayList<>();
     private LocalConnection other = this;
     private @Nullable Receiver receiver;
+    private Principal principal = Principal.TRUSTED;
     private long backlogBytes;
     private long takenBytes;
     private long receivedBytes;
@@ -56,6 +57,7 @@ final class LocalConnection implements Connection {
         near.receiver = receiver;
         near.other = far;
         far.other = near;
+        far.principal = endpoint.user();
         History expected = loop.transport().historyGate().expectedAt(endpoint);
         far.loop.execute(() -> {
             History own = lane.accept(far, expected, accepted -> far.receiver = accepted);
@@ -114,7 +116,7 @@ final class LocalConnection implements Connection {
 
     @Override
     public Principal principal() {
-        return Principal.TRUSTED;
+        return principal;
     }
 
     @Override

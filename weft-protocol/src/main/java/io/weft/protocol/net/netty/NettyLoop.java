@@ -8,6 +8,7 @@ import io.netty.util.concurrent.Future;
 import io.weft.protocol.net.Connection;
 import io.weft.protocol.net.Endpoint;
 import io.weft.protocol.net.Loop;
+import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Receiver;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
@@ -130,6 +131,9 @@ public final class NettyLoop implements Loop {
     public Connection connect(Endpoint endpoint, Receiver receiver) {
         requireCurrent();
         Listener own = endpoint.alwaysDialed() ? null : transport.listenerAt(endpoint.address());
+        if (own == null && endpoint.user() != Principal.TRUSTED) {
+            throw new IllegalArgumentException("a node can act for a user only at its own address");
+        }
         return own == null
                 ? Dialer.dial(this, endpoint, receiver)
                 : LocalConnection.open(this, own, endpoint, receiver);

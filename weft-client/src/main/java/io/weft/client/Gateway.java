@@ -1,0 +1,84 @@
+package io.weft.client;
+
+import io.weft.client.publish.Options;
+import io.weft.client.publish.PublishLoop;
+import io.weft.client.publish.RelaySender;
+import io.weft.protocol.feed.Slots;
+import io.weft.protocol.group.GroupMessages.Assignment;
+import io.weft.protocol.net.Principal;
+import io.weft.protocol.publish.NameNote;
+import io.weft.protocol.publish.OpenPublisher.Opened;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/**
+ * For Weft's own use: what a node needs of its client to serve publishers and members that run in other processes. The client has one loop,
+ * and all of this is called there.
+ */
+public final class Gateway {
+    private Gateway() {}
+
+    /** Has a new client make its requests about names and groups with a user's rights, at its own node. Messages still travel as the node's. */
+    public static void actFor(Weft weft, Principal user) {
+        weft.contexts().forEach(context -> context.loop().actFor(user, context.ownNode()));
+    }
+
+    /** Opens a name, as {@link PublisherBuilder#openAsync} does, and keeps nothing. */
+    public static CompletableFuture<Opened> openName(Weft weft, String name, boolean acceptsRepeats) {
+        Options options =
+                weft.publisher().name(name).acceptRepeats(acceptsRepeats).options();
+        PublishLoop home = weft.nextPublishLoop();
+        return Weft.start(home.loop(), (onOpened, onFailure) -> home.openIdentity(options, onOpened, onFailure));
+    }
+
+    /** Fails as {@code FENCED} unless the identity is a name's current one, and as {@code DENIED} unless it is this client's user's. */
+    public static CompletableFuture<?> checkOwner(Weft weft, long publisher) {
+        return weft.ask(NameNote.read(publisher));
+    }
+
+    public static RelaySender newRelaySender(Weft weft) {
+        return weft.nextPublishLoop().newRelaySender();
+    }
+
+    /** Opens a reader of the log itself, with what floors hide and compaction drops. */
+    public static CompletableFuture<Reader> openAsStored(Weft weft, ReaderBuilder builder) {
+        return builder.openAsync(weft.nextReadLoop(), true);
+    }
+
+    /** The id under which a member has its present slots. */
+    public static long memberId(Reader member) {
+        return Objects.requireNonNull(member.owned.assignment()).member();
+    }
+
+    /** Polls without waiting. The taker gets each message, and says whether it has room for another. */
+    public static int poll(Reader reader, int maxMessages, Predicate<MessageView> taker) {
+        return reader.show(Duration.ZERO, maxMessages, taker);
+    }
+
+    /** Whether the next poll would take on an assignment. */
+    public static boolean hasNews(Reader member) {
+        return member.inbox.peekAssignment() != null;
+    }
+
+    public static Slots slots(Reader member) {
+        return member.owned.slots();
+    }
+
+    /** The slots that the next poll would hand over in good order. There are none if it would find that any have been lost. */
+    public static Slots slotsToRevoke(Reader member) {
+        Assignment next = member.inbox.peekAssignment();
+        return next == null || !member.owned.lostBy(next).isEmpty() ? Slots.NONE : member.owned.revokedBy(next);
+    }
+
+    /** Two receipts of one reader with the same pass differ only in their positions. A later pass has a higher number. */
+    public static long pass(Receipt receipt) {
+        return receipt.pass().number();
+    }
+
+    /** The receipt for an earlier moment of the same pass. */
+    public static Receipt earlier(Receipt receipt, long position) {
+        return new Receipt(receipt.pass(), Math.min(position, receipt.position()));
+    }
+}
