@@ -36,6 +36,7 @@ import picocli.CommandLine.Parameters;
             ClusterSettingsCommand.class,
             QuotaCommand.class,
             TrimCommand.class,
+            AbortCommand.class,
             StartWithoutCommand.class,
             RecoverCommand.class,
             BackupCommand.class,

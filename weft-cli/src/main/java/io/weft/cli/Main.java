@@ -51,6 +51,7 @@ public final class Main {
         commands.put("admin", AdminCommand.class);
         commands.put("groups", GroupsCommand.class);
         commands.put("topics", TopicsCommand.class);
+        commands.put("transactions", TransactionsCommand.class);
         commands.put("bench", BenchCommand.class);
         commands.put("check", CheckCommand.class);
         commands.put("tokens", TokensCommand.class);

@@ -154,6 +154,10 @@ public final class Admin {
         return ask(new BackupMessages.ReleaseHold(HexFormat.fromHexDigitsToLong(id), false), Times.REQUEST_NS);
     }
 
+    public TransactionAdmin transactions() {
+        return new TransactionAdmin(weft);
+    }
+
     public TopicAdmin topics() {
         return new TopicAdmin(weft, this);
     }

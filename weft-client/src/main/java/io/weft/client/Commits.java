@@ -9,12 +9,14 @@ import io.weft.client.read.AssignedSlots;
 import io.weft.client.read.Membership;
 import io.weft.client.read.ReadLoop;
 import io.weft.protocol.group.GroupMessages.Progress;
+import io.weft.protocol.transaction.TransactionId;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns each of a member's ways to commit into the positions to store, or into the reason why it cannot be exact.
@@ -36,7 +38,7 @@ record Commits(
                             + " have failed: call commit(receipt), with the receipt of the last work that ended");
         }
         List<Progress> progress = owned.finish(owned.pass(), cursor.position());
-        return progress.isEmpty() ? completedFuture(null) : store(progress);
+        return progress.isEmpty() ? completedFuture(null) : store(progress, null);
     }
 
     CompletableFuture<Void> upTo(Receipt receipt) {
@@ -61,15 +63,17 @@ record Commits(
                         "the keys that this reader had at position " + position
                                 + " have gone to another member, or have begun again, so nothing was stored:"
                                 + " drop the work from then, and commit the receipt of later work")
-                : store(progress);
+                : store(progress, null);
     }
 
-    private CompletableFuture<Void> store(List<Progress> progress) {
+    /** With a transaction, the group only holds the commit until that is decided. */
+    CompletableFuture<Void> store(List<Progress> progress, @Nullable TransactionId transaction) {
         Call<Done> commit = membership.commit(
                 Objects.requireNonNull(owned.assignment()),
                 progress,
                 accepted.toCommit(progress),
-                cursor.position() <= sought.getAsLong());
+                cursor.position() <= sought.getAsLong(),
+                transaction);
         return Weft.start(home.loop(), commit).thenAccept(done -> {});
     }
 

@@ -170,13 +170,25 @@ public final class Publisher implements AutoCloseable {
             byte @Nullable [] key,
             List<Header> headers,
             byte @Nullable [] value) {
+        Position position = new Position();
+        add(topic, routing, partition, timestampMs, key, headers, value, position);
+        return position;
+    }
+
+    void add(
+            String topic,
+            int routing,
+            int partition,
+            long timestampMs,
+            byte @Nullable [] key,
+            List<Header> headers,
+            byte @Nullable [] value,
+            PublishReceipt receipt) {
         checkPartition(partition, key);
         int mostBytes = measure(topic, key, headers, value == null ? 0 : value.length);
         int chosenRouting = routing < 0 && key != null ? Routing.ofKey(key) : routing;
-        Position position = new Position();
         try {
-            outbox.add(topic, chosenRouting, partition, timestampMs, key, headers, value, mostBytes, position);
-            return position;
+            outbox.add(topic, chosenRouting, partition, timestampMs, key, headers, value, mostBytes, receipt);
         } catch (InterruptedException e) {
             throw Weft.interrupted();
         }

@@ -47,6 +47,7 @@ public final class Reader implements AutoCloseable {
     private final AcceptedLosses accepted;
     private final Delivery delivery;
     private final @Nullable Commits commits;
+    private final @Nullable ReaderTransactions transactions;
     private final SlotAnnouncer announcer;
     private final @Nullable Membership membership;
     private final PollWatch polls;
@@ -88,6 +89,7 @@ public final class Reader implements AutoCloseable {
         this.seeker = new Seeker(delivery, supply);
         this.commits =
                 membership == null ? null : new Commits(owned, accepted, cursor, home, membership, seeker::sought);
+        this.transactions = commits == null ? null : new ReaderTransactions(this, options.group(), commits, seeker);
     }
 
     static CompletableFuture<Reader> open(
@@ -454,13 +456,27 @@ public final class Reader implements AutoCloseable {
 
     private Commits commits() {
         checkOpen();
-        if (commits == null) {
-            throw new IllegalStateException("only a reader in a group can commit: open it with group(name)");
-        }
-        return commits;
+        inGroup(transactions).checkNone();
+        return inGroup(commits);
     }
 
-    private void checkIdle() {
+    ReaderTransactions transactions() {
+        checkIdle();
+        return inGroup(transactions);
+    }
+
+    private static <T> T inGroup(@Nullable T part) {
+        if (part == null) {
+            throw new IllegalStateException("only a reader in a group can commit: open it with group(name)");
+        }
+        return part;
+    }
+
+    boolean isIdle() {
+        return !closed && !weft.isClosed() && !polling && !announcer.isCalling();
+    }
+
+    void checkIdle() {
         checkOpen();
         checkNotPolling();
     }
@@ -474,6 +490,9 @@ public final class Reader implements AutoCloseable {
     private void checkOpen() {
         if (closed || weft.isClosed()) {
             throw new IllegalStateException((closed ? "this reader" : "this reader's Weft") + " has been closed");
+        }
+        if (transactions != null) {
+            transactions.checkUsable();
         }
     }
 }

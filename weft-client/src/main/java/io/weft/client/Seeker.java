@@ -64,6 +64,17 @@ final class Seeker {
         supply.subscribe(told, true);
     }
 
+    /** Goes back to where the slots were done before a transaction. */
+    void rewind(long[] done) {
+        forgetTold();
+        long reached = delivery.cursor().position();
+        supply.stop(reached);
+        owned.rewind(done, reached);
+        if (!owned.slots().isEmpty()) {
+            supply.subscribe(owned.lowest(), owned.lowest() <= soughtPosition);
+        }
+    }
+
     void seek(long position) {
         move(owned.slots(), position, position == keptPosition ? Kind.PAST_LOSS : Kind.TO_EVERY_MESSAGE);
         owned.tell(position);

@@ -173,6 +173,11 @@ public final class Weft implements AutoCloseable {
         return conditions.start(batch);
     }
 
+    /** Opening a name fences its earlier transactor. These names are apart from those of publishers. */
+    public TransactorBuilder transactor(String name) {
+        return new TransactorBuilder(this, name);
+    }
+
     public Admin admin() {
         return new Admin(contexts().get(0), this, adminTurns);
     }

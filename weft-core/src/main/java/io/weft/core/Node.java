@@ -52,6 +52,7 @@ import io.weft.core.settings.SettingsRegistry;
 import io.weft.core.shard.Checkpoints;
 import io.weft.core.shard.Sequencer;
 import io.weft.core.shard.ShardSettings;
+import io.weft.core.shard.TransactionRoutes;
 import io.weft.core.timeline.Lineage;
 import io.weft.core.topic.TopicRegistry;
 import io.weft.core.topic.TopicRetention;
@@ -141,6 +142,7 @@ public final class Node {
         Broker.addFrontRoutes(front);
         TopicRoutes.addTo(front, agent, host.settings());
         GroupRoutes.addTo(front, authenticator);
+        TransactionRoutes.addTo(front);
         IndexerDirectory.addTo(front);
         QuotaTable.addFrontRoutes(front);
         Trims.addFrontRoutes(front);
@@ -265,7 +267,11 @@ public final class Node {
         users.setTopics(() -> topics.all().stream().map(Topic::name).toList());
         topics.limitOwners(root.add(new QuotaTable(root.state(), users)));
         root.add(new TopicRetention(
-                root.state(), topics, catalog.retention()::clockMs, NodeSettings.address(host.settings())));
+                root.state(),
+                topics,
+                catalog.retention()::clockMs,
+                NodeSettings.address(host.settings()),
+                catalog::hasPins));
         root.add(new NodeKeys(root.state()));
         SettingsRegistry registry = root.add(new SettingsRegistry(root.state()));
         SummaryTable table = root.add(

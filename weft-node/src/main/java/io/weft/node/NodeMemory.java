@@ -113,7 +113,8 @@ final class NodeMemory {
             case ARCHIVE_WRITES, COMPACTION_KEYS -> roles.contains(Role.ARCHIVER) || roles.contains(Role.SEQUENCER);
             case ARCHIVE_CACHE, ARCHIVE_PAGES -> ArchiveServer.runsWith(roles);
             case ROOT_LOG, EPOCHS, CATALOG, TOPICS -> roles.contains(Role.ROOT);
-            case HOLDS, PUBLISHERS, NAME_HISTORY, CONDITION_KEYS, GROUPS, TOPIC_INDEX -> roles.contains(Role.SEQUENCER);
+            case HOLDS, PUBLISHERS, NAME_HISTORY, TRANSACTIONS, CONDITION_KEYS, GROUPS, TOPIC_INDEX ->
+                roles.contains(Role.SEQUENCER);
             case KAFKA_CACHE,
                     KAFKA_READS,
                     KAFKA_RESPONSES,

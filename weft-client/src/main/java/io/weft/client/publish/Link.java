@@ -283,7 +283,11 @@ final class Link implements Receiver, Batch.Carrier {
     /** Comes after each report, whoever it was for. */
     void onReport(byte code, long nowNs) {
         residenceNs = -1;
-        if (code == Outcomes.ORDERED || code == Outcomes.LOST || code == Outcomes.HELD || code == Outcomes.STALE) {
+        if (code == Outcomes.ORDERED
+                || code == Outcomes.STAGED
+                || code == Outcomes.LOST
+                || code == Outcomes.HELD
+                || code == Outcomes.STALE) {
             health.onOutcome(nowNs);
         }
     }

@@ -156,14 +156,14 @@ public final class Pipeline implements Waiters.Waiter, Batch.Owner {
         Batch batch = inFlight.get(index);
         boolean current = link == batch.link;
         switch (code) {
-            case Outcomes.ORDERED, Outcomes.LOST -> {
+            case Outcomes.ORDERED, Outcomes.STAGED, Outcomes.LOST -> {
                 if (current && batch.givenUpFor == null) {
                     link.observe(batch, batch.state == State.SENT, nowNs);
                 }
                 batch.position = value;
-                batch.moveTo(code == Outcomes.ORDERED ? State.ORDERED : State.LOST);
+                batch.moveTo(code == Outcomes.LOST ? State.LOST : State.ORDERED);
             }
-            case Outcomes.UNKNOWN, Outcomes.FENCED, Outcomes.INVALID -> {
+            case Outcomes.UNKNOWN, Outcomes.FENCED, Outcomes.INVALID, Outcomes.ABORTED -> {
                 if (code == Outcomes.INVALID && batch.doubtfulOverlaps-- > 0) {
                     link.question(Submissions.ASK, this, batch);
                 } else {
@@ -199,18 +199,18 @@ public final class Pipeline implements Waiters.Waiter, Batch.Owner {
     }
 
     /** Whether it can carry on after expiry depends on the oldest batch, which gets an answer of its own. */
-    private void onIdentityEnded(Batch batch, byte code, long unorderedNs, long nowNs) {
+    private void onIdentityEnded(Batch batch, byte code, long value, long nowNs) {
         boolean expired = code == Outcomes.UNKNOWN && options.name().isEmpty();
         if (expired && inFlight.peek(0) != batch) {
             return;
         }
-        if (expired && identity.isWithin(batch.firstSentNs, unorderedNs, loop, nowNs)) {
+        if (expired && identity.isWithin(batch.firstSentNs, value, loop, nowNs)) {
             identity.abandon();
             for (int i = 0; i < inFlight.size(); i++) {
                 inFlight.requeue(i);
             }
         } else {
-            end(PublishErrors.ending(code, options.name()));
+            end(PublishErrors.ending(code, value, options.name()));
         }
     }
 

@@ -4,6 +4,7 @@ import io.weft.protocol.batch.BatchReader;
 import io.weft.protocol.publish.BrokerOutcomes;
 import io.weft.protocol.publish.KeyedBatches;
 import io.weft.protocol.publish.Outcomes;
+import io.weft.protocol.transaction.AbortCause;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Failure.Code;
 
@@ -30,10 +31,11 @@ final class PublishErrors {
     }
 
     /** For a code that ends the publisher. */
-    static Failure ending(byte code, String name) {
+    static Failure ending(byte code, long value, String name) {
         return switch (code) {
             case Outcomes.FENCED ->
                 new Failure(Code.FENCED, "another publisher has opened the name '" + name + "': stop this one");
+            case Outcomes.ABORTED -> AbortCause.failureOf(value);
             case Outcomes.UNKNOWN ->
                 new Failure(Code.NOT_FOUND, "the cluster has expired or deleted this publisher: open a new one");
             default ->

@@ -12,6 +12,7 @@ import io.weft.protocol.record.Records;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -68,24 +69,12 @@ public final class PublishLoop implements PipelineHome {
 
     /** On the loop: opens a publisher. */
     public void open(Options options, Consumer<Pipeline> onOpened, Consumer<Failure> onFailure) {
-        LinkPool sharedLinks = sharedLinks();
+        sharedLinks();
         PublisherIdentity.open(
                 context,
                 options,
                 loop.nowNs() + options.deliveryTimeoutNs(),
-                identity -> {
-                    if (closed) {
-                        onFailure.accept(PublishErrors.CLOSED);
-                        return;
-                    }
-                    LinkPool links = options.ownConnections()
-                            ? new LinkPool(
-                                    brokers, this::onReports, loop.random().nextInt(1 << 16))
-                            : sharedLinks;
-                    Pipeline pipeline = new Pipeline(this, brokers, budget, options, identity, links);
-                    add(pipeline, identity.opened());
-                    onOpened.accept(pipeline);
-                },
+                identity -> start(options, identity, onOpened, onFailure),
                 onFailure);
     }
 
@@ -99,6 +88,31 @@ public final class PublishLoop implements PipelineHome {
     public RelaySender newRelaySender() {
         sharedLinks();
         return new RelaySender(context, brokers, number, checksums);
+    }
+
+    /** On the loop: publishes under an identity that the caller has opened, and that does not expire. */
+    public void adopt(Options options, Opened identity, Consumer<Pipeline> onOpened, Consumer<Failure> onFailure) {
+        start(options, new PublisherIdentity(identity, false, loop, loop.nowNs()), onOpened, onFailure);
+    }
+
+    /** From any thread: closes a publisher without sending what it has left. */
+    public CompletableFuture<Void> discard(Pipeline pipeline, Failure cause) {
+        loop.execute(() -> pipeline.abort(cause));
+        return pipeline.close();
+    }
+
+    private void start(
+            Options options, PublisherIdentity identity, Consumer<Pipeline> onOpened, Consumer<Failure> onFailure) {
+        if (closed) {
+            onFailure.accept(PublishErrors.CLOSED);
+            return;
+        }
+        LinkPool links = options.ownConnections()
+                ? new LinkPool(brokers, this::onReports, loop.random().nextInt(1 << 16))
+                : sharedLinks();
+        Pipeline pipeline = new Pipeline(this, brokers, budget, options, identity, links);
+        add(pipeline, identity.opened());
+        onOpened.accept(pipeline);
     }
 
     public <T> HandOff<T> newHandOff(Consumer<T> taker) {

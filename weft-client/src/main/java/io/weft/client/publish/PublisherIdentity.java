@@ -21,7 +21,7 @@ final class PublisherIdentity {
     private long usedNs;
     private boolean abandoned;
 
-    private PublisherIdentity(Opened opened, boolean expires, Loop loop, long askedNs) {
+    PublisherIdentity(Opened opened, boolean expires, Loop loop, long askedNs) {
         this.opened = opened;
         this.expires = expires;
         this.usedNs = askedNs;

@@ -2,6 +2,8 @@ package io.weft.client.read;
 
 import io.weft.client.context.Call;
 import io.weft.protocol.feed.Slots;
+import io.weft.protocol.group.GroupMessages.CommitPassing;
+import io.weft.protocol.group.GroupMessages.CommitSlots;
 import io.weft.protocol.group.GroupMessages.DescribeGroup;
 import io.weft.protocol.group.GroupMessages.Progress;
 import io.weft.protocol.group.PassedFloors;
@@ -52,7 +54,11 @@ public final class AcceptedLosses {
     private Runnable onSettled = () -> {};
 
     /** {@code hasNew} is whether some of the slots have read nothing, so that the group's marks need not hold for them yet. */
-    public record ToCommit(Slots slots, PassedFloors passed, boolean hasNew) {}
+    public record ToCommit(Slots slots, PassedFloors passed, boolean hasNew) {
+        CommitPassing with(CommitSlots commit) {
+            return new CommitPassing(commit, slots, passed.forGroup(), 0);
+        }
+    }
 
     public AcceptedLosses(ReadLoop home, Floors floors, Inbox inbox, PassedFloors first) {
         this.home = home;

@@ -38,6 +38,7 @@ public final class AssignedSlots {
     private Slots slots;
     private Slots lost = Slots.NONE;
     private long[] skipped = {};
+    private boolean lostWork;
     private @Nullable Assignment assignment;
 
     public AssignedSlots(Slots slots) {
@@ -155,6 +156,7 @@ public final class AssignedSlots {
         Slots kept = Slots.where(slot -> next.slots().has(slot) && hasOwnedAllAlong(slot, next));
         boolean changed = slots.isEmpty() || !kept.equals(slots) || !kept.equals(next.slots());
         if (changed) {
+            lostWork |= hasUnfinished(slots.without(kept), position);
             kept.stream().forEach(slot -> floors[slot] = Math.max(floors[slot], position));
             Slots.ALL.without(kept).stream().forEach(slot -> {
                 heldSince[slot] = pass.number() + 1;
@@ -193,7 +195,34 @@ public final class AssignedSlots {
 
     /** Whether it has handed over messages below a position that the application has not said it has dealt with. */
     public boolean hasUnfinished(long position) {
-        return slots.stream().anyMatch(slot -> done[slot] < Math.min(handed[slot], Math.max(floors[slot], position)));
+        return hasUnfinished(slots, position);
+    }
+
+    private boolean hasUnfinished(Slots of, long position) {
+        return of.stream().anyMatch(slot -> done[slot] < Math.min(handed[slot], Math.max(floors[slot], position)));
+    }
+
+    /** Whether such messages have gone to another member since the last commit. */
+    public boolean hasLostWork() {
+        return lostWork;
+    }
+
+    public long[] copyDone() {
+        return done.clone();
+    }
+
+    /**
+     * Takes back all that was handed over beyond a {@link #copyDone copy} from this assignment, and every receipt. Reading must start
+     * afresh, at {@link #lowest}.
+     */
+    public void rewind(long[] doneBefore, long reached) {
+        slots.stream().forEach(slot -> {
+            heldSince[slot] = pass.number() + 1;
+            begin(slot, Math.max(doneBefore[slot], sought[slot]));
+        });
+        lostWork = false;
+        beginPass(reached);
+        passes.onAllSought();
     }
 
     /**
@@ -285,6 +314,7 @@ public final class AssignedSlots {
 
     private List<Progress> commit(Slots of, IntToLongFunction upTo) {
         of.stream().forEach(slot -> setDone(slot, Math.max(done[slot], upTo.applyAsLong(slot))));
+        lostWork = false;
         return byPosition(of, done);
     }
 

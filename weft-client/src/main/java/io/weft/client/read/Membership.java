@@ -25,6 +25,8 @@ import io.weft.protocol.index.IndexMessages;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.time.Times;
+import io.weft.protocol.transaction.PrepareCommit;
+import io.weft.protocol.transaction.TransactionId;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.Request;
@@ -152,15 +154,22 @@ public final class Membership {
 
     /** {@code check} is for positions that may lie past the end of the log, where the group would skip what comes. */
     public Call<Done> commit(
-            Assignment under, List<Progress> progress, CompletableFuture<Optional<ToCommit>> losses, boolean check) {
+            Assignment under,
+            List<Progress> progress,
+            CompletableFuture<Optional<ToCommit>> losses,
+            boolean check,
+            @Nullable TransactionId transaction) {
         if (!progress.equals(lastProgress)) {
             lastProgress = progress;
             polls.onWork();
         }
-        Subject subject = new Subject(under.member(), under.generation(), Progress.slotsOf(progress), check);
+        Subject subject = transaction != null
+                ? null
+                : new Subject(under.member(), under.generation(), Progress.slotsOf(progress), check);
         MemberSteps.Action store = (leftNs, onDone, onFailure) -> store(
                         new CommitSlots(options.group(), under.member(), ++sequence, under.generation(), progress),
                         losses.join().orElse(null),
+                        transaction,
                         leftNs)
                 .start(onDone, onFailure);
         return (onDone, onFailure) ->
@@ -201,13 +210,20 @@ public final class Membership {
     }
 
     /** Marks go along only if they differ from the last commit's or would lapse, and once an upgrade has ended. */
-    private Call<Done> store(CommitSlots commit, @Nullable ToCommit losses, long leftNs) {
+    private Call<Done> store(
+            CommitSlots commit, @Nullable ToCommit losses, @Nullable TransactionId transaction, long leftNs) {
+        if (transaction != null) {
+            stored = null;
+            CommitPassing pending =
+                    losses == null ? new CommitPassing(commit, Slots.NONE, List.of(), 0) : losses.with(commit);
+            return GuardedChange.unguarded(
+                    home.client(), new PrepareCommit(transaction, pending, losses != null, 0), leftNs);
+        }
         Call<Done> bare = GuardedChange.unguarded(home.client(), commit, leftNs);
         if (losses == null || hasStored(commit, losses)) {
             return bare;
         }
-        CommitPassing passing =
-                new CommitPassing(commit, losses.slots(), losses.passed().forGroup(), 0);
+        CommitPassing passing = losses.with(commit);
         stored = null;
         return (onDone, onFailure) -> GuardedChange.unguarded(home.client(), passing, leftNs)
                 .start(

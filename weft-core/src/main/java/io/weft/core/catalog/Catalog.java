@@ -9,6 +9,7 @@ import io.weft.core.catalog.CatalogMessages.RetireSegments;
 import io.weft.core.epoch.Epoch;
 import io.weft.core.epoch.Proposal;
 import io.weft.core.epoch.Propose;
+import io.weft.core.epoch.SegmentUses;
 import io.weft.core.host.NodeSettings.Role;
 import io.weft.core.host.Settings;
 import io.weft.core.root.Leadership;
@@ -71,6 +72,7 @@ public final class Catalog implements RootPart {
     private final UnclosedSegments unclosed;
     private final Retention retention;
     private final UncountedCopies uncounted;
+    private final Pins pins;
     private final Copies copies;
     private final CopyCensus census;
     private final Losses losses;
@@ -89,6 +91,7 @@ public final class Catalog implements RootPart {
         this.settings = settings;
         this.unclosed = new UnclosedSegments(root, this::onClosed);
         this.retention = new Retention(root, closed);
+        this.pins = new Pins(closed, retention);
         this.uncounted = new UncountedCopies(root, closed, retention);
         this.copies = new Copies(root, closed, unclosed, retention, uncounted);
         this.census = new CopyCensus(root, unclosed, copies);
@@ -149,6 +152,11 @@ public final class Catalog implements RootPart {
     /** Whether a segment is closed, and holds a file of the archive. */
     public boolean isOfArchive(long segment) {
         return closed.holders(segment) != null && closed.get(segment).kind() == Kind.ARCHIVE;
+    }
+
+    /** Whether any transaction that has staged a batch is open. */
+    public boolean hasPins() {
+        return !pins.isEmpty();
     }
 
     public Losses losses() {
@@ -223,7 +231,8 @@ public final class Catalog implements RootPart {
         }
         for (int i = 0; i < slice.segments(); i++) {
             long segment = slice.segment(i);
-            if (!isOpen(segment)) {
+            int use = slice.segmentEnd(i);
+            if (!isOpen(segment) && !((use >= 0 || use == SegmentUses.UNPIN) && pins.has(segment))) {
                 return new Failure(Failure.Code.FENCED, "the slice refers to closed segment " + segment);
             }
         }
@@ -234,12 +243,29 @@ public final class Catalog implements RootPart {
     public void onSliceGranted(ShardInfo shard, Proposal slice, Propose.Grant grant) {
         long lastPosition = grant.firstPosition() + slice.messages() - 1;
         for (int i = 0; i < slice.segments(); i++) {
-            unclosed.reference(slice.segment(i), slice.segmentEnd(i), lastPosition);
+            use(slice.segment(i), slice.segmentEnd(i), lastPosition);
         }
         RecordRef stored = slice.stored();
         if (stored != null) {
             reference(stored, grant.epoch());
         }
+    }
+
+    private void use(long segment, int use, long lastPosition) {
+        if (use == SegmentUses.PIN) {
+            pins.pin(segment);
+        } else if (use == SegmentUses.UNPIN) {
+            pins.unpin(segment);
+        } else if (use < 0) {
+            unclosed.reference(segment, SegmentUses.stagedEnd(use), Long.MIN_VALUE);
+        } else if (!unclosed.reference(segment, use, lastPosition)) {
+            pins.raiseMark(segment, lastPosition);
+        }
+    }
+
+    @Override
+    public void onHistoryBegun() {
+        pins.releaseAll();
     }
 
     @Override
@@ -329,6 +355,7 @@ public final class Catalog implements RootPart {
         copies.save(out);
         if (version == VERSION) {
             uncounted.save(out);
+            pins.save(out);
         }
     }
 
@@ -340,8 +367,10 @@ public final class Catalog implements RootPart {
         retention.load(in);
         copies.load(in);
         uncounted.clear();
+        pins.clear();
         if (version == VERSION) {
             uncounted.load(in);
+            pins.load(in);
         }
     }
 
@@ -355,7 +384,8 @@ public final class Catalog implements RootPart {
         closed.load(in);
     }
 
-    private void onClosed(SegmentInfo info, Closed segment) {
+    private void onClosed(SegmentInfo info, Closed referred) {
+        Closed segment = pins.onClosed(referred);
         if (segment.length() > 0 && segment.mark() >= retention.floor(segment.kind())) {
             IntList nodes = nodes(info);
             nodes.removeIf((int node) -> !root.view().members().containsKey(node));

@@ -35,7 +35,10 @@ public final class CatalogMessages {
      *
      * @param mark its last position, or for other kinds the highest mark that it was referred to with
      */
-    public record Closed(long id, Kind kind, int length, long mark) {}
+    public record Closed(long id, Kind kind, int length, long mark) {
+        /** The mark of a segment while open transactions have batches in it. Its holders ask again, since it will fall. */
+        public static final long PINNED = Long.MAX_VALUE;
+    }
 
     /** Asks for a page of the copies that a node should have. It is refused while its old segments are closing. */
     @Tag(0xE4677E8C)

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * The table of closed segments: about 40 bytes for each, with no object of its own.
  *
  * <p>Ids are handed out in sequence and die in about that order, so rows lie in pages that the id indexes. Every segment
- * is also in its {@link Holders}, and unless it is the archive's, in its kind's heap by mark.
+ * is also in its {@link Holders}, and unless it is the archive's or pinned, in its kind's heap by mark.
  */
 final class ClosedSegments {
     /** Its places in a heap and in its holders, with room to grow, and its encoding. */
@@ -76,7 +76,7 @@ final class ClosedSegments {
         page.lanes[cell] = (byte) Records.lane(segment.id());
         list(segment.id(), holders, holderBits);
         rows++;
-        if (segment.kind() != Kind.ARCHIVE) {
+        if (segment.kind() != Kind.ARCHIVE && segment.mark() != Closed.PINNED) {
             byMark[segment.kind().ordinal()].enqueue(segment.id());
         }
     }
@@ -122,6 +122,16 @@ final class ClosedSegments {
         SegmentPage page = page(segment);
         page.lengths[cell(page, segment)] = length;
         list(segment, group(nodes), 0);
+    }
+
+    /** Gives a pinned segment of batches its real mark. */
+    void unpin(long segment, long mark) {
+        SegmentPage page = page(segment);
+        count(segment, -1);
+        page.marks[cell(page, segment)] = mark;
+        page.encoded = null;
+        count(segment, 1);
+        byMark[Kind.BATCHES.ordinal()].enqueue(segment);
     }
 
     /** Takes segments out of turn, which costs a pass over all the others. */
@@ -329,7 +339,7 @@ final class ClosedSegments {
         SegmentPage page = page(segment);
         if (page.kinds[cell(page, segment)] == Kind.BATCHES.ordinal()) {
             for (Holder holder : holdersInFull(segment)) {
-                (holder.uncounted() ? uncountedBytes : batchBytes)
+                (holder.uncounted() || mark(segment) == Closed.PINNED ? uncountedBytes : batchBytes)
                         .addTo(holder.node(), sign * page.lengths[cell(page, segment)]);
             }
         }

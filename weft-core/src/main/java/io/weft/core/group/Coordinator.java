@@ -2,6 +2,7 @@ package io.weft.core.group;
 
 import io.weft.client.KafkaGroups;
 import io.weft.core.cluster.ShardRouter;
+import io.weft.core.cluster.TransactionRequests.ApplyPending;
 import io.weft.core.root.Refusal;
 import io.weft.core.shard.Tenant;
 import io.weft.core.view.Shortage;
@@ -36,6 +37,7 @@ import io.weft.protocol.group.PresenceMessages.DescribeMembers;
 import io.weft.protocol.group.PresenceMessages.Presence;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Routes;
+import io.weft.protocol.transaction.PrepareCommit;
 import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
@@ -117,6 +119,10 @@ public final class Coordinator implements Tenant<GroupTable> {
 
     @Override
     public String subjectOf(byte[] record) {
+        PendingCommits.Step step = PendingCommits.decode(record);
+        if (step != null) {
+            return step.group();
+        }
         Change change = GroupTable.decode(record);
         return change.equals(GroupTable.DELETE_NONE) ? "" : change.group();
     }
@@ -127,6 +133,8 @@ public final class Coordinator implements Tenant<GroupTable> {
         route(routes, lane, KeepLimited.class, members::keep);
         route(routes, lane, CommitLimited.class, members::commit);
         route(routes, lane, CommitPassing.class, members::commit);
+        route(routes, lane, PrepareCommit.class, members::prepare);
+        route(routes, lane, ApplyPending.class, members::applyPending);
         route(routes, lane, NoteDelivery.class, members::note);
         route(routes, lane, ReleaseSlots.class, members::release);
         route(routes, lane, FinishMember.class, members::finish);
@@ -163,6 +171,7 @@ public final class Coordinator implements Tenant<GroupTable> {
             boolean commits = request instanceof CommitSlots
                     || request instanceof CommitLimited
                     || request instanceof CommitPassing
+                    || request instanceof PrepareCommit
                     || request instanceof CommitOffsets;
             if (bucket == null || (commits && lane.isShortOfSpace())) {
                 refuseForNow(lane, reply);
@@ -315,6 +324,9 @@ public final class Coordinator implements Tenant<GroupTable> {
     }
 
     static void record(Owned<GroupTable> bucket, Change change) {
+        if (bucket.state().pending().holdsBack(change)) {
+            throw PendingCommits.waiting(change.group());
+        }
         byte[] record = GroupTable.encode(change);
         if (record.length > GroupQuota.BUCKET_BYTES) {
             throw new Refusal(Failure.Code.INVALID, "too many offsets in one commit: send them in parts of 1 MiB");

@@ -38,6 +38,7 @@ import io.weft.protocol.group.SlotMarks;
 import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.Principal.Right;
 import io.weft.protocol.net.Reply;
+import io.weft.protocol.transaction.PrepareCommit;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import io.weft.protocol.wire.MalformedException;
@@ -83,6 +84,7 @@ public final class GroupRoutes {
                         routes.keep(cluster, beat.keep(), beat.presence(), reply));
         front.onRequest(CommitSlots.class, routes::commit);
         front.onRequest(CommitPassing.class, routes::commitPassing);
+        front.onRequest(PrepareCommit.class, routes::prepare);
         routes.forward(ReleaseSlots.class);
         routes.forward(FinishMember.class);
         routes.forward(NoteDelivery.class);
@@ -144,6 +146,10 @@ public final class GroupRoutes {
 
     private void commit(Cluster cluster, CommitSlots commit, Reply<Done> reply) {
         ask(cluster, Right.GROUP, new Coordinator.CommitLimited(commit, scopeOf(reply)), reply, reply::send);
+    }
+
+    private void prepare(Cluster cluster, PrepareCommit asked, Reply<Done> reply) {
+        ask(cluster, Right.GROUP, asked.from(reply.session().connection().principal()), reply, reply::send);
     }
 
     private void commitPassing(Cluster cluster, CommitPassing asked, Reply<Done> reply) {

@@ -23,6 +23,7 @@ import io.weft.protocol.group.GroupMessages.ResetGroup;
 import io.weft.protocol.group.GroupMessages.ShareFences;
 import io.weft.protocol.group.GroupMessages.SkipMessage;
 import io.weft.protocol.time.Times;
+import io.weft.protocol.transaction.PrepareCommit;
 import io.weft.protocol.wire.Added;
 import io.weft.protocol.wire.MalformedException;
 import io.weft.protocol.wire.Sized;
@@ -69,6 +70,7 @@ public final class GroupTable implements Tenant.State<GroupTable> {
 
     private final SortedMap<String, Group> groups = new TreeMap<>();
     private final DeletedFences deleted = new DeletedFences();
+    private final PendingCommits pending = new PendingCommits();
     private final SortedMap<String, Group> withMembers = new TreeMap<>();
     private int groupsMemoryBytes;
     private final Map<Long, Integer> memoryByUser = new HashMap<>();
@@ -91,7 +93,8 @@ public final class GroupTable implements Tenant.State<GroupTable> {
             boolean sharesFences,
             List<FinishMember> finished,
             @Added List<OwnGroup> owned,
-            @Added List<Uncommitted.Saved> uncommitted) {}
+            @Added List<Uncommitted.Saved> uncommitted,
+            @Added List<PrepareCommit> pending) {}
 
     static byte[] encode(Change change) {
         ByteBuf out = Unpooled.buffer().writeByte(VERSION);
@@ -137,6 +140,10 @@ public final class GroupTable implements Tenant.State<GroupTable> {
         return deleted;
     }
 
+    PendingCommits pending() {
+        return pending;
+    }
+
     long revision() {
         return revision;
     }
@@ -162,7 +169,7 @@ public final class GroupTable implements Tenant.State<GroupTable> {
 
     @Override
     public int memoryBytes() {
-        return groupsMemoryBytes + ENTRY_BYTES * deleted.size() + deleted.bytes();
+        return groupsMemoryBytes + ENTRY_BYTES * deleted.size() + deleted.bytes() + pending.bytes();
     }
 
     int bytesOf(long user) {
@@ -183,6 +190,11 @@ public final class GroupTable implements Tenant.State<GroupTable> {
 
     @Override
     public void apply(byte[] record) {
+        PendingCommits.Step step = PendingCommits.decode(record);
+        if (step != null) {
+            pending.apply(step, this);
+            return;
+        }
         Change change = decode(record);
         if (change instanceof ShareFences) {
             deleted.share();
@@ -266,6 +278,7 @@ public final class GroupTable implements Tenant.State<GroupTable> {
 
     @Override
     public List<String> cutAt(long position, ToLongFunction<String> highestOffset) {
+        pending.clear();
         List<String> dropped = new ArrayList<>();
         for (String name : List.copyOf(groups.keySet())) {
             Group group = Objects.requireNonNull(groups.get(name));
@@ -299,13 +312,17 @@ public final class GroupTable implements Tenant.State<GroupTable> {
                 .filter(entry -> entry.getValue().uncommitted.bytes() > 0)
                 .map(entry -> entry.getValue().uncommitted.save(entry.getKey()))
                 .toList();
-        boolean hasExtras = deleted.isShared() || !uncommitted.isEmpty() || !finished.isEmpty() || !owned.isEmpty();
+        boolean hasExtras = deleted.isShared()
+                || !uncommitted.isEmpty()
+                || !finished.isEmpty()
+                || !owned.isEmpty()
+                || pending.bytes() > 0;
         out.writeByte(hasExtras ? EXTRAS_VERSION : PACKED_VERSION);
         out.writeLong(revision).writeLong(deletedAt).writeInt(groups.size());
         groups.forEach((name, group) -> Wire.write(out, Group.Saved.class, group.save(name)));
         deleted.save(out);
         if (hasExtras) {
-            Wire.write(out, Extras.class, new Extras(deleted.isShared(), finished, owned, uncommitted));
+            Wire.write(out, Extras.class, new Extras(deleted.isShared(), finished, owned, uncommitted, pending.all()));
         }
     }
 
@@ -329,6 +346,7 @@ public final class GroupTable implements Tenant.State<GroupTable> {
                 existingOrNew(saved.group()).uncommitted.load(saved);
                 addMemory(saved.group(), 1);
             }
+            extras.pending().forEach(commit -> pending.apply(new PendingCommits.Held(commit), this));
             for (FinishMember finish : extras.finished()) {
                 GroupMember member = existingOrNew(finish.group()).member(finish.member());
                 if (member == null) {
@@ -356,7 +374,9 @@ public final class GroupTable implements Tenant.State<GroupTable> {
                 }
             }
         });
+        due.removeIf(pending::holdsBack);
         due.forEach(change -> bucket.record(encode(change)));
+        pending.onTick(bucket);
     }
 
     private static boolean forgets(CommitOffsets commit, Group group) {

@@ -4,13 +4,13 @@ import static io.weft.core.group.Coordinator.existing;
 import static io.weft.core.group.Coordinator.existingOrNew;
 import static io.weft.core.group.Coordinator.record;
 
+import io.weft.core.cluster.TransactionRequests.ApplyPending;
 import io.weft.core.group.Coordinator.CommitLimited;
 import io.weft.core.group.Coordinator.KeepLimited;
 import io.weft.core.root.Refusal;
 import io.weft.core.shard.Tenant.Owned;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.GroupMessages.Assignment;
-import io.weft.protocol.group.GroupMessages.Change;
 import io.weft.protocol.group.GroupMessages.CommitOffsets;
 import io.weft.protocol.group.GroupMessages.CommitPassing;
 import io.weft.protocol.group.GroupMessages.CommitSlots;
@@ -30,9 +30,11 @@ import io.weft.protocol.group.Handout;
 import io.weft.protocol.group.PassedFloors;
 import io.weft.protocol.group.PresenceMessages.DescribeMembers;
 import io.weft.protocol.group.PresenceMessages.MemberReports;
+import io.weft.protocol.transaction.PrepareCommit;
 import io.weft.protocol.wire.Done;
 import io.weft.protocol.wire.Failure;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -74,19 +76,26 @@ final class MemberRequests {
     }
 
     Done commit(Owned<GroupTable> bucket, CommitLimited limited) {
-        checkRights(bucket, limited.group(), limited.commit().member(), limited.readScope());
-        return commit(bucket, limited.commit(), limited.commit());
+        check(bucket, limited.commit(), limited.readScope())
+                .ifPresent(member -> store(bucket, member, limited.commit(), null));
+        return DONE;
     }
 
     Done commit(Owned<GroupTable> bucket, CommitPassing passing) {
-        checkRights(bucket, passing.group(), passing.commit().member(), passing.readScope());
-        // A commit never fails for want of room. Without the marks, the next member is told again.
-        List<Offset> marks = existingOrNew(bucket, passing.group()).marksAfter(passing);
-        boolean fits = GroupQuota.fits(bucket, passing.group(), marks);
-        return commit(
-                bucket,
-                passing.commit(),
-                new CommitPassing(passing.commit(), passing.slots(), fits ? passing.passed() : List.of(), 0));
+        check(bucket, passing.commit(), passing.readScope())
+                .ifPresent(member -> store(bucket, member, passing.commit(), passing));
+        return DONE;
+    }
+
+    Done prepare(Owned<GroupTable> bucket, PrepareCommit prepare) {
+        check(bucket, prepare.passing().commit(), prepare.passing().readScope())
+                .ifPresent(member -> bucket.state().pending().hold(bucket, prepare));
+        return DONE;
+    }
+
+    Done applyPending(Owned<GroupTable> bucket, ApplyPending apply) {
+        bucket.state().pending().decide(bucket, apply.group(), apply.id(), true);
+        return DONE;
     }
 
     MemberReports describe(Owned<GroupTable> bucket, DescribeMembers describe) {
@@ -145,19 +154,31 @@ final class MemberRequests {
         }
     }
 
-    private Done commit(Owned<GroupTable> bucket, CommitSlots commit, Change change) {
+    /** Refuses a commit, or gives its member. The result is empty for a repeat. */
+    private Optional<GroupMember> check(Owned<GroupTable> bucket, CommitSlots commit, long readScope) {
+        checkRights(bucket, commit.group(), commit.member(), readScope);
         GroupMember member = heardFrom(bucket, commit.group(), commit.member());
-        if (commit.sequence() > member.sequence) {
-            Group group = existing(bucket, commit.group());
-            if (!group.isCurrent(commit)) {
-                throw keysGone(commit.group());
-            }
-            if (change instanceof CommitSlots) {
-                remove(bucket, commit.group(), OlderMarks.lapsedBy(commit, group, member.logStart));
-            }
-            record(bucket, change);
+        if (commit.sequence() <= member.sequence) {
+            return Optional.empty();
         }
-        return DONE;
+        if (!existing(bucket, commit.group()).isCurrent(commit)) {
+            throw keysGone(commit.group());
+        }
+        bucket.state().pending().checkNone(commit.group(), commit.member());
+        return Optional.of(member);
+    }
+
+    /** For a commit that has been checked. It never fails for want of room: without the marks, the next member is told again. */
+    static void store(
+            Owned<GroupTable> bucket, GroupMember member, CommitSlots commit, @Nullable CommitPassing passing) {
+        Group group = existing(bucket, commit.group());
+        if (passing == null) {
+            remove(bucket, commit.group(), OlderMarks.lapsedBy(commit, group, member.logStart));
+            record(bucket, commit);
+        } else {
+            boolean fits = GroupQuota.fits(bucket, commit.group(), group.marksAfter(passing));
+            record(bucket, new CommitPassing(commit, passing.slots(), fits ? passing.passed() : List.of(), 0));
+        }
     }
 
     private static void remove(Owned<GroupTable> bucket, String name, List<Offset> marks) {

@@ -86,6 +86,7 @@ public final class CopyManager {
     private boolean trimming;
     private long nextFloorsNs;
     private long nextShedNs;
+    private long nextPinnedNs;
     private long askedFatesNs;
     private long nextWarningNs;
 
@@ -107,6 +108,7 @@ public final class CopyManager {
         this.retentionBytes = retentionBytes;
         this.nextFloorsNs = cluster.loop().nowNs();
         this.nextShedNs = nextFloorsNs;
+        this.nextPinnedNs = nextFloorsNs;
         this.askedFatesNs = nextFloorsNs;
         this.nextWarningNs = nextFloorsNs;
         cluster.loop().every(Times.FAST_TICK_NS, this::tick);
@@ -211,6 +213,10 @@ public final class CopyManager {
         unsettled.addAll(reconsidered);
         reconsidered.clear();
         long nowNs = cluster.loop().nowNs();
+        if (nowNs - nextPinnedNs >= 0) {
+            nextPinnedNs = nowNs + Times.LONG_RETRY_NS;
+            unsettled.addAll(LongArrayList.wrap(listed.pinned()));
+        }
         ClusterView view = cluster.view();
         busy = false;
         if (!store.works()) {

@@ -79,6 +79,13 @@ final class HeldSegments {
                 .toArray();
     }
 
+    long[] pinned() {
+        return byMark.tailSet(new Closed(0, Kind.BATCHES, 0, Closed.PINNED)).stream()
+                .takeWhile(segment -> segment.kind() == Kind.BATCHES)
+                .mapToLong(Closed::id)
+                .toArray();
+    }
+
     boolean hasSystemSegments() {
         return !byMark.isEmpty() && byMark.last().kind() != Kind.BATCHES;
     }

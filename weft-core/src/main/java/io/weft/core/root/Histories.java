@@ -219,6 +219,7 @@ final class Histories implements RootPart {
             machine.change(ViewChange.FactSet.of(origin));
         }
         skipSegmentIds(lineage);
+        machine.parts().forEach(RootPart::onHistoryBegun);
     }
 
     /**

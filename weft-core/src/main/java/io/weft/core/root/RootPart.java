@@ -87,6 +87,9 @@ public interface RootPart {
     /** From a command: a history is about to begin from a log that may lack committed entries. */
     default void onWentBack() {}
 
+    /** From a command: a history has followed another, and every shard is about to get a new generation. */
+    default void onHistoryBegun() {}
+
     /** Runs after a node has left the cluster for good. */
     default void onMemberRemoved(int node) {}
 

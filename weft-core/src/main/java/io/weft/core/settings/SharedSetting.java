@@ -33,6 +33,7 @@ public record SharedSetting(Setting<? extends Number> setting, Predicate<Member>
             of(ShardSettings.NAME_EXPIRY, Role.SEQUENCER),
             of(ShardSettings.MAX_PUBLISHERS, Role.SEQUENCER),
             of(ShardSettings.MAX_NAMES, Role.SEQUENCER),
+            new SharedSetting(ShardSettings.TRANSACTION_BYTES, member -> member.has(Role.SEQUENCER), 6),
             new SharedSetting(KafkaSettings.PARTITIONS, SharedSetting::servesKafka),
             new SharedSetting(KafkaSettings.GROUP_EXPIRY, SharedSetting::servesKafka),
             new SharedSetting(KafkaSettings.TIMESTAMP_LEAD, SharedSetting::servesKafka));

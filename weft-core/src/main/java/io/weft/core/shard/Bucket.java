@@ -23,7 +23,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All that is durable about one bucket: its publishers, its names and its tenant's state. It is the unit that is
+ * All that is durable about one bucket: its publishers, its names, its transactors and its tenant's state. It is the unit that is
  * checkpointed and moved. An owner and a replay change it through the same methods, so they cannot drift apart.
  */
 final class Bucket {
@@ -32,11 +32,13 @@ final class Bucket {
     private static final int HAS_LEASES = 2;
     private static final int HAS_CHARGES = 4;
     private static final int HAS_IDLE_MARKS = 8;
+    private static final int HAS_TRANSACTORS = 16;
 
     final int number;
     final Notes notes = new Notes();
     final IdentityLeases leases = new IdentityLeases();
     final IdleMarks idleMarks = new IdleMarks();
+    final TransactorTable transactors;
 
     private final Publishers publishers;
     private final Tenant<?> tenant;
@@ -65,6 +67,7 @@ final class Bucket {
         this.number = number;
         this.publishers = publishers;
         this.tenant = tenant;
+        this.transactors = new TransactorTable(publishers, idleMarks);
     }
 
     int row(Name name) {
@@ -119,10 +122,10 @@ final class Bucket {
         return name != null && id >= name.firstId && id <= identity(name) ? name : null;
     }
 
-    /** Whether an identity belonged to a name that has been opened again since. */
+    /** Whether an identity belonged to a name or a transactor that has been opened again since. */
     boolean wasFenced(long id) {
         Name name = nameOf(id);
-        return name != null && id != identity(name);
+        return name != null ? id != identity(name) : transactors.wasFenced(id);
     }
 
     /** The outcomes that are known of a name's earlier identities, oldest first. A position may be provisional. */
@@ -173,6 +176,7 @@ final class Bucket {
     void tidy(Grants grants) {
         publishers.tidy(number, grants);
         history.tidy(grants);
+        transactors.tidy(grants);
     }
 
     boolean hasTenantState() {
@@ -257,7 +261,8 @@ final class Bucket {
         out.writeByte((tenantState == null ? 0 : HAS_TENANT)
                 | (leases.isEmpty() ? 0 : HAS_LEASES)
                 | (chargesBySlot.isEmpty() ? 0 : HAS_CHARGES)
-                | (idleMarks.isEmpty() ? 0 : HAS_IDLE_MARKS));
+                | (idleMarks.isEmpty() ? 0 : HAS_IDLE_MARKS)
+                | (transactors.isEmpty() ? 0 : HAS_TRANSACTORS));
         if (!leases.isEmpty()) {
             leases.save(out);
         }
@@ -267,6 +272,9 @@ final class Bucket {
         }
         if (!idleMarks.isEmpty()) {
             idleMarks.save(out);
+        }
+        if (!transactors.isEmpty()) {
+            transactors.save(out);
         }
         if (tenantState != null) {
             tenantState.save(out);
@@ -289,6 +297,9 @@ final class Bucket {
         }
         if ((parts & HAS_IDLE_MARKS) != 0) {
             idleMarks.load(in);
+        }
+        if ((parts & HAS_TRANSACTORS) != 0) {
+            transactors.load(in);
         }
         if ((parts & HAS_TENANT) != 0) {
             tenantState().load(in);

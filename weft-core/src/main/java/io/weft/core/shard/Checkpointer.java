@@ -11,6 +11,7 @@ import io.weft.protocol.wire.Failure;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 
 /**
  * Goes round a shard's buckets, a few at a time, idle or not, unless there is no disk space. At each step it expires idle publishers, resolves
@@ -32,8 +33,7 @@ final class Checkpointer {
     private final ShardInfo shard;
     private final BucketRange buckets;
     private final Slices slices;
-    private final Identities identities;
-    private final IdleMarker idleMarker;
+    private final Consumer<Bucket> sweep;
     private final SegmentWriter writer;
     private final long roundNs;
     private final Map<Long, Unstored> unstored = new LinkedHashMap<>();
@@ -59,15 +59,13 @@ final class Checkpointer {
             ShardInfo shard,
             BucketRange buckets,
             Slices slices,
-            Identities identities,
-            IdleMarker idleMarker,
+            Consumer<Bucket> sweep,
             int firstBucket) {
         this.context = context;
         this.shard = shard;
         this.buckets = buckets;
         this.slices = slices;
-        this.identities = identities;
-        this.idleMarker = idleMarker;
+        this.sweep = sweep;
         this.writer = new SegmentWriter(
                 context.host(), context.cluster(), SegmentInfo.Kind.CHECKPOINTS, shard.id(), this::onStored);
         ShardSettings settings = context.settings();
@@ -94,9 +92,7 @@ final class Checkpointer {
         int limit = Math.min(buckets.end(), cursor + MAX_BUCKETS_IN_STEP);
         while (step.end < limit && step.record.size() < STEP_BYTES) {
             Bucket bucket = buckets.get(step.end++);
-            idleMarker.correct(bucket);
-            identities.expireIdle(bucket);
-            identities.forgetOutcomes(bucket);
+            sweep.accept(bucket);
             bucket.tidy(slices.grants());
             step.record.add(bucket);
         }

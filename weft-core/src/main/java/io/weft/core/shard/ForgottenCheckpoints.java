@@ -120,6 +120,7 @@ final class ForgottenCheckpoints {
         Found found = Objects.requireNonNull(best.get(bucket));
         CheckpointRecord.load(
                 found.payload.duplicate(), new Checkpoints.Run(bucket, bucket + 1, found.checkpoint), buckets);
+        buckets.get(bucket).transactors.cutAt(countedEnd(bucket));
         return forgottenMessages(bucket) > 0 && buckets.get(bucket).hasTenantState()
                 ? buckets.get(bucket)
                         .tenantState()

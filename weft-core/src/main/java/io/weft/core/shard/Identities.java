@@ -74,6 +74,10 @@ final class Identities {
         this.room = new IdentityRoom(buckets, memory);
     }
 
+    IdentityRoom room() {
+        return room;
+    }
+
     int publishers() {
         return room.publishers();
     }
@@ -172,7 +176,7 @@ final class Identities {
             refuse(reply, Failure.Code.DENIED, "publisher " + publisher + " belongs to another principal");
             return;
         }
-        if (row >= 0) {
+        if (row >= 0 && !table.has(row, Publishers.STAGES)) {
             change(new Change.PublisherEnded(publisher, confirmed));
         }
         slices.reply(reply, Done::new);
@@ -259,7 +263,7 @@ final class Identities {
         long kafkaExpiryNs = kafkaExpiryNs(bucket);
         table.forEach(bucket.number, row -> {
             long idleNs = loop.nowNs() - startNs - table.activeNs(row);
-            if (idleNs > settings().expiryNs() && !table.has(row, Publishers.NAMED)) {
+            if (idleNs > settings().expiryNs() && !table.has(row, Publishers.NAMED | Publishers.STAGES)) {
                 expire(bucket, row);
             } else if (idleNs > kafkaExpiryNs) {
                 Bucket.Name name = bucket.name(row);
@@ -321,7 +325,7 @@ final class Identities {
     private boolean endReplaced(long principal, OpenPublisher request) {
         long replaced = request.replaces();
         int row = replaced > 0 && Buckets.ofPublisher(replaced) == request.bucket() ? table.find(replaced) : -1;
-        if (row < 0 || table.principal(row) != principal || table.has(row, Publishers.NAMED)) {
+        if (row < 0 || table.principal(row) != principal || table.has(row, Publishers.NAMED | Publishers.STAGES)) {
             return false;
         }
         change(new Change.PublisherEnded(replaced, 0));

@@ -37,6 +37,7 @@ final class Orderer {
     private final Slices slices;
     private final OpenSegments segments;
     private final Identities identities;
+    private final Transactions transactions;
     private final Holds holds;
     private final ShardOutcomeFrames hints;
     private final Descriptor descriptor = new Descriptor();
@@ -64,6 +65,7 @@ final class Orderer {
             Slices slices,
             OpenSegments segments,
             Identities identities,
+            Transactions transactions,
             long startNs) {
         this.loop = context.loop();
         this.settings = context.settings();
@@ -75,6 +77,7 @@ final class Orderer {
         this.slices = slices;
         this.segments = segments;
         this.identities = identities;
+        this.transactions = transactions;
         this.holds = new Holds(context.brokers());
         this.hints = new ShardOutcomeFrames(context.brokers());
         this.prefetcher = new RowPrefetcher(buckets);
@@ -180,7 +183,7 @@ final class Orderer {
         if (descriptor.sequence < next) {
             repeat(row);
         } else if (table.has(row, Publishers.STOPPED)) {
-            slices.answer(descriptor, Outcomes.LOST, 0);
+            refuseStopped(row);
         } else if (descriptor.kind == Descriptors.ASK) {
             boolean held = holds.contains(table.holds(row), descriptor.sequence);
             hints.add(descriptor, held ? Outcomes.STILL_HELD : Outcomes.RESEND, next);
@@ -203,13 +206,23 @@ final class Orderer {
         table.keepNewest(row, hasRoom ? RelayedBatches.KEPT_OUTCOMES : Outcomes.MOST_KEPT);
     }
 
-    private void release(int row) {
-        if (descriptor.kind == Descriptors.ORDER) {
-            table.append(row, descriptor.messages, slices.order(descriptor, table.kept(row)));
+    private void refuseStopped(int row) {
+        if (table.has(row, Publishers.STAGES)) {
+            transactions.refuse(descriptor);
         } else {
+            slices.answer(descriptor, Outcomes.LOST, 0);
+        }
+    }
+
+    private void release(int row) {
+        if (descriptor.kind != Descriptors.ORDER) {
             slices.skip(descriptor, table.kept(row));
             buckets.ofPublisher(descriptor.publisher).skip(row, descriptor.messages);
             metrics.lost().increment();
+        } else if (table.has(row, Publishers.STAGES)) {
+            transactions.stage(row, descriptor);
+        } else {
+            table.append(row, descriptor.messages, slices.order(descriptor, table.kept(row)));
         }
     }
 
@@ -225,6 +238,8 @@ final class Orderer {
         // A publisher that has split a batch asks about the parts, if the whole may have been ordered in their place.
         if (after < 0 || (before + after > 0 && descriptor.kind != Descriptors.ASK)) {
             slices.answer(descriptor, Outcomes.INVALID, 0);
+        } else if (table.has(row, Publishers.STAGES)) {
+            slices.answer(descriptor, Outcomes.STAGED, 0);
         } else if (table.position(row, index) == Grants.LOST) {
             slices.answer(descriptor, Outcomes.LOST, 0);
         } else {

@@ -26,6 +26,8 @@ final class Publishers {
     static final int NAMED = 4;
     /** The identity has ended, and the slot stays for its name. */
     static final int CLOSED = 8;
+    /** It is a {@link Transactor}'s, whose batches are staged and not ordered. It ends only with that. */
+    static final int STAGES = 16;
 
     private static final int ID = 0;
     private static final int PRINCIPAL = 1;
@@ -35,12 +37,12 @@ final class Publishers {
     private static final int RING = 4;
     /** The oldest outcome's place in the ring in the high half, and how many outcomes there are in the low half. */
     private static final int KEPT = 5;
-    /** From the top: the queue of holds (32 bits), the newest outcome's messages (28) and the flags (4). */
+    /** From the top: the queue of holds (32 bits), the newest outcome's messages (27) and the flags (5). */
     private static final int PACKED = 6;
     /** Like the holds, it is soft state, which starts from zero with each owner. */
     private static final int ACTIVE_NS = 7;
 
-    private static final int FLAG_BITS = 4;
+    private static final int FLAG_BITS = 5;
     private static final long FLAGS = (1 << FLAG_BITS) - 1;
     private static final long LOW_HALF = 0xFFFF_FFFFL;
 

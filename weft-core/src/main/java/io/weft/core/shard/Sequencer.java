@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.Agent;
 import io.weft.core.cluster.SettingsInForce;
 import io.weft.core.cluster.ShardRequests;
+import io.weft.core.cluster.ShardRouter;
 import io.weft.core.epoch.EpochSource;
 import io.weft.core.epoch.LocalRoot;
 import io.weft.core.host.Host;
@@ -24,6 +25,7 @@ import io.weft.protocol.wire.Done;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +64,7 @@ public final class Sequencer<S extends Tenant.State<S>> implements Tenant.Lane<S
                     new Sequencer<>(shared == null ? host.newLoop("shard-" + lane) : shared.loop(), settings);
             Routes routes = sequencer.routes();
             tenant.addRoutes(routes, sequencer);
+            TransactionRoutes.addTo(routes, sequencer);
             lanes.add(new Host.Lane(sequencer.loop, routes));
             agent.onJoined(sequencer.loop, cluster -> {
                 SettingsInForce.follow(
@@ -75,6 +78,7 @@ public final class Sequencer<S extends Tenant.State<S>> implements Tenant.Lane<S
                         metrics,
                         sequencer.brokers,
                         keyLoader,
+                        new ShardRouter(cluster),
                         shared);
                 sequencer.placements = new ShardRunner(context, shard -> shard % loops == lane);
                 sequencer.placements.reconcile();
@@ -198,11 +202,16 @@ public final class Sequencer<S extends Tenant.State<S>> implements Tenant.Lane<S
     }
 
     private void withOwner(int bucket, Reply<?> reply, Consumer<Identities> action) {
+        withOwner(bucket, Shard::isFull, reply, shard -> action.accept(shard.identities));
+    }
+
+    /** Refuses a request for now, unless a shard here owns its bucket and is not busy. */
+    void withOwner(int bucket, Predicate<Shard> isBusy, Reply<?> reply, Consumer<Shard> action) {
         Shard shard = ownerOf(bucket);
-        if (shard == null || shard.isFull()) {
+        if (shard == null || isBusy.test(shard)) {
             reply.fail(isShortOfSpace() ? Shortage.REFUSAL : Slices.NOT_OWNER);
         } else {
-            action.accept(shard.identities);
+            action.accept(shard);
         }
     }
 

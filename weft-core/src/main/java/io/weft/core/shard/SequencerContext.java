@@ -1,6 +1,7 @@
 package io.weft.core.shard;
 
 import io.weft.core.cluster.Cluster;
+import io.weft.core.cluster.ShardRouter;
 import io.weft.core.epoch.EpochSource;
 import io.weft.core.epoch.LocalRoot;
 import io.weft.core.host.Host;
@@ -21,6 +22,7 @@ record SequencerContext(
         ShardMetrics metrics,
         SessionNumbers brokers,
         KeyLoader keyLoader,
+        ShardRouter router,
         @Nullable LocalRoot root) {
     /** The lowest identity of this history. A new history gives every shard a new generation. */
     long firstIdentity() {

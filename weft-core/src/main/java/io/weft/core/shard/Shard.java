@@ -10,6 +10,8 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.time.Times;
 import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Request;
+import java.util.function.Consumer;
 
 /**
  * One generation of one shard, from its takeover until the view names another.
@@ -22,6 +24,7 @@ final class Shard {
     final BucketRange buckets;
     final Orderer orderer;
     final Identities identities;
+    final Transactions transactions;
 
     private final SequencerContext context;
     private final OpenSegments segments;
@@ -44,10 +47,11 @@ final class Shard {
         this.slices = new Slices(context, info, segments);
         this.ownership = new OwnershipCheck(context.cluster(), info.generation());
         this.identities = new Identities(context, buckets, memory, slices, startNs);
-        this.orderer = new Orderer(context, buckets, memory, slices, segments, identities, startNs);
+        TransactorJournal journal = new TransactorJournal(context, buckets, slices, memory, identities.room());
+        this.transactions = new Transactions(context, buckets, slices, journal, startNs);
+        this.orderer = new Orderer(context, buckets, memory, slices, segments, identities, transactions, startNs);
         this.idleMarker = new IdleMarker(context, buckets, slices, startNs);
-        this.checkpointer =
-                new Checkpointer(context, info, buckets, slices, identities, idleMarker, follower.stalestBucket());
+        this.checkpointer = new Checkpointer(context, info, buckets, slices, this::sweep, follower.stalestBucket());
         this.ticks = context.loop().every(Times.TICK_NS, this::onTick);
         context.metrics().gauges().show(info.id(), info.generation(), orderer::holds, identities::publishers);
         // Segments may have begun to close since the generation began.
@@ -56,6 +60,10 @@ final class Shard {
 
     boolean isFull() {
         return slices.isFull();
+    }
+
+    boolean isCongested() {
+        return slices.isCongested();
     }
 
     boolean isShortOfSpace() {
@@ -75,6 +83,7 @@ final class Shard {
         memory.release();
         checkpointer.stop();
         orderer.stop();
+        transactions.stop();
         slices.stop();
         context.metrics().gauges().hide(info.id(), info.generation());
     }
@@ -98,6 +107,14 @@ final class Shard {
         return new OwnedBucket<>(bucket);
     }
 
+    /** Drops what a bucket need not keep, just before its checkpoint. */
+    private void sweep(Bucket bucket) {
+        idleMarker.correct(bucket);
+        identities.expireIdle(bucket);
+        identities.forgetOutcomes(bucket);
+        transactions.expireIdle(bucket);
+    }
+
     private void onTick() {
         slices.onTick();
         memory.count(orderer.holds());
@@ -106,6 +123,7 @@ final class Shard {
             return; // Whoever waits for an answer is silent through no fault of its own.
         }
         idleMarker.onTick();
+        transactions.onTick();
         for (int bucket = buckets.first(); bucket < buckets.end() && !isFull(); bucket++) {
             if (buckets.get(bucket).hasTenantState()) {
                 tick(buckets.get(bucket).tenantState(), bucket);
@@ -162,6 +180,11 @@ final class Shard {
         @Override
         public <R> void replyIfOwner(Reply<R> reply, R value) {
             ownership.reply(reply, value);
+        }
+
+        @Override
+        public <R> void ask(int other, Request<R> request, Consumer<R> onReply, Runnable onFailure) {
+            context.router().ask(other, request, onReply, failure -> onFailure.run());
         }
 
         @Override

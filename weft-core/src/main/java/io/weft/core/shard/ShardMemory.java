@@ -11,7 +11,7 @@ import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One shard's part of its node's memory for publishers, holds and groups.
+ * One shard's part of its node's memory for publishers, holds, groups and transactions.
  *
  * <p>A takeover cannot refuse what was committed, so the bound holds for each shard alone: it gets as much as leaves room
  * for all the other buckets that its node may come to own or stand by for. In a small cluster that is every bucket.
@@ -37,12 +37,15 @@ final class ShardMemory {
     private final MemoryShare history;
     private final MemoryShare holds;
     private final MemoryShare groups;
+    private final MemoryShare transactions;
     private @Nullable Map<?, ?> members;
     private double part;
     private long countedPublisherBytes;
     private long countedHistoryBytes;
     private long countedHoldBytes;
     private long countedGroupBytes;
+    private long transactionBytes;
+    private long countedTransactionBytes;
     private boolean outcomesSpent;
 
     ShardMemory(SequencerContext context, BucketRange buckets) {
@@ -51,6 +54,7 @@ final class ShardMemory {
         this.publishers = context.host().memory().share(MemoryUse.PUBLISHERS);
         this.history = context.host().memory().share(MemoryUse.NAME_HISTORY);
         this.holds = context.host().memory().share(MemoryUse.HOLDS);
+        this.transactions = context.host().memory().share(MemoryUse.TRANSACTIONS);
         this.groups = context.host().memory().share(MemoryUse.GROUPS);
     }
 
@@ -83,12 +87,26 @@ final class ShardMemory {
     boolean hasRoomForGroups(int bytes, int percent, long user) {
         long owned = user == 0 ? 0 : groupBytes(state -> state.memoryBytesOf(user));
         long inShard = groupBytes(Tenant.State::memoryBytes);
-        long inNode = groups.usedBytes() - countedGroupBytes + inShard;
+        return fits(groups, new Reserve.Claim(user != 0, owned, bytes), inShard, countedGroupBytes, percent);
+    }
+
+    /** The same for a user who has {@code owned} bytes. New transactors get only half, so that those which exist can stage batches. */
+    boolean hasRoomForTransactions(int bytes, long user, long owned, boolean isNew) {
         Reserve.Claim claim = new Reserve.Claim(user != 0, owned, bytes);
-        boolean fits = claim.fits(inNode, groups.limitBytes() / LENT_PART / 100 * percent)
-                || claim.fits(inShard, quota(groups) / 100 * percent);
+        return fits(transactions, claim, transactionBytes, countedTransactionBytes, isNew ? 50 : 100);
+    }
+
+    void addTransactionBytes(long bytes) {
+        transactionBytes += bytes;
+    }
+
+    /** {@code counted} is what the share has been told of {@code inShard}. */
+    private boolean fits(MemoryShare share, Reserve.Claim claim, long inShard, long counted, int percent) {
+        long inNode = share.usedBytes() - counted + inShard;
+        boolean fits = claim.fits(inNode, share.limitBytes() / LENT_PART / 100 * percent)
+                || claim.fits(inShard, quota(share) / 100 * percent);
         if (!fits) {
-            groups.noteShortage();
+            share.noteShortage();
         }
         return fits;
     }
@@ -123,6 +141,7 @@ final class ShardMemory {
     }
 
     void release() {
+        transactionBytes = 0;
         report(0, 0, 0, 0);
     }
 
@@ -131,6 +150,8 @@ final class ShardMemory {
         history.take(historyBytes - countedHistoryBytes);
         holds.take(holdBytes - countedHoldBytes);
         groups.take(groupBytes - countedGroupBytes);
+        transactions.take(transactionBytes - countedTransactionBytes);
+        countedTransactionBytes = transactionBytes;
         countedPublisherBytes = publisherBytes;
         countedHistoryBytes = historyBytes;
         countedHoldBytes = holdBytes;

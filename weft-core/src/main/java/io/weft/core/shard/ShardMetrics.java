@@ -25,6 +25,8 @@ record ShardMetrics(
         Counter conditionsMet,
         Counter conflicts,
         Counter conditionsBelowFloor,
+        Counter committed,
+        Counter aborted,
         Timer commit,
         Timer takeover,
         ShardGauges gauges) {
@@ -40,6 +42,8 @@ record ShardMetrics(
                 registry.counter("weft.shard.conditions", "outcome", "met"),
                 registry.counter("weft.shard.conditions", "outcome", "conflict"),
                 registry.counter("weft.shard.conditions", "outcome", "below_floor"),
+                registry.counter("weft.shard.transactions", "outcome", "committed"),
+                registry.counter("weft.shard.transactions", "outcome", "aborted"),
                 registry.timer("weft.shard.commit"),
                 registry.timer("weft.shard.takeover"),
                 new ShardGauges(registry));

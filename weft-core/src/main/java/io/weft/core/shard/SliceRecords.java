@@ -6,6 +6,7 @@ import io.weft.core.epoch.Slice;
 import io.weft.core.epoch.SliceEntries;
 import io.weft.core.epoch.SliceWriter;
 import io.weft.protocol.front.Buckets;
+import io.weft.protocol.index.OrderedBatch;
 import io.weft.protocol.index.Varints;
 import io.weft.protocol.publish.KeyedBatches;
 import io.weft.protocol.publish.NameNote;
@@ -18,7 +19,7 @@ import java.util.stream.LongStream;
 /**
  * The shard's own part of a {@link Slice}: how each record is written, and how it is replayed.
  *
- * <p>A record starts with its type. The n-th order belongs to the slice's n-th entry, which has its message count. No
+ * <p>A record starts with its type. An order takes the slice's next entry, which has its message count, and a commit takes a run of them. No
  * sequence is stored, since it is always the publisher's next. In place of the confirmed mark, a record says how many
  * older outcomes the owner still kept.
  *
@@ -31,6 +32,8 @@ final class SliceRecords {
     private static final int CHANGE = 2;
     private static final int NOTE = 3;
     private static final int SET_BACK = 4;
+    private static final int STAGED = 5;
+    private static final int TRANSACTOR = 6;
     private static final int SHORT_ORDER = 0x80;
     private static final int ROW_BITS = Buckets.BITS + Buckets.SLOT_BITS;
 
@@ -77,6 +80,15 @@ final class SliceRecords {
         Wire.write(out.writeByte(SET_BACK), CountsSetBack.Step.class, step);
     }
 
+    static void writeStaged(ByteBuf out, Descriptor batch, int kept) {
+        StagedBatches.write(
+                batch, out.writeByte(STAGED).writeLong(batch.publisher).writeShort(kept));
+    }
+
+    static void writeTransactorChange(ByteBuf out, TransactorChange change) {
+        Wire.write(out.writeByte(TRANSACTOR), TransactorChange.class, change);
+    }
+
     /** Applies a granted slice to the buckets that are wanted and do not have it already. {@code onSkipped} gets the others' changes. */
     static void replay(
             Granted slice,
@@ -117,6 +129,14 @@ final class SliceRecords {
                 }
                 continue;
             }
+            if (type == STAGED) {
+                replayStaged(in, buckets, lacks);
+                continue;
+            }
+            if (type == TRANSACTOR) {
+                replay(Wire.read(in, TransactorChange.class), entries, buckets, lacks);
+                continue;
+            }
             MalformedException.require(type == SKIP || (isOrder(type) && entries.next()), "unknown record in a slice");
             long publisher = readPublisher(in, type, ordered);
             int kept = readKept(in, type);
@@ -132,6 +152,30 @@ final class SliceRecords {
             }
             ordered = type == SKIP ? ordered : publisher;
         }
+    }
+
+    private static void replayStaged(ByteBuf in, BucketRange buckets, IntPredicate lacks) {
+        long epoch = in.readLong();
+        int kept = in.readUnsignedShort();
+        OrderedBatch batch = StagedBatches.read(in, new OrderedBatch());
+        if (lacks.test(Buckets.ofPublisher(epoch))) {
+            buckets.publishers.keepNewest(buckets.publishers.require(epoch), kept);
+            buckets.ofPublisher(epoch).transactors.stage(epoch, batch);
+        }
+    }
+
+    private static void replay(TransactorChange change, SliceEntries entries, BucketRange buckets, IntPredicate lacks) {
+        long position = entries.endPosition();
+        for (int left = entriesOf(change); left > 0; left--) {
+            MalformedException.require(entries.next(), "a commit lacks its entries");
+        }
+        if (lacks.test(change.bucket())) {
+            buckets.get(change.bucket()).transactors.apply(change, position);
+        }
+    }
+
+    private static int entriesOf(TransactorChange change) {
+        return change instanceof TransactorChange.Committed committed ? committed.batches() : 0;
     }
 
     /** The publisher of each of a slice's entries. {@code onChange} gets the slice's changes. */
@@ -151,6 +195,11 @@ final class SliceRecords {
                 case CHANGE -> onChange.accept(Wire.read(in, Change.class));
                 case NOTE -> Wire.read(in, NameNote.class);
                 case SET_BACK -> Wire.read(in, CountsSetBack.Step.class);
+                case STAGED -> in.skipBytes(Long.BYTES + Short.BYTES + StagedBatches.ENTRY_BYTES);
+                case TRANSACTOR -> {
+                    TransactorChange change = Wire.read(in, TransactorChange.class);
+                    LongStream.generate(change::epoch).limit(entriesOf(change)).forEach(publishers);
+                }
                 default -> throw new MalformedException("unknown record in a slice");
             }
         }

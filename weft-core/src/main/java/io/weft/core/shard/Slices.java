@@ -6,12 +6,14 @@ import io.netty.buffer.ByteBuf;
 import io.weft.core.cluster.Cluster;
 import io.weft.core.epoch.LocalRoot;
 import io.weft.core.epoch.Propose;
+import io.weft.core.epoch.SegmentUses;
 import io.weft.core.epoch.SliceWriter;
 import io.weft.core.host.BackgroundBudget;
 import io.weft.core.view.ClusterView;
 import io.weft.core.view.ShardInfo;
 import io.weft.core.view.Shortage;
 import io.weft.protocol.front.Buckets;
+import io.weft.protocol.index.OrderedBatch;
 import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.OncePerTurn;
 import io.weft.protocol.net.Pacer;
@@ -19,7 +21,6 @@ import io.weft.protocol.net.Reply;
 import io.weft.protocol.publish.NameNote;
 import io.weft.protocol.publish.Outcomes;
 import io.weft.protocol.wire.Failure;
-import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,7 +57,7 @@ final class Slices {
 
     private final SliceWriter open = new SliceWriter();
     private final ByteBuf records = open.records();
-    private final Long2IntLinkedOpenHashMap segmentEnds = new Long2IntLinkedOpenHashMap();
+    private final SegmentUses uses = new SegmentUses();
     private final ArrayDeque<ShardOutcomeFrames> sentAnswers = new ArrayDeque<>();
     private ShardOutcomeFrames answers;
     private final List<SealedSlice.Waiter> waiters = new ArrayList<>();
@@ -111,7 +112,17 @@ final class Slices {
     }
 
     boolean isFull() {
-        return proposer.waiting() >= MAX_SEALED || shortage == Shortage.Level.EVERYTHING;
+        return isCongested() || shortage == Shortage.Level.EVERYTHING;
+    }
+
+    /** Whether it is full for another cause than the disks. */
+    boolean isCongested() {
+        return proposer.waiting() >= MAX_SEALED;
+    }
+
+    /** Those of the open slice. It is not sealed before its next record or answer. */
+    SegmentUses uses() {
+        return uses;
     }
 
     boolean isShortOfSpace() {
@@ -121,18 +132,33 @@ final class Slices {
     /** Releases a batch and answers its descriptor. Returns its provisional position. */
     long order(Descriptor batch, int kept) {
         long position = Grants.provisional(nextOffset);
-        nextOffset += batch.messages;
-        messages += batch.messages;
-        open.add(batch);
+        addEntry(batch);
         onChanged(Buckets.ofPublisher(batch.publisher));
         SliceRecords.writeOrder(open, batch.publisher, lastPublisher, kept);
         lastPublisher = batch.publisher;
-        int end = batch.offset + batch.length;
-        if (segmentEnds.get(batch.segment) < end) {
-            segmentEnds.put(batch.segment, end);
-        }
         answer(batch, Outcomes.ORDERED, position);
         return position;
+    }
+
+    /** Records a transaction's batch, and answers its descriptor. */
+    void stage(Descriptor batch, int kept) {
+        onChanged(Buckets.ofPublisher(batch.publisher));
+        SliceRecords.writeStaged(records, batch, kept);
+        uses.stage(batch);
+        answer(batch, Outcomes.STAGED, 0);
+    }
+
+    /** Gives staged batches the next positions, and returns the first, which is provisional. The commit's record must come next. */
+    long addRun(StagedBatches run) {
+        long position = Grants.provisional(nextOffset);
+        run.forEach(this::addEntry);
+        return position;
+    }
+
+    void record(TransactorChange change) {
+        onChanged(change.bucket());
+        SliceRecords.writeTransactorChange(records, change);
+        want();
     }
 
     /** Records that a batch is lost, and answers its descriptor. */
@@ -186,6 +212,7 @@ final class Slices {
         wanted = true;
         if (answers.size() + waiters.size() >= MAX_ANSWERS
                 || records.writerIndex() >= MAX_RECORD_BYTES
+                || open.count() >= MAX_ANSWERS
                 || messages >= MAX_MESSAGES) {
             seal();
         } else {
@@ -208,6 +235,13 @@ final class Slices {
         proposer.stop();
         answers.sendBack();
         waiters.forEach(waiter -> waiter.onDeposed().run());
+    }
+
+    private void addEntry(OrderedBatch batch) {
+        nextOffset += batch.messages;
+        messages += batch.messages;
+        open.add(batch);
+        uses.order(batch);
     }
 
     private void onChanged(int bucket) {
@@ -250,13 +284,13 @@ final class Slices {
                 messages,
                 bytes,
                 segments.viewVersion(),
-                segmentEnds.keySet().toLongArray(),
-                segmentEnds.values().toIntArray(),
+                uses.segments(),
+                uses.uses(),
                 answers,
                 waiters.isEmpty() ? List.of() : List.copyOf(waiters),
                 loop.nowNs());
         lastPublisher = 0;
-        segmentEnds.clear();
+        uses.clear();
         answers = answers.successor(sentAnswers.poll());
         waiters.clear();
         messages = 0;

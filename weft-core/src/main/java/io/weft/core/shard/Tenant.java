@@ -5,8 +5,10 @@ import io.weft.protocol.net.Loop;
 import io.weft.protocol.net.Reply;
 import io.weft.protocol.net.Routes;
 import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.Request;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -96,6 +98,9 @@ public interface Tenant<S extends Tenant.State<S>> {
 
         /** Replies once all records so far, and a slice sealed after this call, have committed. Reads need this too. */
         <R> void reply(Reply<R> reply, R value);
+
+        /** Asks the owner of any bucket. Exactly one callback follows, perhaps after this one's owner has been deposed. */
+        <R> void ask(int bucket, Request<R> request, Consumer<R> onReply, Runnable onFailure);
 
         /** Refuses, after the same wait. */
         void refuse(Reply<?> reply, Failure failure);

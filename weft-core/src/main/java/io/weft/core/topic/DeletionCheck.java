@@ -27,6 +27,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -36,18 +37,21 @@ import org.jspecify.annotations.Nullable;
  * asks the topic index where each topic's messages end. It reads no file, so nothing that the archive has lost can mislead it.
  *
  * <p>It cannot wait for a batch that a shard holds, since the one before it may be waiting for the deletion. Such a batch brings its
- * topic back at once.
+ * topic back at once. It does wait for transactions that may have staged a batch of the topic, whose shards abort them after a few seconds.
  */
 final class DeletionCheck {
     private final Leadership leadership;
     private final RootState root;
     private final TopicRegistry topics;
     private final String address;
+    private final TransactionWait transactions;
     private final Backoff backoff = new Backoff(Times.FIRST_RETRY_NS, Times.RETRY_NS);
     private @Nullable Weft client;
     private boolean running;
 
-    DeletionCheck(Leadership leadership, RootState root, TopicRegistry topics, String address) {
+    DeletionCheck(
+            Leadership leadership, RootState root, TopicRegistry topics, String address, BooleanSupplier hasPins) {
+        this.transactions = new TransactionWait(leadership, root, hasPins);
         this.leadership = leadership;
         this.root = root;
         this.topics = topics;
@@ -88,10 +92,9 @@ final class DeletionCheck {
                 deletion.viewVersion(), round.stream().mapToLong(Topic::id).toArray());
         OneCall.sendToAll(leadership.loop(), brokers, Service.FRONT, ask, Times.CALL_NS, drained -> {
             if (leadership.isActive() && drained.size() == brokers.size() && areLostBrokersFenced()) {
-                count(
-                        round,
-                        LongOpenHashSet.toSet(
-                                drained.values().stream().flatMapToLong(broker -> LongStream.of(broker.held()))));
+                LongSet held = LongOpenHashSet.toSet(
+                        drained.values().stream().flatMapToLong(broker -> LongStream.of(broker.held())));
+                transactions.await(ask.topics(), () -> count(round, held));
             } else {
                 later(() -> drain(round, deletion));
             }

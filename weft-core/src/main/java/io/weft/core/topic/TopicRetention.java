@@ -26,6 +26,7 @@ import io.weft.protocol.wire.Wire;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -41,6 +42,7 @@ public final class TopicRetention implements RootPart {
     private final TopicRegistry topics;
     private final LongSupplier logClockMs;
     private final String address;
+    private final BooleanSupplier hasPins;
     private AgeMarks marks = new AgeMarks();
 
     /** The log had this end before the clock showed this time. */
@@ -55,7 +57,9 @@ public final class TopicRetention implements RootPart {
     record Shrink(String topic, long created, long bytes, long[] floors) {}
 
     /** {@code address} is this node's. */
-    public TopicRetention(RootState root, TopicRegistry topics, LongSupplier logClockMs, String address) {
+    public TopicRetention(
+            RootState root, TopicRegistry topics, LongSupplier logClockMs, String address, BooleanSupplier hasPins) {
+        this.hasPins = hasPins;
         this.logClockMs = logClockMs;
         this.root = root;
         this.topics = topics;
@@ -95,7 +99,7 @@ public final class TopicRetention implements RootPart {
     @Override
     public void lead(Leadership leadership) {
         leadership.every(Times.SLOW_TICK_NS, new Clock(leadership)::tick);
-        new DeletionCheck(leadership, root, topics, address).start();
+        new DeletionCheck(leadership, root, topics, address, hasPins).start();
         new SizeWatch(leadership, root, topics, address).start();
     }
 

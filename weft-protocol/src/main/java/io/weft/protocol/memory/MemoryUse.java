@@ -38,6 +38,7 @@ public enum MemoryUse {
     HOLDS(Pool.HEAP, 2, "held batches"),
     PUBLISHERS(Pool.HEAP, 14, "publishers and their names"),
     NAME_HISTORY(Pool.HEAP, 2, "outcomes of temporary names' earlier publishers"),
+    TRANSACTIONS(Pool.HEAP, 2, "transactors and their open transactions"),
     CONDITION_KEYS(Pool.HEAP, 4, "keys of conditional topics"),
     GROUPS(Pool.HEAP, 21, "groups"),
     TOPIC_INDEX(Pool.HEAP, 10, "counts of the topic index"),

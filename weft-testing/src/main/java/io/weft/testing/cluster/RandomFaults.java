@@ -86,7 +86,7 @@ public final class RandomFaults {
         return staged;
     }
 
-    void run(Duration duration) {
+    public void run(Duration duration) {
         int meanGapMs = 100 << random.nextInt(4);
         for (long endNs = world.nowNs() + duration.toNanos(); world.nowNs() < endNs; staged++) {
             if (drains) {

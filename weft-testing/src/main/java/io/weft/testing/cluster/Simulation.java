@@ -89,7 +89,7 @@ public final class Simulation {
         return new Result(verdict, faults.staged(), cluster.world().eventCount());
     }
 
-    static SimCluster shape(long seed, SplittableRandom random) {
+    public static SimCluster shape(long seed, SplittableRandom random) {
         SimCluster cluster = new SimCluster(seed, 1 + (int) (seed & 1));
         String[] extraRoles = {"broker", "broker,sequencer", "broker,sequencer,root", "relay"};
         for (int extra = random.nextInt(3); extra > 0; extra--) {

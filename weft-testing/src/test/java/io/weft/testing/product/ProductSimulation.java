@@ -24,6 +24,7 @@ public final class ProductSimulation {
     private final RootWatch watch;
     private final OffsetBook book;
     private final Writers writers;
+    private final Transactors transactors;
     private final Audience audience;
     private final Operator operator;
     private final TopicOperator topics;
@@ -38,6 +39,7 @@ public final class ProductSimulation {
         watch = new RootWatch(stage);
         book = new OffsetBook(stage);
         writers = new Writers(stage);
+        transactors = new Transactors(stage, writers);
         audience = new Audience(stage, book);
         operator = new Operator(stage, book);
         topics = new TopicOperator(stage, operator, writers);
@@ -77,12 +79,14 @@ public final class ProductSimulation {
     private void playRound() {
         List<Runnable> commands = drawCommands();
         writers.start();
+        transactors.start();
         FaultSpells faults = new FaultSpells(stage);
         for (int i = 0; i < COMMANDS_IN_A_ROUND; i++) {
             stage.world.run(stage.upTo(ofSeconds(6)));
             stage.pick(commands).run();
         }
         faults.end();
+        transactors.stop();
         writers.stop();
     }
 

@@ -14,6 +14,10 @@ record Sent(long position, String topic, String key, int pin, byte[] value, long
         return new Sent(other, topic, key, pin, value, sentNs);
     }
 
+    Sent committedAt(long other, long nowNs) {
+        return new Sent(other, topic, key, pin, value, nowNs);
+    }
+
     boolean isTombstone() {
         return value == null;
     }

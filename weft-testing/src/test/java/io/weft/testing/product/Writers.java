@@ -64,19 +64,22 @@ final class Writers {
         unknown.clear();
     }
 
-    void send(String topic) {
+    /** A message that might be sent now. Its position is a guess. */
+    Sent draw(String topic) {
         String key = anyKey(stage);
         byte[] value = stage.random.nextInt(6) == 0 ? null : new byte[stage.random.nextInt(8, 2000)];
         if (value != null) {
             stage.random.nextBytes(value);
         }
-        long sentNs = stage.world.nowNs();
-        int pin = drawPin(topic);
-        Sent guess = new Sent(ledger.end(), topic, key, pin, value, sentNs);
+        return new Sent(ledger.end(), topic, key, drawPin(topic), value, stage.world.nowNs());
+    }
+
+    void send(String topic) {
+        Sent guess = draw(topic);
         Consumer<Long> onStored = position -> ledger.add(guess.at(position));
         unanswered++;
         CompletableFuture<Void> outcome = topic.equals(TopicOperator.CONDITIONAL)
-                ? sendIf(topic, key, value, onStored)
+                ? sendIf(topic, guess.key(), guess.value(), onStored)
                 : publish(guess).thenAccept(onStored);
         outcome.whenComplete((done, thrown) -> {
             unanswered--;
@@ -86,7 +89,8 @@ final class Writers {
             } else if (thrown != null && !(allowed instanceof LostException)) {
                 ledger.checkLater(() -> {
                     throw new AssertionError(
-                            "a publish to " + topic + " from " + sentNs / 1_000_000 + " ms has failed: " + thrown,
+                            "a publish to " + topic + " from " + guess.sentNs() / 1_000_000 + " ms has failed: "
+                                    + thrown,
                             thrown);
                 });
             }

@@ -1,0 +1,73 @@
+# How do transactions fit one gap-free order?
+
+## The problem
+
+A pool of workers that read orders and published assignments assigned 51 of 60,000 twice under faults. A worker's output and its group's commit were two acts, and it could fail between them.
+Making that exact by hand took 256 named publishers. Kafka Streams' and Flink's exactly-once modes did not start at all.
+
+## Markers, or positions at the commit
+
+| | A: order at once, then a marker, as Kafka does | B: store at once, and give positions at the commit |
+| --- | --- | --- |
+| Every reader sees one gap-free prefix | Readers of committed data see holes | Unchanged |
+| An open transaction | Stalls every such reader of the one order, whatever its topic | Stalls nobody |
+| Reads, relays, the archive, the index, HTTP | All need aborted ranges and a stable position, through trims and recoveries | Unchanged |
+| Concurrent transactions | Interleave | Each is one run |
+| A batch's answer | Has its position | Says only that it is stored |
+| A large commit | One marker | A burst of cold reads at the tail |
+| New lines, estimated | 8,000, among 34,000 of read paths | 5,000, with Kafka's requests |
+
+B was chosen, and A was not built. Staging in a hidden topic, and copying at the commit, would write everything twice.
+
+B's price is the offset in a Kafka producer's answer, which can only be a lower bound. A proxy that staged in memory tried that on real clients. With -1, Streams warned for each record and restored its state again. With the bound,
+15,000 of 15,000 of its checkpoints were exact, and none of 450,000 offsets was too high. Streams, Connect and Kafka's copier stayed exact through `kill -9`, and Flink through two restores.
+
+## Keeping the bytes
+
+Brokers delete a closed copy by their own note of its mark, so a mark cannot rise after a segment has closed.
+
+| Option | Why not |
+| --- | --- |
+| Keep the segment open | Only closed segments are repaired |
+| Hold the log's start at the oldest open transaction | One forgotten transaction would stop all retention |
+| **Count pins for each segment, and close it with an infinite mark** | Chosen. Marks then only fall |
+
+Staging raises no mark. The first draft treated a staged batch as an ordinary reference, which would have let an aborted gigabyte count for `retention.bytes` and trim acknowledged messages, and never have freed a full disk.
+Now a segment with only aborted batches goes at once.
+
+Counts drift if a recovery sets a bucket back. So a new history drops them all, and shards abort what earlier histories left open. Counting pins for each bucket would have avoided that, at a row for each pair.
+
+The uses ride in the two arrays that a proposal had, as negative ends. A third array would be plainer, but `Propose` lies inside the root's entries with no length of its own, so that would have been a second layout of the log.
+
+## The group's commit
+
+The proxy showed that a pending commit must hold its keys. A Streams member froze between its offsets and its commit, its successor restored its state, and then the commit landed: the counts went 15, 11, 12.
+
+The study held back each slot's hand-over, and let a later plain commit override a pending one. What was built is one coarser rule: **a member with a pending commit cannot leave, release or commit.**
+Slots then need no state of their own, and resets and deletions wait with no code, since they need a group without members.
+
+The study also had the transactor enlist a group before the group held anything, which is one more commit in a row. That is not needed: a group asks about whatever stays pending, and the question itself opens or aborts the transaction.
+So the client sends its last batch and the group's commit together.
+
+Answering at the decision would save one more commit. But then `commit()` could return before the group had moved, and a lag or a reset that followed would be wrong or refused.
+
+## What was left out
+
+| Part of the study | Why |
+| --- | --- |
+| Pages of entries, for four million batches | Nobody waits for a batch before the commit, so Weft's client fills its batches, and 32,768 hold 4 GiB. Kafka's producers do wait: one Flink task made 60,000 batches in 30 s. They need pages, or slower answers |
+| Many streams for one transactor | Weft's client has one, which is the transactor's own row. Kafka's partitions each need a row that names its transactor. `TransactorTable.stage` takes the row's identity, and `EndTransaction` a list of groups, for that |
+| A share of the disks for all pinned bytes | Only each transaction's size is bounded |
+| Naming aborted and torn transactions in a recovery's plan | The plan names lost positions, which may cut a run |
+
+An abort ends the epoch, so that a batch which is still on its way cannot join the next transaction. That costs the next `begin` one commit, and saves a transaction's number in every batch and descriptor.
+
+## Deleting a topic
+
+A deletion must not settle while a staged batch can still commit into the topic. An entry names one topic exactly, and several only as 64 bits.
+Waiting for the transaction could take a day, and would block the transaction's own next batch to that topic. Bringing the topic back in doubt would undo unrelated deletions.
+So the deletion waits 5 s and then aborts, which every program must handle anyway. It can hit a long transaction of other topics by chance. Reading the batch's digest rows would make it exact.
+
+## Checks
+
+`spec/transactions.pml` has ten guards, and finds a bug without each. `weft-testing/simulate --transactions` runs a pool of workers amid random faults, and the product simulation has two transactors among its other writers, and one transaction that is left open.

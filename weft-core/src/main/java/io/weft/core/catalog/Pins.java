@@ -1,0 +1,102 @@
+package io.weft.core.catalog;
+
+import io.netty.buffer.ByteBuf;
+import io.weft.core.catalog.CatalogMessages.Closed;
+import io.weft.core.segment.SegmentInfo;
+import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
+
+/**
+ * The segments in which open transactions have batches, and how many transactions each has. spec/transactions.pml models it.
+ *
+ * <p>Only an open segment gets a pin. It closes and is repaired as usual, but with {@link Closed#PINNED} as its mark, which no trim
+ * reaches. Its real mark is kept here, rises with each commit, and takes effect with the last unpin. So the mark of a closed segment
+ * only ever falls, and a broker's stale note of it deletes nothing too early.
+ */
+final class Pins {
+    private final ClosedSegments closed;
+    private final Retention retention;
+    private final Long2ObjectSortedMap<Pinned> pinned = new Long2ObjectAVLTreeMap<>();
+
+    private static final class Pinned {
+        int transactions;
+        /** It counts once the segment has closed. */
+        long mark = Long.MIN_VALUE;
+    }
+
+    Pins(ClosedSegments closed, Retention retention) {
+        this.closed = closed;
+        this.retention = retention;
+    }
+
+    boolean isEmpty() {
+        return pinned.isEmpty();
+    }
+
+    boolean has(long segment) {
+        return pinned.containsKey(segment);
+    }
+
+    void pin(long segment) {
+        pinned.computeIfAbsent(segment, (long id) -> new Pinned()).transactions++;
+    }
+
+    void unpin(long segment) {
+        Pinned pin = pinned.get(segment);
+        if (pin != null && --pin.transactions == 0) {
+            release(segment, pinned.remove(segment));
+        }
+    }
+
+    /** Batches of a pinned segment that has closed have got positions up to this one. */
+    void raiseMark(long segment, long mark) {
+        Pinned pin = pinned.get(segment);
+        pin.mark = Math.max(pin.mark, mark);
+    }
+
+    /** Returns a segment that has just closed as it is to be listed. */
+    Closed onClosed(Closed segment) {
+        if (!has(segment.id())) {
+            return segment;
+        }
+        raiseMark(segment.id(), segment.mark());
+        return new Closed(segment.id(), segment.kind(), segment.length(), Closed.PINNED);
+    }
+
+    /** A new history aborts every open transaction. */
+    void releaseAll() {
+        pinned.forEach(this::release);
+        pinned.clear();
+    }
+
+    void save(ByteBuf out) {
+        out.writeInt(pinned.size());
+        pinned.forEach((segment, pin) ->
+                out.writeLong(segment).writeInt(pin.transactions).writeLong(pin.mark));
+    }
+
+    void clear() {
+        pinned.clear();
+    }
+
+    void load(ByteBuf in) {
+        for (int left = in.readInt(); left > 0; left--) {
+            Pinned pin = new Pinned();
+            pinned.put(in.readLong(), pin);
+            pin.transactions = in.readInt();
+            pin.mark = in.readLong();
+        }
+    }
+
+    /** It may still be open, or a recovery may have given it up. */
+    private void release(long segment, Pinned pin) {
+        if (closed.holders(segment) == null) {
+            return;
+        }
+        if (pin.mark < retention.floor(SegmentInfo.Kind.BATCHES)) {
+            closed.drop(segment);
+        } else {
+            closed.unpin(segment, pin.mark);
+        }
+    }
+}

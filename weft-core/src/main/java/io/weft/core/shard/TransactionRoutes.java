@@ -1,0 +1,123 @@
+package io.weft.core.shard;
+
+import io.weft.core.cluster.Cluster;
+import io.weft.core.cluster.ShardRouter;
+import io.weft.core.cluster.TransactionRequests.AskDecision;
+import io.weft.core.cluster.TransactionRequests.AwaitTransactions;
+import io.weft.core.cluster.TransactionRequests.EndAs;
+import io.weft.core.cluster.TransactionRequests.OpenAs;
+import io.weft.core.cluster.TransactionRequests.TransactionStatus;
+import io.weft.core.front.FrontRoutes;
+import io.weft.core.front.RequestLimiter;
+import io.weft.protocol.front.Buckets;
+import io.weft.protocol.net.Principal;
+import io.weft.protocol.net.Reply;
+import io.weft.protocol.net.Routes;
+import io.weft.protocol.publish.OpenPublisher;
+import io.weft.protocol.transaction.TransactionMessages;
+import io.weft.protocol.transaction.TransactionMessages.AbortTransaction;
+import io.weft.protocol.transaction.TransactionMessages.EndTransaction;
+import io.weft.protocol.transaction.TransactionMessages.ListTransactions;
+import io.weft.protocol.transaction.TransactionMessages.OpenTransactor;
+import io.weft.protocol.transaction.TransactionMessages.TransactionEnd;
+import io.weft.protocol.transaction.TransactionMessages.TransactionPage;
+import io.weft.protocol.transaction.TransactionMessages.TransactorState;
+import io.weft.protocol.wire.Done;
+import io.weft.protocol.wire.Failure;
+import io.weft.protocol.wire.MalformedException;
+import io.weft.protocol.wire.Request;
+import org.jspecify.annotations.Nullable;
+
+/** Brings requests about transactions to their shards: from clients at any node's front, and from there to a sequencer's loop. */
+public final class TransactionRoutes {
+    private @Nullable ShardRouter router;
+
+    private TransactionRoutes() {}
+
+    public static void addTo(FrontRoutes front) {
+        TransactionRoutes routes = new TransactionRoutes();
+        front.onRequest(OpenTransactor.class, routes::open);
+        front.onRequest(EndTransaction.class, routes::end);
+        front.onRequest(AbortTransaction.class, routes::passForAdmin);
+        front.onRequest(ListTransactions.class, new RequestLimiter<>(4, routes::list));
+    }
+
+    /** What ends a transaction is taken on full disks too, since that frees its segments. */
+    static void addTo(Routes routes, Sequencer<?> lane) {
+        routes.onRequest(
+                OpenAs.class,
+                (OpenAs open, Reply<TransactorState> reply) -> lane.withOwner(
+                        open.request().bucket(), Shard::isFull, reply, shard -> shard.transactions.open(open, reply)));
+        routes.onRequest(
+                EndAs.class,
+                (EndAs end, Reply<TransactionEnd> reply) -> lane.withOwner(
+                        end.request().bucket(),
+                        end.request().commit() ? Shard::isFull : Shard::isCongested,
+                        reply,
+                        shard -> shard.transactions.end(end, reply)));
+        routes.onRequest(
+                AbortTransaction.class,
+                (AbortTransaction abort, Reply<TransactionEnd> reply) -> lane.withOwner(
+                        abort.bucket(),
+                        Shard::isCongested,
+                        reply,
+                        shard -> shard.transactions.abortForAdmin(abort.id(), reply)));
+        routes.onRequest(
+                AskDecision.class,
+                (AskDecision ask, Reply<TransactionStatus> reply) -> lane.withOwner(
+                        ask.id().bucket(), Shard::isFull, reply, shard -> shard.transactions.tellGroup(ask, reply)));
+        routes.onRequest(
+                ListTransactions.class,
+                (ListTransactions list, Reply<TransactionPage> reply) -> lane.withOwner(
+                        list.bucket(), shard -> false, reply, shard -> shard.transactions.list(list.bucket(), reply)));
+        routes.onRequest(
+                AwaitTransactions.class,
+                (AwaitTransactions await, Reply<Done> reply) -> lane.withOwner(
+                        await.firstBucket(),
+                        shard -> shard.isCongested() || shard.info.generation() != await.generation(),
+                        reply,
+                        shard -> shard.transactions.awaitForDeletion(await, reply)));
+    }
+
+    private void open(Cluster cluster, OpenTransactor request, Reply<TransactorState> reply) {
+        Principal sender = reply.session().connection().principal();
+        if (!TransactionMessages.isValidName(request.name())) {
+            reply.fail(Failure.Code.INVALID, TransactionMessages.NAME_RULE);
+        } else if (!sender.mayAny(Principal.Right.PUBLISH)) {
+            reply.fail(Failure.Code.DENIED, "these credentials may publish to no topic. Ask for some with --publish");
+        } else if (request.name().startsWith(OpenPublisher.RESERVED) && sender != Principal.TRUSTED) {
+            reply.fail(Failure.Code.DENIED, "names that start with __weft_ are Weft's own: use another");
+        } else {
+            long user = sender.mayAll(Principal.Right.ADMIN) ? 0 : sender.id();
+            pass(cluster, request.bucket(), new OpenAs(sender.id(), user, request), reply);
+        }
+    }
+
+    private void end(Cluster cluster, EndTransaction request, Reply<TransactionEnd> reply) {
+        pass(
+                cluster,
+                request.bucket(),
+                new EndAs(reply.session().connection().principal().id(), request),
+                reply);
+    }
+
+    private void list(Cluster cluster, ListTransactions request, Reply<TransactionPage> reply) {
+        MalformedException.require(request.bucket() >= 0 && request.bucket() < Buckets.COUNT, "no such bucket");
+        passForAdmin(cluster, request, reply);
+    }
+
+    private <R> void passForAdmin(Cluster cluster, TransactionMessages.TransactionRequest<R> request, Reply<R> reply) {
+        if (FrontRoutes.isAdmin(reply)) {
+            pass(cluster, request.bucket(), request, reply);
+        }
+    }
+
+    private <R> void pass(Cluster cluster, int bucket, Request<R> request, Reply<R> reply) {
+        if (cluster.view().hasFormat(6)) {
+            router = router == null ? new ShardRouter(cluster) : router;
+            router.ask(bucket, request, reply::send, reply::fail);
+        } else {
+            reply.fail(Request.TOO_NEW);
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package io.weft.core.shard;
+
+import io.weft.protocol.transaction.AbortCause;
+import io.weft.protocol.transaction.TransactionId;
+import io.weft.protocol.transaction.TransactionMessages.CommittedRun;
+import io.weft.protocol.wire.Sized;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One name under which transactions are made, one at a time. Only its {@link TransactorTable} changes the durable part.
+ *
+ * <pre>
+ * idle -> open -> idle, with the next number (a commit)
+ * idle or open -> aborted -> idle, in a new epoch (an open)
+ * </pre>
+ */
+final class Transactor {
+    /** Its objects, its name, and its entries in the tables. */
+    private static final int FIXED_BYTES = 1024;
+    /** An entry with room to grow. */
+    static final int BATCH_BYTES = 2 * StagedBatches.ENTRY_BYTES;
+
+    final long firstEpoch;
+    TransactorChange.Opened opened;
+    long number;
+    boolean open;
+    long recordedAgeNs;
+    StagedBatches staged = new StagedBatches();
+
+    @Nullable
+    AbortCause aborted;
+
+    @Nullable
+    LastCommit last;
+
+    // Soft state, which starts afresh with each owner.
+    long unrecordedAgeNs;
+    /** At this age it is aborted, so that a deletion of topics can end. It is 0 if none waits for it. */
+    long awaitedUntilNs;
+
+    boolean settling;
+
+    /**
+     * @param firstPosition may be provisional: see {@link Grants}
+     * @param unsettled the groups that may not have applied it yet. Until they all have, the transactor commits nothing else
+     */
+    @Sized
+    record LastCommit(TransactionId id, long firstPosition, int messages, List<String> unsettled) {
+        LastCommit resolved(Grants grants) {
+            return new LastCommit(id, grants.resolve(firstPosition), messages, unsettled);
+        }
+
+        LastCommit settled() {
+            return new LastCommit(id, firstPosition, messages, List.of());
+        }
+
+        CommittedRun run() {
+            return new CommittedRun(firstPosition, messages);
+        }
+    }
+
+    Transactor(long firstEpoch, TransactorChange.Opened opened) {
+        this.firstEpoch = firstEpoch;
+        this.opened = opened;
+    }
+
+    long epoch() {
+        return opened.epoch();
+    }
+
+    /** That of the transaction which is open, or will be next. */
+    TransactionId id() {
+        return new TransactionId(opened.name(), epoch(), number);
+    }
+
+    long ageNs() {
+        return recordedAgeNs + unrecordedAgeNs;
+    }
+
+    boolean isSettled() {
+        return last == null || last.unsettled.isEmpty();
+    }
+
+    int memoryBytes() {
+        return FIXED_BYTES + staged.batches() * BATCH_BYTES;
+    }
+
+    static int newMemoryBytes() {
+        return FIXED_BYTES;
+    }
+
+    void endTransaction() {
+        open = false;
+        staged = new StagedBatches();
+        recordedAgeNs = 0;
+        unrecordedAgeNs = 0;
+        awaitedUntilNs = 0;
+    }
+}

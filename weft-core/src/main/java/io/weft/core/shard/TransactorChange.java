@@ -1,0 +1,46 @@
+package io.weft.core.shard;
+
+import io.weft.protocol.front.Buckets;
+import io.weft.protocol.transaction.AbortCause;
+import io.weft.protocol.wire.Sized;
+import io.weft.protocol.wire.Tag;
+import java.util.List;
+
+/** A record in a slice about a transactor, other than a staged batch. It names the transactor by its epoch. */
+sealed interface TransactorChange {
+    long epoch();
+
+    default int bucket() {
+        return Buckets.ofPublisher(epoch());
+    }
+
+    /** A name gets a new epoch. Its transaction, if it had one open, has been aborted before. */
+    @Sized
+    @Tag(0x5D21C0E8)
+    record Opened(long epoch, String name, long principal, long user, long nonce, int timeoutMs)
+            implements TransactorChange {}
+
+    /** Its transaction has been open for at least so long. */
+    @Sized
+    @Tag(0x38A74E1D)
+    record Aged(long epoch, long ageNs) implements TransactorChange {}
+
+    /** The slice's next entries, so many of them, are the transaction's batches. */
+    @Sized
+    @Tag(0x71F9B236)
+    record Committed(long epoch, int batches, List<String> groups) implements TransactorChange {}
+
+    /** It stages and commits nothing more in this epoch. */
+    @Sized
+    @Tag(0x0E5C8DA9)
+    record Aborted(long epoch, AbortCause cause) implements TransactorChange {}
+
+    /** All groups of its last commit have applied that. */
+    @Sized
+    @Tag(0x4693F75C)
+    record Settled(long epoch) implements TransactorChange {}
+
+    @Sized
+    @Tag(0x2BD06A87)
+    record Forgotten(long epoch) implements TransactorChange {}
+}

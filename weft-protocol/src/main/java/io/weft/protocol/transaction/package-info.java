@@ -1,0 +1,2 @@
+/** The messages of transactions. */
+package io.weft.protocol.transaction;

@@ -1,0 +1,170 @@
+package io.weft.testing.transaction;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.ByteBuf;
+import io.weft.client.Message;
+import io.weft.client.Publisher;
+import io.weft.client.Reader;
+import io.weft.client.Transaction;
+import io.weft.client.TransactionAbortedException;
+import io.weft.client.Transactor;
+import io.weft.client.Weft;
+import io.weft.core.store.StoredCopies;
+import io.weft.protocol.transaction.TransactionMessages.OpenTransaction;
+import io.weft.testing.cluster.SimCluster;
+import io.weft.testing.sim.SimMachine;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** A simulated cluster with f = 1, and short ways to use transactions on it. Messages are compared by their text. */
+final class Desk {
+    final SimCluster cluster;
+    Weft weft;
+
+    Desk() {
+        this(new SimCluster(1, 1).set("shards", "2"));
+    }
+
+    Desk(SimCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    Desk start() {
+        cluster.start();
+        reconnect();
+        return this;
+    }
+
+    /** Ends the client's process. */
+    void reconnect() {
+        cluster.clientMachine("app").kill();
+        weft = cluster.client("app");
+    }
+
+    <T> T await(CompletableFuture<T> future) {
+        cluster.world().runUntil("a call returns", Duration.ofMinutes(3), future::isDone);
+        return future.join();
+    }
+
+    void run(long ms) {
+        cluster.world().run(Duration.ofMillis(ms));
+    }
+
+    Transactor transactor(String name) {
+        return await(weft.transactor(name).timeout(Duration.ofHours(1)).openAsync());
+    }
+
+    /** Begins a transaction, publishes to "out", and lets that be stored. */
+    Transaction stage(Transactor transactor, String... texts) {
+        Transaction transaction = await(transactor.beginAsync());
+        Stream.of(texts).forEach(text -> transaction.publish("out", bytes(text)));
+        run(1_000);
+        return transaction;
+    }
+
+    /** Stages so many messages of 1,000 bytes. */
+    Transaction stageKilobytes(Transactor transactor, int count) {
+        Transaction transaction = await(transactor.beginAsync());
+        for (int i = 0; i < count; i++) {
+            transaction.publish("out", new byte[1_000]);
+        }
+        run(2_000);
+        return transaction;
+    }
+
+    /** Returns the last position. Each is its own key. */
+    long publish(String topic, List<String> texts) {
+        Publisher publisher = await(weft.publisher().batchBytes(8 << 10).openAsync());
+        CompletableFuture<Long> last = null;
+        for (String text : texts) {
+            last = publisher.publish(topic, bytes(text), bytes(text));
+        }
+        await(publisher.closeAsync());
+        return last.join();
+    }
+
+    /** Returns the last position. */
+    long publishKilobytes(int count) {
+        return publish("plain", Collections.nCopies(count, "x".repeat(500)));
+    }
+
+    /** All that is kept, from a position to the log's end. */
+    List<Message> log(long from) {
+        long end = cluster.status().end();
+        Reader reader = await(weft.reader().from(from).until(end).openAsync());
+        List<Message> all = new ArrayList<>();
+        for (int turns = 0; !reader.isFinished(); turns++) {
+            if (turns == 3_000) {
+                throw new AssertionError("the reader stands at " + reader.position() + " of " + end);
+            }
+            run(10);
+            all.addAll(reader.poll(Duration.ZERO));
+        }
+        await(reader.closeAsync());
+        return all;
+    }
+
+    List<String> texts() {
+        return texts(log(0));
+    }
+
+    /** Polls for a second. */
+    List<String> poll(Reader reader) {
+        List<Message> all = new ArrayList<>();
+        for (int turn = 0; turn < 100; turn++) {
+            run(10);
+            all.addAll(reader.poll(Duration.ZERO));
+        }
+        return texts(all);
+    }
+
+    List<OpenTransaction> open() {
+        return await(weft.admin().transactions().list());
+    }
+
+    /** The bytes of the copies that the brokers have. */
+    long storedBytes() {
+        try {
+            long bytes = 0;
+            for (SimMachine machine : cluster.machines()) {
+                bytes += StoredCopies.on(machine.disk()).values().stream()
+                        .mapToLong(ByteBuf::readableBytes)
+                        .sum();
+            }
+            return bytes;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    void restartAll() {
+        cluster.machines().forEach(SimMachine::cutPower);
+        cluster.ids().forEach(cluster::start);
+        cluster.awaitHealthy();
+    }
+
+    void assertAborted(CompletableFuture<?> commit, String cause) {
+        assertThatThrownBy(() -> await(commit))
+                .cause()
+                .isInstanceOf(TransactionAbortedException.class)
+                .hasMessageContaining(cause);
+    }
+
+    static byte[] bytes(String text) {
+        return text.getBytes(UTF_8);
+    }
+
+    static List<String> texts(List<Message> messages) {
+        return messages.stream()
+                .map(message -> new String(message.value(), UTF_8))
+                .toList();
+    }
+}

@@ -1,0 +1,202 @@
+package io.weft.testing.transaction;
+
+import static io.weft.testing.transaction.Desk.bytes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weft.client.Transaction;
+import io.weft.client.TransactionAbortedException;
+import io.weft.client.Transactor;
+import io.weft.protocol.transaction.AbortCause;
+import io.weft.protocol.transaction.TransactionId;
+import io.weft.protocol.transaction.TransactionMessages.CommittedRun;
+import io.weft.protocol.transaction.TransactionMessages.EndTransaction;
+import io.weft.protocol.wire.Failure;
+import io.weft.testing.recovery.Site;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What becomes of an open transaction's segments and topics amid trims, repairs, deletions, restores and full disks. */
+class PinnedSegmentsTest {
+    private static final int KILOBYTES = 2_000;
+
+    private final Desk desk = new Desk();
+
+    @Test
+    void trimsAndALostDiskLeaveWhatIsStagedAndTakeItAfterItsCommit() {
+        Transaction open = desk.start().stageKilobytes(transactor(), KILOBYTES);
+        long start = trimAll();
+        for (int node : desk.cluster.ids()) {
+            desk.cluster.machine(node).cutPower();
+            desk.cluster.machine(node).disk().wipe();
+            desk.cluster.start(node);
+            desk.run(5_000);
+            desk.cluster.awaitHealthy();
+        }
+
+        desk.await(open.commitAsync());
+        desk.run(5_000);
+
+        assertThat(desk.log(start)).hasSize(KILOBYTES);
+        long before = desk.storedBytes();
+        trimAll();
+        assertThat(before - desk.storedBytes()).isGreaterThan(KILOBYTES * 1_800L);
+    }
+
+    @Test
+    void anAbortFreesTheSegmentsThatHoldNothingElseWithNoTrim() {
+        Transaction open = desk.start().stageKilobytes(transactor(), KILOBYTES);
+        long before = desk.storedBytes();
+
+        desk.await(open.abortAsync());
+        desk.run(5_000);
+
+        assertThat(before - desk.storedBytes()).isGreaterThan(KILOBYTES * 1_600L);
+    }
+
+    @Test
+    void aSegmentStaysUntilItsLastTransactionHasEnded() {
+        desk.cluster.set("segment.bytes", "16KiB");
+        desk.start();
+        List<Transaction> open = IntStream.range(0, 12)
+                .mapToObj(number -> desk.stage(desk.transactor("t" + number), "m" + number))
+                .toList();
+        desk.restartAll();
+        open.subList(0, 11).forEach(transaction -> desk.await(transaction.commitAsync()));
+        long start = trimAll();
+
+        desk.await(open.get(11).commitAsync());
+        desk.run(5_000);
+
+        assertThat(Desk.texts(desk.log(start))).containsExactly("m11");
+    }
+
+    @Test
+    void stagedBytesTrimNoAcknowledgedMessage() {
+        desk.cluster.set("retention.bytes", "512KiB");
+        desk.start().publish("plain", List.of("kept"));
+
+        Transaction open = desk.stageKilobytes(transactor(), KILOBYTES);
+        desk.run(10_000);
+
+        assertThat(desk.texts()).containsExactly("kept");
+        desk.await(open.commitAsync());
+        desk.cluster.awaitStatus("the committed bytes count", report -> report.start() > 0);
+    }
+
+    @Test
+    void retentionCountsFromTheCommit() {
+        desk.cluster.set("retention.time", "20s");
+        Transaction open = desk.start().stage(desk.transactor("t"), "slow");
+        desk.publishKilobytes(300);
+        desk.run(40_000);
+
+        long position = desk.await(open.commitAsync()).firstPosition();
+        desk.run(10_000);
+
+        assertThat(desk.cluster.status().start()).isEqualTo(position);
+        assertThat(Desk.texts(desk.log(position))).containsExactly("slow");
+    }
+
+    @Test
+    void aRestoreAbortsWhatWasOpenAndDropsItsPins() {
+        Transactor transactor = desk.start().transactor("t");
+        CommittedRun run = desk.await(desk.stage(transactor, "committed").commitAsync());
+        Transaction open = desk.stageKilobytes(transactor, KILOBYTES);
+        TransactionId id = desk.open().get(0).id();
+        Site site = new Site(desk.cluster);
+        site.backUp("backup");
+        desk.await(open.commitAsync());
+        long before = desk.storedBytes();
+
+        site.wipeAll();
+        site.restore("backup", 1, 2, 3);
+        site.restartAll();
+        desk.reconnect();
+        desk.run(10_000);
+
+        assertThat(desk.open()).isEmpty();
+        assertThat(desk.cluster
+                        .ask(1, new EndTransaction(id, true, 1 + KILOBYTES, List.of()))
+                        .cause())
+                .isEqualTo(AbortCause.RECOVERED);
+        assertThat(before - desk.storedBytes()).isGreaterThan(KILOBYTES * 1_400L);
+        Transactor again = desk.transactor("t");
+        assertThat(again.lastCommit()).contains(run);
+        desk.await(desk.stage(again, "afterwards").commitAsync());
+        assertThat(desk.texts()).containsExactly("committed", "afterwards");
+    }
+
+    @Test
+    void aDeletionWaitsForACommitWhichBringsTheTopicBack() {
+        Transaction open = desk.start().stage(desk.transactor("t"), "one");
+
+        CompletableFuture<List<String>> deleted = desk.weft.admin().deleteEmptyTopics(List.of("out"));
+        desk.run(2_000);
+        assertThat(deleted).isNotDone();
+        desk.await(open.commitAsync());
+
+        assertThat(desk.await(deleted)).isEmpty();
+        assertThat(desk.await(desk.weft.topicsAsync())).containsExactly("out");
+        assertThat(desk.poll(desk.await(desk.weft.reader().topics("out").openAsync())))
+                .containsExactly("one");
+    }
+
+    @Test
+    void aDeletionAbortsOnlyTheTransactionsOfItsTopicThatStayOpen() {
+        Transaction doomed = desk.start().stage(desk.transactor("t"), "one");
+        Transaction other = desk.await(desk.transactor("u").beginAsync());
+        other.publish("elsewhere", bytes("two"));
+        desk.run(1_000);
+
+        desk.await(desk.weft.admin().topics().delete("out"));
+        desk.run(7_000);
+
+        desk.assertAborted(doomed.commitAsync(), "was being deleted");
+        desk.await(other.commitAsync());
+        assertThat(desk.await(desk.weft.topicsAsync())).containsExactly("elsewhere");
+    }
+
+    @Test
+    void oneThatFillsTheDisksIsAbortedAndOthersGoOn() {
+        desk.cluster.set("segment.bytes", "1MiB").set("disk.reserved.bytes", "16MiB");
+        desk.start().publish("plain", List.of("before"));
+        desk.cluster
+                .machines()
+                .forEach(node -> node.disk().setCapacity(node.disk().usedBytes() + (64 << 20)));
+        Transaction open = desk.await(desk.transactor("t").beginAsync());
+
+        try {
+            for (int megabytes = 0; megabytes < 200; megabytes++) {
+                open.publish("out", new byte[1 << 20]);
+                desk.run(2_000);
+            }
+        } catch (TransactionAbortedException e) {
+            assertThat(e.code()).isEqualTo(Failure.Code.FULL);
+        }
+
+        assertThat(desk.open()).hasSize(1);
+        assertThat(desk.await(desk.weft.admin().transactions().abort("t"))).isPresent();
+        desk.assertAborted(open.commitAsync(), "disks are full");
+        desk.run(10_000);
+        desk.publish("plain", List.of("after"));
+        assertThat(desk.texts()).containsExactly("before", "after");
+    }
+
+    private Transactor transactor() {
+        return desk.await(desk.weft
+                .transactor("t")
+                .batchBytes(8 << 10)
+                .timeout(Duration.ofHours(1))
+                .openAsync());
+    }
+
+    /** Returns the log's new start, when the brokers have had time to delete. */
+    private long trimAll() {
+        long start = desk.await(desk.weft.admin().trim(desk.publishKilobytes(300) + 1));
+        desk.run(5_000);
+        return start;
+    }
+}
