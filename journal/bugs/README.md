@@ -19,13 +19,10 @@ Each has a line under the [known issues](../../docs/known-issues.md), and an `@E
 | [kafka-topic-listing-repeats-nodes](kafka-topic-listing-repeats-nodes.md) | After listeners change, librdkafka's next listing of topics can repeat brokers, some at another's address |
 | [old-conditions-stall-after-takeover](publishing/old-conditions-stall-after-takeover.md) | After a takeover, conditions with old positions wait for seconds |
 | [order-even-overload-moves-roles](order-even-overload-moves-roles.md) | On equally thin links that ordering itself fills, the lead and shards move, and running nodes are declared dead |
-| [probe-kept-reset-false-loss-again](probe-kept-reset-false-loss-again.md) | After a reset to `kept:0`, a group can be told of dropped tombstones in a topic that it adds and has never read |
 | [recovery-reader-told-of-false-loss](recovery-reader-told-of-false-loss.md) | After a recovery, a reader below the brokers' first position was told of a loss that it did not have |
 | [retention-lags-through-constant-restarts](retention-lags-through-constant-restarts.md) | Retention lags by several seconds while reads are slow and the leader restarts every second |
 | [retest-java-admin-without-retries-fails](retest-java-admin-without-retries-fails.md) | Java's Kafka admin client with `retries=0` fails a change on a connection that was idle while its topic or group changed |
 | [second-first-bookmark-false-loss](second-first-bookmark-false-loss.md) | A bookmark from before the first poll, at a position before its topic's creation, is told of tombstones that had already gone |
-| [slow-reader-told-of-losses-for-ever](slow-reader-told-of-losses-for-ever.md) | A reader in the archive gets nowhere while each `seek(e.start())` is overtaken by a further loss |
-| [small-reads-get-reader-cut-off](small-reads-get-reader-cut-off.md) | A slow reader is disconnected when the memory for answers fills while its small reads are on the disk |
 | [replaced-value-from-before-upgrade-stays](replaced-value-from-before-upgrade-stays.md) | If a floor hid a key's newer value before format 6 and the log has trimmed it, an older value in another partition stays |
 | [reused-offset-resets-commit](reused-offset-resets-commit.md) | After a forced trim or a recovery, a Kafka commit that has lost nothing is out of range if a lost record has taken its number |
 | [late-readers-are-paced-into-a-trap](late-readers-are-paced-into-a-trap.md) | Late readers can lose ground on an idle cluster, and readers at the tail are held when a gap closes |
@@ -58,6 +55,9 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | Bug | What happened |
 | --- | --- |
 | [backup-refused-in-upgrade-with-bucket](backup-refused-in-upgrade-with-bucket.md) | During an upgrade from 0.4, this release's command does not back up a cluster that has an object store |
+| [kafka-consumer-in-gap-never-at-end](kafka-consumer-in-gap-never-at-end.md) | After a recovery, librdkafka at an offset beyond the last record was told neither of the end nor that it was out of range |
+| [outside-second-unit-of-certificate-ignored](outside-second-unit-of-certificate-ignored.md) | A node's certificate with a second `OU` was refused |
+| [probe-kept-reset-false-loss-again](probe-kept-reset-false-loss-again.md) | After a reset to `kept:0`, a group can be told of dropped tombstones in a topic that it adds and has never read |
 | [report-blocked-log-output-hangs-shard](report-blocked-log-output-hangs-shard.md) | A node whose log output is blocked takes shards and never serves them |
 | [absent-node-keeps-replaced-keys-good](rights/absent-node-keeps-replaced-keys-good.md) | After a restore, one absent node kept the others' replaced keys good |
 | [bucket-device-clone-deletes-objects](bucket-device-clone-deletes-objects.md) | A clone of an idle cluster's whole machines, at the same addresses, can delete that cluster's objects |
@@ -85,6 +85,9 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [report-ready-before-copies-are-back](report-ready-before-copies-are-back.md) | `/ready` let the next node go before the copies were back |
 | [report-silent-first-server-stalls-commands](report-silent-first-server-stalls-commands.md) | `weft status` takes over 20 s if the first of its servers is silent |
 | [restore-on-new-host-revokes-voters-key](rights/restore-on-new-host-revokes-voters-key.md) | A restore with one node on a new host revoked a key that another node had |
+| [shared-tags](shared-tags.md) | Some calls shared a tag |
+| [slow-reader-told-of-losses-for-ever](slow-reader-told-of-losses-for-ever.md) | A reader in the archive gets nowhere while each `seek(e.start())` is overtaken by a further loss |
+| [small-reads-get-reader-cut-off](small-reads-get-reader-cut-off.md) | A slow reader is disconnected when the memory for answers fills while its small reads are on the disk |
 | [survives-ignores-racks-min](survives-ignores-racks-min.md) | With `racks.min=2`, status says that the cluster survives a failure that would stop publishing |
 | [review-floor-past-value-drops-tombstone](review-floor-past-value-drops-tombstone.md) | A group kept a deleted key, untold, once a floor passed the key's value in another partition |
 | [rights-kafka-flood-fails-stored-records](rights-kafka-flood-fails-stored-records.md) | Under a lasting flood over its quota, Kafka's producer reports many stored records as failed |

@@ -1,14 +1,15 @@
 # A slow reader is disconnected when the memory for answers fills while its small reads are on the disk
 
-**Open.** It was found by tracing row 25 of [the records](../records.md).
+**Fixed.** It was found by tracing row 25 of [the records](../records.md).
 
-**How it showed.** With [an unrelated change of timing](../alternatives/descriptors-by-shard.patch), `CrowdedReadersTest` saw a node cut a reader off as `FetchLane` sent a read's answer. That test leaves a share of 64 KiB. With the same patch it passes today, by its timing.
+**Cause.** `FlowControl.reserve` let answers of up to 64 KiB go without a reservation while less than half of the share was spent. They counted only when they were sent. If the share had filled by then, a backlog could grow by 64 KiB, which two such answers can pass.
+`FetchLane` kept a sum of its own against that, but forgot it whenever a later answer took a turn.
 
-**Cause.** `FlowControl.reserve` lets answers of up to 64 KiB go without a reservation while less than half of the share is spent. They count only when they are sent. If the share has filled by then, a backlog may grow by 64 KiB, which two such answers can pass.
+**Fix.** `FlowControl` counts a connection's small answers from their promise until they are sent, and all together get the 64 KiB. Any further one takes its turn. `FetchLane`'s sum is gone.
 
-**What is left to do.** Charge small answers when they are promised. That changes every read's path, and has not been tried.
-Letting the promised answers pass the backlog's limit would change no timing, but each connection could then exceed the share by all its reads under way. That is worse than a reconnection.
+| Option | Why it lost |
+| --- | --- |
+| Every answer takes a turn in the share's queue | Each small read would take a lock that all loops share |
+| Let promised answers pass the backlog's limit | Each connection could exceed the share by all its reads under way |
 
-**What to do.** Nothing: the reader connects again.
-
-**Test.** `PromisedAnswersTest` is expected to fail.
+**Test.** `PromisedAnswersTest`.

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.weft.client.read.Floors;
 import io.weft.client.read.ReadLoop;
 import io.weft.protocol.feed.Slots;
+import io.weft.protocol.group.AskNeverRead;
 import io.weft.protocol.group.GroupMessages.Attempt;
 import io.weft.protocol.group.GroupMessages.GroupState;
 import io.weft.protocol.group.GroupMessages.Offset;
@@ -103,7 +104,9 @@ record GroupStarts(Weft weft, ReadLoop home, Log log, Groups groups) {
         return groups.ask(new ResetGroup(group, 0, Guarded.NO_REVISION))
                 .thenCompose(asked -> groups.stateOf(group)
                         .thenCompose(state -> pendingFor(state, floors)
-                                .map(pending -> complete(group, floors, pending, state.orElseThrow(), asked.revision()))
+                                .map(pending -> neverRead(group, floors)
+                                        .thenCompose(unread -> complete(
+                                                group, floors, pending, state.orElseThrow(), unread, asked.revision())))
                                 .orElseGet(() -> completedFuture(asked))))
                 .thenApply(Attempt::made)
                 .exceptionallyCompose(thrown -> groups.stateOf(group)
@@ -111,10 +114,27 @@ record GroupStarts(Weft weft, ReadLoop home, Log log, Groups groups) {
                                 pendingFor(state, floors).isPresent() ? failedFuture(thrown) : completedFuture(false)));
     }
 
+    /** Of the topics that have dropped tombstones. Without an answer, any may have been read. */
+    private CompletableFuture<List<String>> neverRead(String group, Floors floors) {
+        PassedFloors gone = floors.gone();
+        List<String> topics = floors.topics().stream()
+                .filter(topic -> gone.tombstones(topic, 0) > 0)
+                .toList();
+        return topics.isEmpty()
+                ? completedFuture(topics)
+                : groups.ask(new AskNeverRead(group, topics))
+                        .handle((answer, thrown) -> thrown == null ? answer.topics() : List.of());
+    }
+
     private CompletableFuture<Attempt> complete(
-            String group, Floors floors, PendingReset pending, GroupState state, long revision) {
+            String group,
+            Floors floors,
+            PendingReset pending,
+            GroupState state,
+            List<String> neverRead,
+            long revision) {
         PassedFloors gone = new PassedFloors(
-                pending.marksFor(floors.topics(), state.offsets(), floors.gone().marks()));
+                pending.marksFor(floors.topics(), state.offsets(), floors.gone().marks(), neverRead));
         long start = Math.min(pending.logStart(), floors.lowestUnder(gone));
         // Any earlier member may have named these topics, whichever the last one did.
         long seenTo = new PassedFloors(state.offsets()).handedTo();

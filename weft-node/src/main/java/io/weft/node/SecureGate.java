@@ -5,6 +5,7 @@ import io.weft.protocol.net.Principal;
 import io.weft.protocol.net.netty.Gate;
 import io.weft.protocol.net.netty.Hello;
 import io.weft.protocol.wire.Failure;
+import java.util.List;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -32,8 +33,8 @@ public final class SecureGate implements Gate {
         if (!revokedKeys.watch(tls, () -> visitor.refuse(REVOKED), visitor::whenGone)) {
             return;
         }
-        String name = subject(tls, "CN");
-        if (subject(tls, "OU").equals(NODE_UNIT)) {
+        String name = subject(tls, "CN").stream().findFirst().orElse("");
+        if (subject(tls, "OU").contains(NODE_UNIT)) {
             visitor.admit(Principal.TRUSTED);
         } else if (!hello.service().isOpenToClients()) {
             visitor.refuse(denied(hello.service() + " is for nodes, and takes a certificate with OU=" + NODE_UNIT));
@@ -49,20 +50,22 @@ public final class SecureGate implements Gate {
         return new Failure(Failure.Code.DENIED, message);
     }
 
-    /** One part of the subject of the peer's verified certificate, or empty. */
-    private static String subject(@Nullable SSLSession tls, String part) {
-        if (tls == null) {
-            return "";
-        }
+    /** The values of one part of the subject of the peer's verified certificate. */
+    private static List<String> subject(@Nullable SSLSession tls, String part) {
         try {
-            return new LdapName(tls.getPeerPrincipal().getName())
-                    .getRdns().stream()
-                            .filter(rdn -> rdn.getType().equalsIgnoreCase(part))
-                            .map(rdn -> rdn.getValue().toString())
-                            .findFirst()
-                            .orElse("");
+            return tls == null
+                    ? List.of()
+                    : valuesOf(part, tls.getPeerPrincipal().getName());
         } catch (SSLPeerUnverifiedException | InvalidNameException e) {
-            return "";
+            return List.of();
         }
+    }
+
+    static List<String> valuesOf(String part, String subject) throws InvalidNameException {
+        return new LdapName(subject)
+                .getRdns().stream()
+                        .filter(rdn -> rdn.getType().equalsIgnoreCase(part))
+                        .map(rdn -> rdn.getValue().toString())
+                        .toList();
     }
 }

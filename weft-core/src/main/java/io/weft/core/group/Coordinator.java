@@ -8,6 +8,7 @@ import io.weft.core.shard.Tenant;
 import io.weft.core.view.Shortage;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.front.Buckets;
+import io.weft.protocol.group.AskNeverRead;
 import io.weft.protocol.group.GroupMessages;
 import io.weft.protocol.group.GroupMessages.Attempt;
 import io.weft.protocol.group.GroupMessages.Change;
@@ -146,6 +147,7 @@ public final class Coordinator implements Tenant<GroupTable> {
         route(routes, lane, DeleteGroup.class, Coordinator::delete);
         route(routes, lane, CommitOffsets.class, Coordinator::commitOffsets);
         route(routes, lane, DescribeGroup.class, Coordinator::describe);
+        route(routes, lane, AskNeverRead.class, (bucket, ask) -> Dropped.neverRead(existing(bucket, ask.group()), ask));
         route(routes, lane, DescribeReading.class, (bucket, describe) -> {
             Group group = existing(bucket, describe.group());
             GroupState state = group.state();

@@ -1,6 +1,8 @@
 package io.weft.core.group;
 
 import io.weft.core.root.Refusal;
+import io.weft.protocol.group.AskNeverRead;
+import io.weft.protocol.group.AskNeverRead.NeverRead;
 import io.weft.protocol.group.GroupMessages.JoinGroup;
 import io.weft.protocol.group.GroupMessages.Offset;
 import io.weft.protocol.group.PassedFloors;
@@ -61,6 +63,15 @@ final class Dropped {
                                         .anyMatch(topic -> !topics.contains(topic) && !names.contains(PREFIX + topic))
                                 : join.topics().contains(mark.name().substring(PREFIX.length()))))
                 .toList();
+    }
+
+    /** Whatever a group has read, it either reads still or has a mark for. */
+    static NeverRead neverRead(Group group, AskNeverRead request) {
+        List<String> present = group.state().topics();
+        boolean namedAll = !group.has(UNNAMED) && (!present.isEmpty() || group.generation() == 0);
+        return new NeverRead(request.topics().stream()
+                .filter(topic -> namedAll && !present.contains(topic) && !group.has(PREFIX + topic))
+                .toList());
     }
 
     /** A reset says where to read from, but not that the group may skip what comes after. So the mark stays, and moves. */

@@ -8,6 +8,7 @@ import io.weft.core.front.FrontRoutes;
 import io.weft.core.front.RequestLimiter;
 import io.weft.core.view.ShardInfo;
 import io.weft.protocol.front.Buckets;
+import io.weft.protocol.group.AskNeverRead;
 import io.weft.protocol.group.GroupMessages;
 import io.weft.protocol.group.GroupMessages.CommitOffsets;
 import io.weft.protocol.group.GroupMessages.CommitPassing;
@@ -95,6 +96,7 @@ public final class GroupRoutes {
         routes.forward(DeleteGroup.class);
         routes.forward(CommitOffsets.class);
         routes.forward(ReadFence.class);
+        front.onRequest(AskNeverRead.class, routes::askNeverRead);
         front.onRequest(DescribeGroup.class, new RequestLimiter<>(DESCRIPTIONS_AT_ONCE, routes::describe));
         front.onRequest(DescribeMembers.class, new RequestLimiter<>(DESCRIPTIONS_AT_ONCE, routes::describeMembers));
         front.onRequest(AskReadScope.class, new RequestLimiter<>(DESCRIPTIONS_AT_ONCE, routes::readScope));
@@ -105,6 +107,16 @@ public final class GroupRoutes {
         front.onRequest(
                 type,
                 (Cluster cluster, Q request, Reply<R> reply) -> ask(cluster, Right.GROUP, request, reply, reply::send));
+    }
+
+    /** It tells only of topics that the sender may read, and of none while a shard may run release 0.5. */
+    private void askNeverRead(Cluster cluster, AskNeverRead request, Reply<AskNeverRead.NeverRead> reply) {
+        Principal sender = reply.session().connection().principal();
+        if (cluster.view().hasFormat(6) && request.topics().stream().allMatch(topic -> sender.may(Right.READ, topic))) {
+            ask(cluster, Right.GROUP, request, reply, reply::send);
+        } else {
+            reply.send(new AskNeverRead.NeverRead(List.of()));
+        }
     }
 
     /** With no topics named, rights that have since been widened would have the group pass over the new topics. */

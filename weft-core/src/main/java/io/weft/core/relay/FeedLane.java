@@ -257,7 +257,7 @@ final class FeedLane {
 
         /** Whoever has been given room must use it, or those who wait for it would wait for this reader's backlog too. */
         private boolean maySend() {
-            return room == Reservation.NONE ? session.connection().isWritable() : room.isGranted();
+            return room.takesTurn() ? room.isGranted() : session.connection().isWritable();
         }
 
         private boolean hasRoomFor(int bytes) {

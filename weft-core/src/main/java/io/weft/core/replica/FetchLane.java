@@ -127,9 +127,6 @@ public final class FetchLane {
         /** The ranges that wait for room, or are being read. */
         private final Set<Answer> answers = new LinkedHashSet<>();
 
-        /** Of small answers that are being read. Each needs no room by itself, but they may all be sent at once. */
-        private int unreservedBytes;
-
         private long busyBytes;
         private long saidWaitingNs = loop.nowNs() - Connection.WAITING_NS;
         private boolean paused;
@@ -270,8 +267,7 @@ public final class FetchLane {
             }
 
             void begin() {
-                room = connection.reserve(fetch.length + unreservedBytes, this::send);
-                unreservedBytes = room == Reservation.NONE ? unreservedBytes + fetch.length : 0;
+                room = connection.reserve(fetch.length, this::send);
                 if (room.isGranted()) {
                     send();
                 }
@@ -305,7 +301,6 @@ public final class FetchLane {
             }
 
             private void finish() {
-                unreservedBytes = Math.max(0, unreservedBytes - (room == Reservation.NONE ? fetch.length : 0));
                 connection.releaseWhenSent(room);
                 answers.remove(this);
                 busyBytes -= cost(fetch);

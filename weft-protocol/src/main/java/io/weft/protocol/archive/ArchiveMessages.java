@@ -23,6 +23,9 @@ public final class ArchiveMessages {
     /** How the failure of a read begins that may have missed a key's deletion. The topic follows. */
     public static final String TOMBSTONES_DROPPED = "compaction has dropped tombstones of ";
 
+    /** Begins a refusal as trimmed if the reader has surely lost a message. */
+    public static final String SURELY = "some ";
+
     private ArchiveMessages() {}
 
     /** Asks what some topics keep apart from the log. It reads no file. */

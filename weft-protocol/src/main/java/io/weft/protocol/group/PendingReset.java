@@ -108,13 +108,19 @@ public record PendingReset(long from, @Nullable Instant time, long logStart, lon
         return marks;
     }
 
-    /** What a member passes over. Where the reset left no mark of a topic, that is what is gone now and may have been then. */
-    public List<Offset> marksFor(List<String> topics, List<Offset> stored, List<Offset> goneNow) {
+    /**
+     * What a member passes over. Where the reset left no mark of a topic, that is what is gone now and may have been then.
+     *
+     * @param neverRead the topics of which the group has no value, so that it needs none of their tombstones
+     */
+    public List<Offset> marksFor(
+            List<String> topics, List<Offset> stored, List<Offset> goneNow, List<String> neverRead) {
         Map<String, List<Offset>> noted = byTopic(stored);
         PassedFloors passed = new PassedFloors(stored);
         Stream<Offset> rest = goneNow.stream()
                 .filter(mark -> PassedFloors.isOfTombstones(mark) || !noted.containsKey(PassedFloors.topicOf(mark)))
                 .map(mark -> PassedFloors.topicOf(mark).isEmpty()
+                                || (PassedFloors.isOfTombstones(mark) && neverRead.contains(PassedFloors.topicOf(mark)))
                         ? mark
                         : new Offset(mark.name(), Math.min(mostAccepted(mark, passed, stored), mark.offset()), ""));
         return Stream.concat(topics.stream().flatMap(topic -> noted.getOrDefault(topic, List.of()).stream()), rest)

@@ -39,6 +39,16 @@ public final class Reservation {
         this.onReleased = onReleased;
     }
 
+    /** For a frame that is small enough to take no turn. It is granted, and {@code onReleased} hears when it has been sent or given up. */
+    public static Reservation withoutTurn(int bytes, Consumer<Reservation> onReleased) {
+        return new Reservation(null, NONE.peer, bytes, NONE.onGranted, onReleased);
+    }
+
+    /** Whether it holds memory of a queue, or waits for some. */
+    public boolean takesTurn() {
+        return queue != null;
+    }
+
     /** Takes the bytes and returns true, or waits for its turn. */
     public boolean request() {
         if (queue != null) {
@@ -75,11 +85,11 @@ public final class Reservation {
 
     /** Gives the room back unused, or leaves the queue. A second call does nothing. */
     public void cancel() {
-        if (queue == null || state == State.RELEASED) {
+        if (this == NONE || state == State.RELEASED) {
             return;
         }
         state = State.RELEASED;
-        if (ticket != null) {
+        if (queue != null && ticket != null) {
             queue.leave(ticket, peer.clockNs.getAsLong());
         }
         onReleased.accept(this);

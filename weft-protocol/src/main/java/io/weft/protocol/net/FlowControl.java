@@ -10,6 +10,7 @@ import io.weft.protocol.memory.Reservation;
 import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +35,7 @@ public final class FlowControl {
 
     private static final int SMALL_ARRIVING_BYTES = 128 << 10;
 
-    /** A smaller answer needs no reservation while the share for unsent frames is ample. */
+    /** So many bytes of answers take no turn while the share for unsent frames is ample. */
     private static final int SMALL_ANSWER_BYTES = 64 << 10;
 
     /** What a backlog may grow by while its share is spent. Streams pause before that. */
@@ -80,6 +81,10 @@ public final class FlowControl {
     private final List<Reservation> requested = new ArrayList<>(0);
 
     private final List<Reservation> deferred = new ArrayList<>(0);
+    /** Of small answers that have been given room, and have yet to be sent. They may all be sent at once. */
+    private int promisedBytes;
+
+    private final Consumer<Reservation> onPromiseKept = room -> promisedBytes -= room.bytes();
     private @Nullable Reservation arriving;
     private long chargedBytes;
 
@@ -145,8 +150,12 @@ public final class FlowControl {
 
     /** See {@link Connection#reserve}. */
     public Reservation reserve(int bytes, Runnable onGranted) {
-        if (closed || bytes <= (isBacklogged() ? FREE_BYTES : SMALL_ANSWER_BYTES)) {
+        if (closed) {
             return Reservation.NONE;
+        }
+        if (bytes <= (isBacklogged() ? FREE_BYTES : SMALL_ANSWER_BYTES) - promisedBytes) {
+            promisedBytes += bytes;
+            return Reservation.withoutTurn(bytes, onPromiseKept);
         }
         Reservation room = new Reservation(reads.frameQueue(), sendSpeed, bytes, onGranted, this::onReleased);
         if (deferred.isEmpty() && mayRequest(room)) {

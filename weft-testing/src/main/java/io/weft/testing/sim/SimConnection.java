@@ -213,8 +213,10 @@ final class SimConnection implements Connection {
 
     @Override
     public void releaseWhenSent(Reservation room) {
-        if (room != Reservation.NONE) {
+        if (room.takesTurn()) {
             whenSent(room::release);
+        } else {
+            room.release();
         }
     }
 

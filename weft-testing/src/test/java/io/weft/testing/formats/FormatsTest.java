@@ -1,10 +1,15 @@
 package io.weft.testing.formats;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weft.client.Weft;
 import io.weft.protocol.net.History;
+import io.weft.protocol.wire.Tag;
+import io.weft.protocol.wire.Wire;
 import io.weft.testing.cluster.SimCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,6 +17,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -49,6 +56,21 @@ class FormatsTest {
         assertThat(pinned.stream().filter(form -> now.stream().noneMatch(current -> isKeptIn(form, current))))
                 .as("Records that changed on the wire or on disk. See docs/testing.md")
                 .isEmpty();
+    }
+
+    /** Those that release 0.5 shares are on the wire and on disks. No service takes two of a kind, or it would not start. */
+    @Test
+    void noTwoRecordsShareATag() {
+        Map<Integer, List<String>> byTag = WireTypes.ALL.stream()
+                .filter(type -> type.isAnnotationPresent(Tag.class))
+                .collect(groupingBy(Wire::tag, mapping(type -> type.getName().replaceAll(".*\\.", ""), toList())));
+
+        assertThat(byTag.values().stream().filter(names -> names.size() > 1).map(Set::copyOf))
+                .isSubsetOf(List.of(
+                        Set.of("FeedMessages$Echo", "Messages$Echo"),
+                        Set.of("GroupMessages$News", "PeerMessages$News"),
+                        Set.of("NewLog$Declare", "Shortage$Declare"),
+                        Set.of("NotedChange", "RelayedReads$ReadObject", "VoterPlaces$ReportPlace")));
     }
 
     /** An enum may have gained constants at its end, a sealed interface members, and a record added components. */

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a reader has accepted, by a seek or by being new, covers no loss that comes afterwards. */
 class LaterLossesTest extends OnKeptLog {
@@ -151,7 +150,6 @@ class LaterLossesTest extends OnKeptLog {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/probe-kept-reset-false-loss-again.md", withExceptions = AssertionError.class)
     void soDoesOneWhoseTombstoneGoesAfterTheReset() {
         log.create("older", BRIEF_TOMBSTONES);
         log.create("t", BRIEF_TOMBSTONES);

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.function.LongConsumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A reader in the archive gets all that one topic keeps, while another's floor rises. */
 class RisingFloorsTest extends OnKeptLog {
@@ -70,7 +69,6 @@ class RisingFloorsTest extends OnKeptLog {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/slow-reader-told-of-losses-for-ever.md")
     void andALateSeek() {
         Reader reader = open(reader("kept", "short").from(0));
 
@@ -78,7 +76,7 @@ class RisingFloorsTest extends OnKeptLog {
                     loseOne();
                     reader.seek(start);
                 }))
-                .isNotEmpty();
+                .isEqualTo(kept);
     }
 
     /** Returns how often it was told of a loss. */

@@ -92,6 +92,7 @@ class LateCopiesTest {
             "DescribeTopics",
             "AskGivenUp",
             "AskTopicCounts",
+            "AskNeverRead",
             "Describe",
             "DescribeGroup",
             "DescribeMembers",

@@ -17,14 +17,12 @@ import io.weft.protocol.net.Session;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A service that was given room for an answer may send it, also after a read from the disk. */
 class PromisedAnswersTest {
     private static final int ANSWER_BYTES = 60_000;
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/small-reads-get-reader-cut-off.md", withExceptions = AssertionError.class)
     void smallAnswersThatWereGivenRoomCutNobodyOff() {
         SimWorld world = new SimWorld(1);
         SimMachine server = world.machine("server:1");

@@ -22,6 +22,7 @@ import io.weft.protocol.topicindex.Place;
 import io.weft.protocol.topicindex.TopicIndexClient;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -50,14 +51,22 @@ final class MissingMessages {
     /** For each name, the position below which a deleted topic that the root has forgotten may have had messages. */
     private final Map<String, Long> forgottenEnds = new TreeMap<>();
 
-    /** Some slots that stand below a message which a topic has lost. They have lost nothing below {@code from}. */
-    private record Suspect(String topic, Slots slots, long from) {
+    /** What a reader must be told once it has reached {@code from}. It has lost nothing below that. */
+    record Loss(String what, long from) {}
+
+    /**
+     * Some slots that stand below a message which a topic has lost. They have lost nothing below {@code from}.
+     *
+     * @param isExact whether what the index has counted shows just what this reader would have got
+     */
+    private record Suspect(String topic, Slots slots, long from, boolean isExact) {
         boolean hasLost(Answer inSlots) {
             return Math.max(inSlots.countedFrom(), inSlots.places().get(0).lastEnd()) > from;
         }
 
-        Optional<String> loss() {
-            return Optional.of(lossOf(topic));
+        Optional<Loss> loss(boolean isCounted) {
+            return Optional.of(
+                    new Loss(isExact && isCounted ? ArchiveMessages.SURELY + lossOf(topic) : lossOf(topic), from));
         }
     }
 
@@ -177,25 +186,23 @@ final class MissingMessages {
     }
 
     /** What a reader must be told, if it has lost anything. */
-    CompletableFuture<Optional<String>> loss(ReadArchive request, List<Offset> marks, TopicIndexClient index) {
+    CompletableFuture<Optional<Loss>> loss(ReadArchive request, List<Offset> marks, TopicIndexClient index) {
         PassedFloors passed = new PassedFloors(marks);
         long servedTo = servedTo(request, marks);
         for (KeptTopic kept : listing.kept()) {
             if (lostTo(kept, request) > Math.max(request.from(), passed.loss(kept.name()))
                     || missesRecovery(kept, request, passed)) {
-                return completedFuture(
-                        Optional.of("messages of " + kept.name() + " were given up before they were archived"));
+                return atOnce("messages of " + kept.name() + " were given up before they were archived");
             }
             if (needingTombstones(request, passed, kept)
                     .anyMatch(at -> at < listing.logStart() || request.from() >= servedTo)) {
-                return completedFuture(Optional.of(ArchiveMessages.TOMBSTONES_DROPPED + kept.name()));
+                return atOnce(ArchiveMessages.TOMBSTONES_DROPPED + kept.name());
             }
         }
         for (Map.Entry<String, Long> end : forgottenEnds.entrySet()) {
             long wantedFrom = Math.max(request.from(), Math.max(passed.loss(end.getKey()), passed.floor(end.getKey())));
             if (request.wanted().partition() == ArchiveMessages.ALL_PARTITIONS && end.getValue() > wantedFrom) {
-                return completedFuture(
-                        Optional.of("messages of a deleted topic " + end.getKey() + " may have been trimmed"));
+                return atOnce("messages of a deleted topic " + end.getKey() + " may have been trimmed");
             }
         }
         List<Topic> accepted = topics.values().stream()
@@ -203,6 +210,10 @@ final class MissingMessages {
                 .filter(topic -> !lookups(request, topic).isEmpty())
                 .toList();
         return accepted.isEmpty() ? completedFuture(Optional.empty()) : askIndex(request, accepted, index);
+    }
+
+    private static CompletableFuture<Optional<Loss>> atOnce(String what) {
+        return completedFuture(Optional.of(new Loss(what, 0)));
     }
 
     /** Where some slots begin to need tombstones that only the log still has, or {@link Long#MAX_VALUE}. The files serve only up to there. */
@@ -251,7 +262,7 @@ final class MissingMessages {
     }
 
     /** A floor that has risen above the reader may have passed no message. */
-    private CompletableFuture<Optional<String>> askIndex(
+    private CompletableFuture<Optional<Loss>> askIndex(
             ReadArchive request, List<Topic> accepted, TopicIndexClient index) {
         List<Question> questions = accepted.stream()
                 .map(topic -> new Question(topic.name(), lookups(request, topic)))
@@ -263,12 +274,24 @@ final class MissingMessages {
                 for (Progress stand : standsOf(request)) {
                     long from = startOfLoss(topic, stand.position(), questions.get(i), answers.get(i));
                     if (Math.max(from, answers.get(i).firstMessage()) < request.to()) {
-                        suspects.add(new Suspect(topic.name(), stand.slots(), from));
+                        suspects.add(new Suspect(
+                                topic.name(), stand.slots(), from, isExact(request, topic, stand, answers.get(i))));
                     }
                 }
             }
+            suspects.sort(Comparator.comparingLong(Suspect::from));
             return firstLoss(suspects, index);
         });
+    }
+
+    /** Compaction may have replaced what is gone, and the index counts neither by key nor by both slot and partition. */
+    private boolean isExact(ReadArchive request, Topic accepted, Progress stand, Answer answer) {
+        boolean passesEvenly = accepted.highestFloor() <= Math.max(stand.position(), accepted.lowestFloor());
+        return !accepted.settings().compact()
+                && request.wanted().key() == null
+                && (passesEvenly || stand.slots().equals(Slots.ALL))
+                && answer.countedFrom() <= stand.position()
+                && answer.places().stream().allMatch(place -> place.lastEnd() <= request.to());
     }
 
     /** The lowest position that a reader wants in any partition that has lost a message there, or {@link Long#MAX_VALUE}. */
@@ -283,17 +306,18 @@ final class MissingMessages {
     }
 
     /** What has gone may have been in other slots. The index knows that below all partitions' floors, and the files above. */
-    private CompletableFuture<Optional<String>> firstLoss(List<Suspect> suspects, TopicIndexClient index) {
+    private CompletableFuture<Optional<Loss>> firstLoss(List<Suspect> suspects, TopicIndexClient index) {
         if (suspects.isEmpty()) {
             return completedFuture(Optional.empty());
         } else if (suspects.get(0).slots.equals(Slots.ALL)) {
-            return completedFuture(suspects.get(0).loss());
+            return completedFuture(suspects.get(0).loss(true));
         }
         List<Suspect> first = suspects.subList(0, Math.min(Slots.COUNT, suspects.size()));
         return ask(index, first.stream().map(this::inSlots).toList())
                 .thenCompose(answers -> IntStream.range(0, first.size())
                         .filter(i -> first.get(i).hasLost(answers.get(i)))
-                        .mapToObj(i -> completedFuture(first.get(i).loss()))
+                        .mapToObj(i ->
+                                completedFuture(first.get(i).loss(answers.get(i).countedFrom() <= first.get(i).from)))
                         .findFirst()
                         .orElseGet(() -> firstLoss(suspects.subList(first.size(), suspects.size()), index)));
     }

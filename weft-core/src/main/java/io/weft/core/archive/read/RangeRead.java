@@ -20,6 +20,7 @@ import io.weft.protocol.wire.Failure;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -140,12 +141,15 @@ final class RangeRead {
                         .flatMap(kept -> kept.givenUpEnds().stream())
                         .anyMatch(end -> end > from);
         return found.loss(request, marks, sources.index())
-                .thenCompose(loss -> loss.isPresent()
-                        ? trimmed(loss.get())
-                        : found.borders()
-                                .unclean(request, new PassedFloors(marks))
-                                .map(RangeRead::awaitCleaning)
-                                .orElseGet(() -> read(listing)))
+                .thenCompose(loss -> {
+                    Optional<String> unclean = found.borders().unclean(request, new PassedFloors(marks));
+                    if (loss.isEmpty()) {
+                        return unclean.map(RangeRead::awaitCleaning).orElseGet(() -> read(listing));
+                    }
+                    return unclean.isEmpty() && loss.get().from() > from
+                            ? readUpTo(loss.get(), listing)
+                            : trimmed(loss.get().what());
+                })
                 .thenApply(answer -> answer.compacted(found.compactedTo()))
                 .exceptionallyCompose(thrown -> {
                     if (needsFiles) {
@@ -159,6 +163,18 @@ final class RangeRead {
                             ? completedFuture(nothingUpTo(from))
                             : isInLog ? readLog() : failedFuture(thrown);
                 });
+    }
+
+    /** A reader that has accepted a floor gets that far, however soon the floor rises again. */
+    private CompletableFuture<Archived> readUpTo(MissingMessages.Loss loss, Listing listing) {
+        to = Math.min(to, loss.from());
+        return read(listing).thenCompose(answer -> {
+            if (answer.end() > from) {
+                return completedFuture(answer);
+            }
+            answer.bytes().release();
+            return trimmed(loss.what());
+        });
     }
 
     private void pass(List<Offset> marks) {

@@ -165,8 +165,10 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
 
     @Override
     public void releaseWhenSent(Reservation room) {
-        if (room != Reservation.NONE) {
+        if (room.takesTurn()) {
             writer.whenSent(room::release);
+        } else {
+            room.release();
         }
     }
 
