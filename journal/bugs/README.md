@@ -13,6 +13,7 @@ Each has a line under the [known issues](../../docs/known-issues.md), and an `@E
 | [groups-share-told-of-message-hidden-before](groups-share-told-of-message-hidden-before.md) | A reader of a share of the keys gets `TrimmedException` for a message that was hidden before it began |
 | [kafka-held-change-on-open-connection](kafka-held-change-on-open-connection.md) | A Kafka admin call that the network holds up, while its connection stays open, can undo a later change if no repeat of it has left a sure trace |
 | [kafka-held-up-request-lands-late](kafka-held-up-request-lands-late.md) | Without idempotence, librdkafka's held-up request is stored after later records if the producer first hears of a move on a new connection |
+| [kafka-consumer-in-gap-never-at-end](kafka-consumer-in-gap-never-at-end.md) | After a recovery, librdkafka at an offset beyond the last record is not told that it is at the end |
 | [kafka-idle-tools-reset-fails-once](kafka-idle-tools-reset-fails-once.md) | A reset by librdkafka's admin client can fail once if its connection has been idle since before the group's last commit |
 | [kafka-java-admin-a-second-away-never-deletes](kafka-java-admin-a-second-away-never-deletes.md) | Over a link with a round trip of a second or more, Java's Kafka admin client cannot make some deletions |
 | [kafka-short-lived-producers-use-up-names](kafka-short-lived-producers-use-up-names.md) | Thirty runs of a short job with an idempotent Kafka producer use up the names, and new producers are refused for hours |
@@ -22,7 +23,6 @@ Each has a line under the [known issues](../../docs/known-issues.md), and an `@E
 | [recovery-reader-told-of-false-loss](recovery-reader-told-of-false-loss.md) | After a recovery, a reader below the brokers' first position was told of a loss that it did not have |
 | [retention-lags-through-constant-restarts](retention-lags-through-constant-restarts.md) | Retention lags by several seconds while reads are slow and the leader restarts every second |
 | [retest-java-admin-without-retries-fails](retest-java-admin-without-retries-fails.md) | Java's Kafka admin client with `retries=0` fails a change on a connection that was idle while its topic or group changed |
-| [second-first-bookmark-false-loss](second-first-bookmark-false-loss.md) | A bookmark from before the first poll, at a position before its topic's creation, is told of tombstones that had already gone |
 | [replaced-value-from-before-upgrade-stays](replaced-value-from-before-upgrade-stays.md) | If a floor hid a key's newer value before format 6 and the log has trimmed it, an older value in another partition stays |
 | [reused-offset-resets-commit](reused-offset-resets-commit.md) | After a forced trim or a recovery, a Kafka commit that has lost nothing is out of range if a lost record has taken its number |
 | [late-readers-are-paced-into-a-trap](late-readers-are-paced-into-a-trap.md) | Late readers can lose ground on an idle cluster, and readers at the tail are held when a gap closes |
@@ -55,7 +55,6 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | Bug | What happened |
 | --- | --- |
 | [backup-refused-in-upgrade-with-bucket](backup-refused-in-upgrade-with-bucket.md) | During an upgrade from 0.4, this release's command does not back up a cluster that has an object store |
-| [kafka-consumer-in-gap-never-at-end](kafka-consumer-in-gap-never-at-end.md) | After a recovery, librdkafka at an offset beyond the last record was told neither of the end nor that it was out of range |
 | [outside-second-unit-of-certificate-ignored](outside-second-unit-of-certificate-ignored.md) | A node's certificate with a second `OU` was refused |
 | [probe-kept-reset-false-loss-again](probe-kept-reset-false-loss-again.md) | After a reset to `kept:0`, a group can be told of dropped tombstones in a topic that it adds and has never read |
 | [report-blocked-log-output-hangs-shard](report-blocked-log-output-hangs-shard.md) | A node whose log output is blocked takes shards and never serves them |
@@ -85,6 +84,7 @@ What remains of these comes from a client, or from a bound or a rule that the ma
 | [report-ready-before-copies-are-back](report-ready-before-copies-are-back.md) | `/ready` let the next node go before the copies were back |
 | [report-silent-first-server-stalls-commands](report-silent-first-server-stalls-commands.md) | `weft status` takes over 20 s if the first of its servers is silent |
 | [restore-on-new-host-revokes-voters-key](rights/restore-on-new-host-revokes-voters-key.md) | A restore with one node on a new host revoked a key that another node had |
+| [second-first-bookmark-false-loss](second-first-bookmark-false-loss.md) | A bookmark from before the first poll, at a position before its topic's creation, is told of tombstones that had already gone |
 | [shared-tags](shared-tags.md) | Some calls shared a tag |
 | [slow-reader-told-of-losses-for-ever](slow-reader-told-of-losses-for-ever.md) | A reader in the archive gets nowhere while each `seek(e.start())` is overtaken by a further loss |
 | [small-reads-get-reader-cut-off](small-reads-get-reader-cut-off.md) | A slow reader is disconnected when the memory for answers fills while its small reads are on the disk |

@@ -1,13 +1,11 @@
 # A bookmark from before the first poll, at a position before its topic's creation, is told of tombstones that had already gone
 
-**Open.** Found by an independent test of [the fix that costs it](model-first-bookmark-misses-tombstones.md). No loss goes untold.
+**Fixed.** Found by an independent test of [the fix that cost it](model-first-bookmark-misses-tombstones.md).
 
 **How it showed.** A read from that position got the whole topic, but its first bookmark got 410. Bookmarks from the start, from 0 and after a message were right.
 
-**Cause.** A bookmark never counts as having seen nothing, and only a new reader's excuses the tombstones that are gone. A reader at a position learns that a topic is younger only with its first answer.
+**Cause.** A bookmark never counts as having seen nothing, and only a new reader's excused the tombstones that were gone. A reader at a position learnt that a topic is younger only with its first answer.
 
-**What is left to do.** Have the open fetch its topics' creations, as a member's does, and excuse those topics' tombstones. That has not been tried.
+**Fix.** If its topics have dropped tombstones, the open asks where they were created. A bookmark then excuses those of the topics that lie wholly ahead, and the reader keeps to the same borders. Other opens cost nothing more.
 
-**What to do.** Begin at the start, or go on with `seek(e.start())`.
-
-**Test.** `ResumedBookmarksTest.norDoesOneAtItsTopicsCreation` is expected to fail.
+**Tests.** `ResumedBookmarksTest.norDoesOneAtItsTopicsCreation`, and `butThatIsToldOfALaterOne` for the other side.

@@ -18,12 +18,12 @@ public record Bounds(long start, long end) {
 
     /** Returns a position from which the log can be read, the end included, and throws for any other. */
     public long check(long position) {
-        return check(position, start);
+        return check(position, start, false);
     }
 
-    long check(long position, long clear) {
+    long check(long position, long clear, boolean lossIsCertain) {
         if (position < start) {
-            throw new TrimmedException(position, start, clear);
+            throw new TrimmedException(position, start, clear, lossIsCertain);
         }
         if (position > end) {
             throw new WeftException(

@@ -82,13 +82,14 @@ record Delivery(
             throw new WeftException(failed.cause());
         } else if (failure instanceof ReadFailure.Lost lost && !held) {
             onLost.accept(lost.position());
-            throw new TrimmedException(lost.what(), lost.position(), lost.clear());
+            throw new TrimmedException(lost.what(), lost.position(), lost.clear(), lost.isCertain());
         } else if (failure instanceof ReadFailure.Outside outside && !held) {
             ReadBounds bounds = outside.bounds();
             if (outside.position() < bounds.start()) {
                 onLost.accept(bounds.start());
             }
-            new Bounds(bounds.start(), bounds.end()).check(outside.position(), bounds.clearOfTrim());
+            new Bounds(bounds.start(), bounds.end())
+                    .check(outside.position(), bounds.clearOfTrim(), outside.lossIsCertain());
         }
     }
 

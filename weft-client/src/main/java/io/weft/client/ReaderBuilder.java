@@ -328,6 +328,9 @@ public final class ReaderBuilder {
                                             : found);
                             return new Bounds(found.start(), found.end());
                         })
+                .thenCompose(bounds -> inGroup || !floors.gone().passesTombstones(0)
+                        ? CompletableFuture.completedFuture(bounds)
+                        : Weft.start(home.loop(), floors.loadCreations()).thenApply(loaded -> bounds))
                 .thenCompose(bounds -> first.find(log, options.group(), floors.topics(), bounds)
                         .thenCompose(asked -> begin(home, options, floors, asked, end.applyAsLong(bounds), kept, given))
                         .thenCompose(begun -> options.group().isEmpty()
@@ -383,13 +386,14 @@ public final class ReaderBuilder {
                 ? CompletableFuture.completedFuture(bounds.check(position))
                 : Weft.start(
                                 home.loop(),
-                                ResumePoint.find(
-                                        home, filter, options.readScope(), position, end, slot -> position, given))
-                        .thenCompose(found -> found < bounds.start()
-                                ? CompletableFuture.completedFuture(bounds.check(position, kept.clearOfTrim()))
+                                ResumePoint.find(home, filter, options, position, end, slot -> position, given))
+                        .thenCompose(found -> found.position() < bounds.start()
+                                ? CompletableFuture.completedFuture(
+                                        bounds.check(position, kept.clearOfTrim(), found.lossIsCertain()))
                                 : Weft.start(home.loop(), ResumePoint.mayPassTombstones(home, floors, position, given))
-                                        .thenApply(
-                                                stays -> stays ? position : Math.max(position, Math.min(found, end))));
+                                        .thenApply(stays -> stays
+                                                ? position
+                                                : Math.max(position, Math.min(found.position(), end))));
         // Should the group be deleted just now, a start that has been trimmed still fails, at the first poll.
         return hasPosition(options.group())
                 .thenCompose(has ->

@@ -13,10 +13,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -78,24 +80,43 @@ public final class AcceptedLosses {
 
     /**
      * The same for a bookmark. Its program may act on later messages, and die before it stores another. So it never counts as
-     * having seen nothing of a topic, and a new reader's excuses only the tombstones that are gone by now.
+     * having seen nothing of a topic, and of a topic that is new to the reader it excuses only the tombstones that are gone by now.
      */
     public synchronized PassedFloors forBookmark(Slots slots, IntToLongFunction positions, long position) {
         PassedFloors passed = common(slots, positions);
         if (floors.topics().isEmpty()) {
             return passed;
         }
-        return (passed.isNew(position) ? excused(passed) : passed).withHandedTo(Long.MAX_VALUE);
+        return excused(passed, position, furthest(slots, positions)).withHandedTo(Long.MAX_VALUE);
     }
 
     /** A reader without a group must keep to the borders of any bookmark that it has given. */
     synchronized void excuseAsInBookmark(Slots slots, IntToLongFunction positions) {
-        marks.update(
-                Slots.where(slot -> slots.has(slot) && of(slot).isNew(positions.applyAsLong(slot))), this::excused);
+        long lowest = slots.stream().mapToLong(positions).min().orElse(0);
+        long furthest = furthest(slots, positions);
+        marks.update(slots, own -> excused(own, lowest, furthest));
     }
 
-    private PassedFloors excused(PassedFloors passed) {
-        return passed.and(PassedFloors.NONE.withTombstonesOf(floors.gone()));
+    private static long furthest(Slots slots, IntToLongFunction positions) {
+        return slots.stream().mapToLong(positions).max().orElse(0);
+    }
+
+    private PassedFloors excused(PassedFloors passed, long position, long furthest) {
+        PassedFloors gone = PassedFloors.NONE.withTombstonesOf(floors.gone());
+        if (passed.isNew(position)) {
+            return passed.and(gone);
+        }
+        Set<String> unseen = floors.topics().stream()
+                .filter(topic -> floors.created(topic) != Long.MAX_VALUE
+                        && floors.created(topic) >= passed.unseenFrom(furthest)
+                        && gone.tombstones(topic, furthest) > 0)
+                .collect(Collectors.toSet());
+        if (unseen.isEmpty()) {
+            return passed;
+        }
+        // Marks that have lapsed must not come to hold again.
+        PassedFloors more = gone.withTombstonesOnlyOf(unseen);
+        return passed.hasReadOnlyFiles(furthest) ? passed.and(more) : passed.withTombstonesOf(more);
     }
 
     /** By topic, the highest {@linkplain PassedFloors#border border} of some slots, if it lies above a position. */

@@ -29,6 +29,7 @@ public final class Floors {
     private final List<String> topics;
     private final AtomicInteger awaited = new AtomicInteger();
     private volatile Table latest = Table.NONE;
+    private volatile Map<String, Long> creations = Map.of();
     private volatile long dueNs;
     private volatile boolean hasArchive;
     private volatile boolean flagsReplaced;
@@ -70,6 +71,17 @@ public final class Floors {
                 askUntil(home.loop().nowNs() + Times.LONG_CALL_NS, !inGroup, () -> onLoaded.accept(this), onFailure);
     }
 
+    /** For a reader without a group, whose bookmarks need to know where topics were {@link #created}. Without an answer they excuse less. */
+    public Call<Floors> loadCreations() {
+        return (onLoaded, onFailure) -> home.askFront(
+                new DescribeTopics(topics, false),
+                described -> {
+                    creations = described.topics().stream().collect(Collectors.toMap(Topic::name, Topic::firstCreated));
+                    onLoaded.accept(this);
+                },
+                failure -> onLoaded.accept(this));
+    }
+
     /** Null unless the topic has floors, or the reader is a member. */
     public @Nullable Topic topic(String name) {
         return latest.topics.get(name);
@@ -78,7 +90,7 @@ public final class Floors {
     /** Where a topic's messages begin, or {@link Long#MAX_VALUE} if that is not known. */
     long created(String name) {
         Topic topic = latest.topics.get(name);
-        return topic == null ? Long.MAX_VALUE : topic.firstCreated();
+        return topic == null ? creations.getOrDefault(name, Long.MAX_VALUE) : topic.firstCreated();
     }
 
     /** No message from this position on is hidden. */

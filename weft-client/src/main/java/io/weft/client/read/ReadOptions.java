@@ -25,4 +25,9 @@ public record ReadOptions(
         long stallTimeoutNs,
         byte @Nullable [] key,
         boolean endMoves,
-        long readScope) {}
+        long readScope) {
+    /** Whether it returns every message of its topics in its slots, which is what the index counts. */
+    boolean wantsWholeSlots() {
+        return key == null && partitions.isEmpty();
+    }
+}

@@ -12,6 +12,9 @@ import java.util.function.IntToLongFunction;
 public final class ResumePoint {
     private ResumePoint() {}
 
+    /** {@code lossIsCertain} means something only if the position is below the log's start. */
+    public record Found(long position, boolean lossIsCertain) {}
+
     /**
      * For a reader that {@link #find} lets go on: whether the archive must see it at its own position first. The counts do not tell where
      * dropped tombstones lay, and a reader that has moved up is no longer told of them. Ask it after that call, since tombstones may go meanwhile.
@@ -31,10 +34,10 @@ public final class ResumePoint {
      * @param floors for each slot, the position below which it wants nothing
      * @param passed what it does not miss
      */
-    public static Call<Long> find(
+    public static Call<Found> find(
             ReadLoop home,
             Filter filter,
-            long readScope,
+            ReadOptions options,
             long position,
             long until,
             IntToLongFunction floors,
@@ -43,13 +46,16 @@ public final class ResumePoint {
         Arrays.setAll(positions, slot -> filter.slots().has(slot) ? Math.max(position, floors.applyAsLong(slot)) : -1);
         Arrays.setAll(positions, slot -> positions[slot] < until ? positions[slot] : -1);
         return (onFound, onFailure) -> home.askLag(
-                new AskResume(filter.topics(), positions, passed.above(position).forRequest(), readScope, until),
-                resume -> onFound.accept(resume.lost() ? position : Math.max(position, resume.start())),
+                new AskResume(
+                        filter.topics(), positions, passed.above(position).forRequest(), options.readScope(), until),
+                resume -> onFound.accept(new Found(
+                        resume.lost() ? position : Math.max(position, resume.start()),
+                        resume.certain() && options.wantsWholeSlots())),
                 failure -> {
                     if (failure.isPassing()) {
                         onFailure.accept(failure);
                     } else {
-                        onFound.accept(position);
+                        onFound.accept(new Found(position, false));
                     }
                 });
     }

@@ -167,11 +167,8 @@ public final class Subscription implements ChunkSource.Listener {
             if (nextPosition < bounds.start() && mayMoveUp) {
                 passTrimmed(bounds, this::readAlone);
             } else if (wasArchived) {
-                stop();
-                inbox.fail(
-                        round,
-                        new ReadFailure.Lost(
-                                nextPosition, failure.message(), bounds.clearOf(failure, nextPosition), bounds));
+                end(new ReadFailure.Lost(
+                        nextPosition, failure.message(), bounds.clearOf(failure, nextPosition), bounds));
             } else if (nextPosition < archiveEnd) {
                 readAlone();
             } else if (!closed) {
@@ -237,7 +234,7 @@ public final class Subscription implements ChunkSource.Listener {
 
     private void startWithin(ReadBounds bounds, long highest) {
         if (highest > bounds.end()) {
-            endOutside(highest, bounds);
+            end(new ReadFailure.Outside(highest, bounds, false));
         } else if (nextPosition < bounds.start()) {
             passTrimmed(bounds, this::start);
         } else {
@@ -251,20 +248,20 @@ public final class Subscription implements ChunkSource.Listener {
         AcceptedLosses losses = accepted;
         Floors known = hidden;
         if (bySlot == null || losses == null || known == null || closed) {
-            endOutside(nextPosition, bounds);
+            end(new ReadFailure.Outside(nextPosition, bounds, false));
             return;
         }
-        Consumer<Long> onFound = position -> {
-            if (position < bounds.start() || closed) {
-                endOutside(nextPosition, bounds);
+        Consumer<ResumePoint.Found> onFound = found -> {
+            if (found.position() < bounds.start() || closed) {
+                end(new ReadFailure.Outside(nextPosition, bounds, found.lossIsCertain()));
                 return;
             }
             Consumer<Boolean> moveUp = mayPassTombstones -> {
                 if (mayPassTombstones && askedAt != nextPosition) {
                     askedAt = nextPosition;
                 } else if (!closed) {
-                    losses.onMovedUp(wish.filter().slots(), this::positionOf, position);
-                    onChunk(ReadChunk.empty(nextPosition, Math.min(position, to)));
+                    losses.onMovedUp(wish.filter().slots(), this::positionOf, found.position());
+                    onChunk(ReadChunk.empty(nextPosition, Math.min(found.position(), to)));
                 }
                 goOn.run();
             };
@@ -274,7 +271,7 @@ public final class Subscription implements ChunkSource.Listener {
         ResumePoint.find(
                         home,
                         wish.filter(),
-                        options.readScope(),
+                        options,
                         nextPosition,
                         known.lastMessage().endBefore(to),
                         slot -> Math.max(bySlot[slot], losses.of(slot).start()),
@@ -467,13 +464,12 @@ public final class Subscription implements ChunkSource.Listener {
     }
 
     private void fail(Failure cause) {
-        stop();
-        inbox.fail(round, new ReadFailure.Failed(cause));
+        end(new ReadFailure.Failed(cause));
     }
 
-    private void endOutside(long position, ReadBounds bounds) {
+    private void end(ReadFailure why) {
         stop();
-        inbox.fail(round, new ReadFailure.Outside(position, bounds));
+        inbox.fail(round, why);
     }
 
     private void stop() {

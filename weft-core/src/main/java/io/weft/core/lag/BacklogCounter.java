@@ -12,6 +12,7 @@ import io.weft.core.topicindex.TrimNotes.Subject;
 import io.weft.core.view.ArchiveBounds;
 import io.weft.protocol.feed.Slots;
 import io.weft.protocol.group.PassedFloors;
+import io.weft.protocol.lag.LagMessages.Resume;
 import io.weft.protocol.time.Times;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.topicindex.AskPlaces;
@@ -29,8 +30,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -111,7 +112,7 @@ final class BacklogCounter {
      * The index does not count by both slot and partition, so it is enough that the slots and one partition have each lost a message
      * above that partition's mark. A topic that begins at {@code until} or later does not count.
      */
-    BooleanSupplier askIfLost(List<Bookmark> marks, PassedFloors passed, long until) {
+    Supplier<Resume> askIfLost(List<Bookmark> marks, PassedFloors passed, long until) {
         List<List<Bookmark>> signs = new ArrayList<>();
         for (Bookmark mark : marks) {
             Topic topic = sources.topics().topic(mark.topic());
@@ -128,9 +129,21 @@ final class BacklogCounter {
                 signs.add(both);
             }
         }
-        return () -> signs.stream()
-                .anyMatch(all ->
-                        all.stream().allMatch(mark -> sum(List.of(mark)).lost() > 0 && firstMessage(mark) < until));
+        return () -> {
+            List<List<Bookmark>> lost = signs.stream()
+                    .filter(all ->
+                            all.stream().allMatch(mark -> sum(List.of(mark)).lost() > 0 && firstMessage(mark) < until))
+                    .toList();
+            return new Resume(
+                    start, !lost.isEmpty(), until >= start && lost.stream().anyMatch(this::proveALoss));
+        };
+    }
+
+    /** Two signs may be of two messages, unless one is of all slots. */
+    private boolean proveALoss(List<Bookmark> signs) {
+        return !signs.isEmpty()
+                && (signs.size() == 1 || signs.get(0).slots().equals(Slots.ALL))
+                && signs.stream().allMatch(mark -> sum(List.of(mark)).lossIsCertain());
     }
 
     private long firstMessage(Bookmark mark) {

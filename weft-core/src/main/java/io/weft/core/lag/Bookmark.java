@@ -114,7 +114,13 @@ record Bookmark(String topic, int partition, Slots slots, long at, Kind kind, lo
         }
         long most = endOfLoss(found) - at;
         return new Backlog(
-                unread, isExact, isExact && at >= found.uncountedEnd ? Math.min(most, trimmed(found)) : most, false);
+                unread,
+                isExact,
+                isExact && at >= found.uncountedEnd ? Math.min(most, trimmed(found)) : most,
+                false,
+                kind != Kind.OFFSET
+                        && at >= Math.max(found.uncountedEnd, found.answer.countedFrom())
+                        && !isBound(found.firstKept));
     }
 
     /** What to add to the backlog in the whole topic. */

@@ -7,8 +7,8 @@ import io.weft.protocol.lag.LagMessages.Resume;
 import io.weft.protocol.topic.Topic;
 import io.weft.protocol.wire.Failure;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers one {@link AskResume}. Topics that are too many to count at once are counted in turn. */
@@ -26,7 +26,9 @@ record ResumeSearch(LagSources sources, AskResume request, Consumer<Failure> onF
                     first -> runPart(
                             topics.subList(half, topics.size()),
                             second -> onFound.accept(new Resume(
-                                    Math.min(first.start(), second.start()), first.lost() || second.lost()))));
+                                    Math.min(first.start(), second.start()),
+                                    first.lost() || second.lost(),
+                                    first.certain() || second.certain()))));
         }
     }
 
@@ -43,12 +45,12 @@ record ResumeSearch(LagSources sources, AskResume request, Consumer<Failure> onF
         BacklogCounter counter = new BacklogCounter(sources, 0);
         // Hidden messages are still in the log, so the reader finds out by meeting one.
         List<Bookmark> marks = counter.mark(named, readable, request.positions(), null);
-        BooleanSupplier hasLost = counter.askIfLost(
+        Supplier<Resume> resume = counter.askIfLost(
                 marks, new PassedFloors(request.passed()), request.until() == 0 ? Long.MAX_VALUE : request.until());
         if (onlyIfFitting && counter.isOverfull()) {
             return false;
         }
-        counter.count(() -> onFound.accept(new Resume(counter.start(), hasLost.getAsBoolean())), onFailure);
+        counter.count(() -> onFound.accept(resume.get()), onFailure);
         return true;
     }
 

@@ -419,8 +419,7 @@ final class Fetch implements ArchiveWalk.Owner<PartitionResponse> {
                 continue;
             }
             // A client knows that it is at a partition's end when its offset is the watermark.
-            // It can be above the latest where offsets are about to jump.
-            boolean isAtEnd = isCaughtUp(partition) && partition.nextOffset() > extent.latest();
+            boolean isAtEnd = extent.latest() == PartitionExtent.UNKNOWN && isCaughtUp(partition);
             setBounds(
                     partition.response.setRecords(partition.records()),
                     extent,

@@ -98,8 +98,8 @@ public final class LagMessages {
         }
     }
 
-    /** Unless {@code lost}, none of the reader's messages lies between its positions and the log's {@code start}. */
-    public record Resume(long start, boolean lost) {}
+    /** Unless {@code lost}, none of the reader's messages lies between its positions and the log's {@code start}. If {@code certain}, one does. */
+    public record Resume(long start, boolean lost, @Added boolean certain) {}
 
     /** Asks how many messages each topic has had, of those that the sender may see. Trimmed messages count. */
     @Tag(0x2A5FD174)

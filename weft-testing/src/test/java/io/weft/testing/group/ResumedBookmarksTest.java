@@ -10,7 +10,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A program may act on messages beyond its stored bookmark, and then die. So no bookmark counts as having seen nothing. */
 class ResumedBookmarksTest extends OnKeptLog {
@@ -70,7 +69,6 @@ class ResumedBookmarksTest extends OnKeptLog {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/second-first-bookmark-false-loss.md", withExceptions = AssertionError.class)
     void norDoesOneAtItsTopicsCreation() {
         publish("other", 5);
         log.create("t", COMPACT);
@@ -79,6 +77,23 @@ class ResumedBookmarksTest extends OnKeptLog {
         Reader first = open(reader("t").from(5));
 
         assertThat(read(from(first.bookmark().toString())).told()).isNull();
+    }
+
+    @Test
+    void butThatIsToldOfALaterOne() {
+        publish("other", 5);
+        log.create("t", COMPACT);
+        publish("t", 3);
+        deleteTheFirstKey();
+        Reader first = open(reader("t").from(5));
+        String stored = first.bookmark().toString();
+        take(first);
+        log.send("t", "key-1", 0);
+        log.send("t", "last", 10);
+        run(60);
+        log.trimAll();
+
+        read(from(stored)).assertTold();
     }
 
     @Test

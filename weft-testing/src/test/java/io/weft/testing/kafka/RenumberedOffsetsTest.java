@@ -58,20 +58,6 @@ class RenumberedOffsetsTest extends OnRenumberedLog {
     }
 
     @Test
-    void aConsumerInTheGapBeforeTheNextOffsetIsAtTheEnd() {
-        start();
-        create(Map.of());
-        log.publish("other", 20);
-        log.publish("t", 20);
-        log.publish("other", 100);
-        cluster.await(log.weft.admin().forceTrim(10));
-        long inGap = offsetAt(LATEST_TIMESTAMP) + 10;
-
-        assertThat(fetch(inGap).error()).isEqualTo(Errors.NONE);
-        assertThat(fetch(inGap).watermark()).isEqualTo(inGap);
-    }
-
-    @Test
     void afterAForcedTrimATimeIsFoundInTheFiles() {
         archiveAfterOthers(COPIED_SOON);
         long latest = offsetAt(MAX_TIMESTAMP);

@@ -289,6 +289,7 @@ final class MissingMessages {
         boolean passesEvenly = accepted.highestFloor() <= Math.max(stand.position(), accepted.lowestFloor());
         return !accepted.settings().compact()
                 && request.wanted().key() == null
+                && request.wanted().filter().partitions().isEmpty()
                 && (passesEvenly || stand.slots().equals(Slots.ALL))
                 && answer.countedFrom() <= stand.position()
                 && answer.places().stream().allMatch(place -> place.lastEnd() <= request.to());
