@@ -308,3 +308,35 @@ These too were checked by a reader who had not made the change.
 | Two rules in an independent test's copy of the checker of histories | Yes. A reader may open past a trim that took none of its messages, and a commit leaves out slots that were sought back | As strict, by reading. The first excuses only a start up to the trim with no known message of the reader's between. The second makes the check for skips stricter |
 | `ArchiveLossTest.norPastALostFileOfATopicUnlessTheLogHasIt`, `ExpiryAcrossMovesTest`, `RenumberedOffsetsTest`, `ConditionsTest`, `formats/records.txt` and the rest | No | As strict: more cases, helpers that moved, and marks of expected failures that went |
 | `SubstitutesTest.aLaterRecoveryKeepsThemWithoutTheFiles` | Yes, once rebuilt batches were compressed: it knew files by zstd's mark | As strict, by reading. It also requires that files are lost |
+
+## Release 0.6: which can be strict again
+
+"Tried" means that the stricter form was run once on the code of 0.6, before its work on speed.
+
+**Strict again.**
+
+| Test | Now |
+| --- | --- |
+| `CrowdedReadersTest.soItDoesIfTheNodesLinksAreThin` | 1.25 copies with relays too, as at first |
+| `KafkaFetchTest.onceHalfIsSpentOnlyThoseThatReadQuicklyGetLargeResponses` | A quick consumer gets as much as with no shortage. The first form wanted all 400 records, but a fetch has 293 here with no shortage too |
+| `RisingFloorsTest.andALateSeek` | Every kept message, where it wanted one and was expected to fail |
+
+**No fix is possible.** In each, two histories look the same to the cluster, and the old test's answer loses or repeats data in one of them.
+
+| Test | The two histories |
+| --- | --- |
+| `UnreadableLogTest`, a cold start with a log that cannot be read from some block on | Voter 1 cannot read its log, voter 2 has entries up to n, and voter 3 lags. Either that is all, and voter 1's disk has failed for good. Or voters 1 and 2 committed more, voter 2 came back with an old disk, and voter 1's errors will pass, which is one lost disk and one pause. Every readable byte and every answer is the same for as long as the errors last. Going on after any time loses entries in the second, which `errorsThatPassDoNotCountBesideAnOldDisk` stages |
+| `LossRecoveryTest.whatALoneSequencerRemembersIsKept`, a plan that lists no group | Tried, and two of four seeds list one. A lost slice of the group's bucket either had a commit of that group or did not, and only that slice would say. A plan that left the group out would hide a real setback |
+| `SharedBucketTest`, objects go by a trim alone | A recovered cluster is either the only one, or a copy beside an original that needs those objects. Their disks are the same |
+| The audit's recovery, and `RecoveryCommandsTest` without `--trust-input` | A name whose later slices are lost either had messages in them or did not. Opening it unasked repeats them in the first |
+| `KafkaLateChangesTest`, `KafkaTimelyChangesTest`, `KafkaResetsTest` and `KafkaLateRequestsTest` | A held call has the same bytes as a timely one: see [the bug](bugs/kafka-held-change-on-open-connection.md) |
+
+**Still open.** These could be fixed. Each miss costs time or bytes, and no answer is wrong.
+
+| Test | Tried |
+| --- | --- |
+| `CrowdedReadersTest.fewCrossItTwice` | 1.09 and 1.17 copies in two of its ways, against 1.05 |
+| `PacketsTest.smallBatchesOfOneTurn` | 11 of 12 brokers if the same publisher always comes first |
+| `ExcessTest.theMovesWaitForADrain` | After 400 s the broker holds 4.9 MB, against 1.5 |
+| `KeepingTest.retentionBySizeKeepsDisksLevel`, `WakingTest.itStillServesTheWholeOfAnIdleLog` | Both pass in their first forms, but nothing has changed their causes, and those forms passed or failed by chance. So they are left as they are |
+| The other rows of [the manual's table](../docs/testing.md#where-a-test-asks-for-less-than-the-aim), and `aNameKeepsItsCountIfOnlyOthersMessagesHaveBeenTrimmedSince` | Not tried again |

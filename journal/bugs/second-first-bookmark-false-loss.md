@@ -8,4 +8,6 @@
 
 **Fix.** If its topics have dropped tombstones, the open asks where they were created. A bookmark then excuses those of the topics that lie wholly ahead, and the reader keeps to the same borders. Other opens cost nothing more.
 
+**What failed.** At first this also excused a shard's scan of keys, which needs every tombstone. A stale condition then won, and `DroppedTombstonesTest` caught it.
+
 **Tests.** `ResumedBookmarksTest.norDoesOneAtItsTopicsCreation`, and `butThatIsToldOfALaterOne` for the other side.

@@ -111,7 +111,7 @@ public final class AcceptedLosses {
                         && floors.created(topic) >= passed.unseenFrom(furthest)
                         && gone.tombstones(topic, furthest) > 0)
                 .collect(Collectors.toSet());
-        if (unseen.isEmpty()) {
+        if (unseen.isEmpty() || passed.needsAllTombstones()) {
             return passed;
         }
         // Marks that have lapsed must not come to hold again.

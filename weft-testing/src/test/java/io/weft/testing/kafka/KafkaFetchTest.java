@@ -65,14 +65,15 @@ class KafkaFetchTest {
         IntStream.range(0, RECORDS).forEach(i -> cluster.await(publisher.publish("single", new byte[VALUE_BYTES])));
         SimFetching listener = new SimFetching(cluster, 1);
         Connection consumer = listener.connect();
-        assertThat(fetch(cluster, consumer)).isGreaterThan(RECORDS / 2);
+        int unhindered = fetch(cluster, consumer);
+        assertThat(unhindered).isGreaterThan(RECORDS / 2);
 
         listener.leaveUnsent(0.6);
         assertThat(fetch(cluster, consumer)).isBetween(50, 66);
         for (int round = 0; round < 4; round++) {
             consumer.onSent(fetch(cluster, consumer) * VALUE_BYTES, ofMillis(10));
         }
-        assertThat(fetch(cluster, consumer)).isGreaterThan(RECORDS / 2);
+        assertThat(fetch(cluster, consumer)).isGreaterThanOrEqualTo(unhindered);
 
         consumer.onSent(RECORDS * VALUE_BYTES, ofSeconds(5));
         assertThat(fetch(cluster, consumer)).isBetween(50, 66);
